@@ -25,6 +25,8 @@ type entryReply struct {
 	Handle       string      `json:"handle,omitempty"`
 	// ResolvedPath is set by openFile. A read passes it back, so that the files beside it can be read ahead.
 	ResolvedPath []byte `json:"resolved_path,omitempty"`
+	// Content is set by openFile on request, for a file of at most one block.
+	Content []byte `json:"content,omitempty"`
 }
 
 func (c *call) describeEntry(entry client.Entry) entryReply {

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path"
 	"strconv"
@@ -41,6 +43,7 @@ func (c *call) parseRange() (offset, length int64, err error) {
 }
 
 // openFile describes a file that the caller may read. The range is the one that it expects to read first.
+// With "content", the reply includes a file of at most one block, which any read would fetch whole.
 func (c *call) openFile() error {
 	offset, length, err := c.parseRange()
 	if err != nil {
@@ -55,6 +58,13 @@ func (c *call) openFile() error {
 	}
 	reply := c.describeEntry(entry)
 	reply.ResolvedPath = []byte(entry.Path)
+	if c.query.Has("content") && entry.Size <= exnode.BlockSize {
+		var content bytes.Buffer
+		if _, err := c.copyRange(&content, entry, 0, entry.Size); err != nil {
+			return err
+		}
+		reply.Content = content.Bytes()
+	}
 	return c.sendJSON(reply)
 }
 
@@ -101,16 +111,21 @@ func (c *call) readRange() error {
 	if err != nil {
 		return err
 	}
-	file, err := c.Client.OpenEntry(c.ctx, entry)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
 	c.response.Header().Set("Content-Length", strconv.FormatInt(length, 10))
-	written, err := file.WriteRange(c.response, offset, length)
+	written, err := c.copyRange(c.response, entry, offset, length)
 	if err != nil && written > 0 {
 		_ = http.NewResponseController(c.response).Flush() // the caller needs the progress
 		panic(http.ErrAbortHandler)
 	}
-	return refineError(err, client.ErrNotFound, syscall.ESTALE) // zarr would take ENOENT for a chunk of zeros
+	return err
+}
+
+func (c *call) copyRange(output io.Writer, entry client.Entry, offset, length int64) (written int64, _ error) {
+	file, err := c.Client.OpenEntry(c.ctx, entry)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	written, err = file.WriteRange(output, offset, length)
+	return written, refineError(err, client.ErrNotFound, syscall.ESTALE) // zarr would take ENOENT for a chunk of zeros
 }

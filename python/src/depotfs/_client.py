@@ -1,5 +1,6 @@
-"""The requests to the agent. All of them block. ``internal/frontend/agent`` describes the protocol."""
+"""The requests to the agent. ``internal/frontend/agent`` describes the protocol."""
 
+import asyncio
 import base64
 import errno
 import json
@@ -29,6 +30,10 @@ def to_absolute_path(path: str) -> str:
 
 def decode_name(encoded: str) -> str:
     return base64.b64decode(encoded).decode(errors="surrogateescape")
+
+
+def decode_open_reply(path: str, reply: dict[str, Any]) -> dict[str, Any]:
+    return reply | {"name": path, "islink": False, "resolved_path": decode_name(reply["resolved_path"])}
 
 
 class Request:
@@ -85,6 +90,16 @@ class Request:
         with self.finish() as response:
             return json.loads(response.read() or "null")
 
+    async def receive_reply(self) -> Any:
+        """Like ``read_reply``, for a short reply. The event loop runs until it begins to arrive."""
+        loop, is_readable, descriptor = asyncio.get_running_loop(), asyncio.Event(), self._connection.sock.fileno()
+        loop.add_reader(descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
+        return self.read_reply()
+
     def close(self) -> None:
         self._connection.close()
 
@@ -103,8 +118,20 @@ class Client:
 
     def open_file(self, path: str, offset: int = 0, length: int = 0) -> dict[str, Any]:
         """Return the entry of the current version. The range is a hint, which saves a request to a manager."""
-        entry: dict[str, Any] = self.call("open", path, range=f"{offset},{length}")
-        return entry | {"name": path, "islink": False, "resolved_path": decode_name(entry["resolved_path"])}
+        return decode_open_reply(path, self.call("open", path, range=f"{offset},{length}"))
+
+    async def open_with_content(self, path: str, offset: int = 0, length: int = 0) -> dict[str, Any]:
+        """Like ``open_file``, with the ``content`` of a small file. A thread would take longer than this request."""
+
+        async def open_once() -> dict[str, Any]:
+            arguments = {"partial": self._partial, "range": f"{offset},{length}", "content": True}
+            with closing(Request(self.agent, "open", path, **arguments)) as request:
+                return decode_open_reply(path, await request.receive_reply())
+
+        for _ in range(MAX_ATTEMPTS - 1):
+            with suppress(AgentLostError):
+                return await open_once()
+        return await open_once()
 
     def read_blocks(self, entry: dict[str, Any], start: int, end: int, block_size: int) -> Iterator[bytes]:
         """Yield a range of the version that ``entry`` describes. A response that is cut short is continued."""

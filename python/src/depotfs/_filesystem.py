@@ -1,6 +1,7 @@
 """The fsspec file system."""
 
 import asyncio
+import base64
 import errno
 import os
 import posixpath
@@ -252,9 +253,10 @@ class DepotFileSystem(AsyncFileSystem):
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> Any:
         path = self._strip_protocol(path)
         expected_range = (start, end - start) if start and end and 0 < start < end < 1 << 62 else ()
-        return await run_in_thread(
-            lambda: self.client.read_range(self.client.open_file(path, *expected_range), start, end)
-        )
+        entry = await self.client.open_with_content(path, *expected_range)
+        if "content" in entry:
+            return base64.b64decode(entry["content"])[start:end]
+        return await run_in_thread(lambda: self.client.read_range(entry, start, end))
 
     async def _pipe_file(self, path: str, value: Any, mode: str = "overwrite", **_: Any) -> None:
         data = value if isinstance(value, bytes) else memoryview(value).tobytes()
