@@ -43,7 +43,7 @@ func (c *Cache) Run(ctx context.Context) {
 		limitBytes := c.config.GetFreeBytes() / freeSpaceDivisor
 		isBlocked := c.writeBacklog(limitBytes)
 		var nextTrim <-chan time.Time
-		if isEmpty := c.trimToLimit(limitBytes); !isEmpty {
+		if isEmpty := c.trimToLimit(limitBytes, isBlocked); !isEmpty {
 			nextTrim = time.After(trimInterval)
 		}
 		if isBlocked {
@@ -139,14 +139,18 @@ func (c *Cache) recordWrite(target *extentFile, written *block) (isRecorded bool
 }
 
 // trimToLimit evicts what has expired or exceeds a limit, and reports whether nothing is left.
-func (c *Cache) trimToLimit(limitBytes int64) (isEmpty bool) {
-	now := time.Now()
+// Unless isBlocked, the backlog is kept: a writer that waits for a core catches up when the fills end.
+func (c *Cache) trimToLimit(limitBytes int64, isBlocked bool) (isEmpty bool) {
+	now, maxAge := time.Now(), c.config.Lease
+	if isBlocked {
+		maxAge = min(maxAge, maxBacklogAge)
+	}
 	c.evictOldestWhile(func(oldest *extentFile) bool {
 		return c.sizeBytes > limitBytes || c.files.Len() > maxFileCount || !now.Before(oldest.expiresAt)
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.backlog) > 0 && now.Sub(c.backlog[0].loadedAt) >= min(maxBacklogAge, c.config.Lease) {
+	for len(c.backlog) > 0 && now.Sub(c.backlog[0].loadedAt) >= maxAge {
 		c.popBacklogLocked()
 	}
 	return len(c.backlog) == 0 && c.files.Len() == 0
