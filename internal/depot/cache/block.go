@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -54,8 +55,15 @@ type block struct {
 	record   []byte
 	loadedAt time.Time
 	replicas []exnode.Replica
-	// isBeingWritten keeps record out of recordBuffers.
-	isBeingWritten bool
+	// referenceCount counts the users of record: the backlog, the writer and requests. It rises only under the cache's mutex.
+	referenceCount atomic.Int32
+}
+
+// release drops a reference to a block, which may be nil. The last one returns its record to the pool.
+func (b *block) release() {
+	if b != nil && b.referenceCount.Add(-1) == 0 && len(b.record) == maxRecordSize {
+		recordBuffers.Put((*[maxRecordSize]byte)(b.record))
+	}
 }
 
 func newRecord(data []byte) []byte {
@@ -97,6 +105,7 @@ func (c *Cache) addBlock(key blockKey, data []byte, replicas []exnode.Replica) {
 		return
 	}
 	added.record, added.loadedAt, added.replicas = record, time.Now(), replicas
+	added.referenceCount.Add(1)
 	c.endPendingLocked(added)
 	c.backlog, c.backlogBytes = append(c.backlog, added), c.backlogBytes+key.getLength()+blockOverhead
 	for c.backlogBytes > maxBacklogBytes {
@@ -111,7 +120,5 @@ func (c *Cache) popBacklogLocked() {
 	c.backlog[0] = nil
 	c.backlog, c.backlogBytes = c.backlog[1:], c.backlogBytes-oldest.key.getLength()-blockOverhead
 	delete(c.blocks, oldest.key)
-	if len(oldest.record) == maxRecordSize && !oldest.isBeingWritten {
-		recordBuffers.Put((*[maxRecordSize]byte)(oldest.record))
-	}
+	oldest.release()
 }

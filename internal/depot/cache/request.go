@@ -42,6 +42,7 @@ type request struct {
 	activeFills sync.WaitGroup
 	file        fileHandle
 	buffer      *[maxRecordSize]byte
+	held        *block // the block in memory that readPart returned last, or nil
 	keepalives  *time.Ticker
 	hasOutput   bool // a block or a keepalive has been written
 }
@@ -63,6 +64,7 @@ func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, isV1 bool, resp
 	}
 	defer recordBuffers.Put(r.buffer)
 	defer r.file.close()
+	defer r.holdBlock(nil)
 	defer r.activeFills.Wait()
 	defer cancel()
 	for _, item := range load.Items {
@@ -145,14 +147,17 @@ func (r *request) readPart(next *part, hasSources bool) ([]byte, error) {
 		found, file := r.cache.findLocked(next.key)
 		var pending <-chan struct{}
 		if found != nil {
-			pending = found.done
-			copy(record, found.record)
+			if pending = found.done; pending == nil {
+				r.holdBlock(found)
+			}
 		}
 		hasFailed := next.claimed != nil && next.claimed.loadedAt.IsZero()
 		r.cache.mutex.Unlock()
 		switch {
 		case pending != nil:
-		case found != nil, file != nil && r.file.readRecord(file, next.key, record):
+		case found != nil:
+			return found.record[:length], nil
+		case file != nil && r.file.readRecord(file, next.key, record):
 			return record[:length], nil
 		case !hasSources, hasFailed, len(r.fills) == maxFillsPerRequest:
 			return nil, errNotLoaded
@@ -164,6 +169,15 @@ func (r *request) readPart(next *part, hasSources bool) ([]byte, error) {
 			return nil, err
 		}
 	}
+}
+
+// holdBlock replaces the request's reference to a block. Unless held is nil, it requires the cache's mutex.
+func (r *request) holdBlock(held *block) {
+	if held != nil {
+		held.referenceCount.Add(1)
+	}
+	r.held.release()
+	r.held = held
 }
 
 // waitForBlock returns when pending, which may be nil, is closed, or when a keepalive is due.

@@ -100,7 +100,7 @@ func (c *Cache) planWrite(limitBytes int64) (oldest *block, target *extentFile) 
 		}
 		c.files.Add(target.key, target)
 	}
-	oldest.isBeingWritten = true
+	oldest.referenceCount.Add(1)
 	return oldest, target
 }
 
@@ -123,7 +123,7 @@ func (h *fileHandle) writeRecord(target *extentFile, written *block) error {
 func (c *Cache) recordWrite(target *extentFile, written *block) (isRecorded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	written.isBeingWritten = false
+	defer written.release()
 	if listed, _ := c.files.Peek(target.key); listed != target {
 		return false
 	}
