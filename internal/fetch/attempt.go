@@ -15,9 +15,6 @@ import (
 // errReplaced ends a late attempt whose remaining bytes come from other sources.
 var errReplaced = errors.New("another source was faster")
 
-// maxLateness exceeds what any replacement requires.
-const maxLateness = 1 << 32
-
 // attempt is one request to one depot. A late one runs on until its replacements have begun to
 // deliver, and those continue from its last verified block. The job's mutex guards it.
 type attempt struct {

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -51,13 +52,13 @@ func (a *attempt) assessSiteCacheDelay() link.Delay {
 		if !a.isSilent {
 			a.job.health.RequireProbe(a.source.Depot)
 		}
-		return link.Delay{Lateness: maxLateness, IsSilent: true}
+		return link.Delay{Lateness: math.Inf(1), IsSilent: true}
 	}
 	if j := a.job; j.idleTime >= j.config.Timeout/2 || j.startedAfterTimeout && j.idleTime >= maxSilenceAfterTimeout/2 {
 		for _, request := range a.requests {
 			request.task.skipsSiteCache = true
 		}
-		return link.Delay{Lateness: maxLateness, IsSilent: true}
+		return link.Delay{Lateness: math.Inf(1), IsSilent: true}
 	}
 	if a.stream.IsSlowerThanRemote() {
 		return link.Delay{Lateness: 1}

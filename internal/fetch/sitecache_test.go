@@ -152,6 +152,19 @@ func TestCongestionCausesNoDirectReads(t *testing.T) {
 	})
 }
 
+func TestCacheThatServesOneRequestAtATimeCausesNoDirectReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		working, semaphore := f.newWorkingCache(fetchtest.Behavior{BlockTime: 20 * time.Millisecond}), make(chan struct{}, 1)
+		f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+			semaphore <- struct{}{}
+			defer func() { <-semaphore }()
+			return working(ctx, load, items, deliver)
+		})
+		f.requireFetchWithin(4, 6*time.Second)
+		require.Zero(t, f.GetTraffic(f.Depots...))
+	})
+}
+
 func TestLocalReplicaIsReadDirectly(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requestCount := f.useCache(f.Depots[:3], f.newWorkingCache(wideArea))

@@ -1,5 +1,6 @@
 """The life of the shared agent."""
 
+import asyncio
 import json
 import os
 import signal
@@ -96,6 +97,20 @@ def test_transfers_continue_when_the_agent_is_killed(config: Path, run_url: str,
     with filesystem.open(f"{run_url}/data") as remote:
         filesystem.get_file(f"{run_url}/data", tmp_path / "copy", callback=ProgressHook(lambda: kill_agent(filesystem)))
         assert remote.read() == (tmp_path / "copy").read_bytes() == expected
+
+
+def test_read_of_a_small_file_continues_when_the_agent_is_killed(config: Path, run_url: str) -> None:
+    filesystem = DepotFileSystem(config=config)
+    filesystem.pipe_file(f"{run_url}/data", b"data")
+
+    async def read_during_kill() -> bytes:
+        os.kill(get_agent_pid(filesystem), signal.SIGSTOP)
+        read = asyncio.create_task(filesystem._cat_file(f"{run_url}/data", 1, -1))
+        await asyncio.sleep(0)  # the task sends its request
+        kill_agent(filesystem)
+        return await read
+
+    assert asyncio.run(read_during_kill()) == b"at"
 
 
 def test_streamed_write_saves_nothing_when_the_agent_is_killed(config: Path, run_url: str) -> None:

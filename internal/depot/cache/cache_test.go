@@ -260,6 +260,17 @@ func TestReadsDoNotExtendTheLease(t *testing.T) {
 	}
 }
 
+func TestOldBacklogIsKeptWhileTheWriterMakesProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(Config{Lease: testLease})
+		c.addBlock(blockKey{extentKey{length: extentLength}, 0}, getBlocks(0, 1), nil)
+		time.Sleep(2 * maxBacklogAge)
+		require.False(t, c.trimToLimit(1<<30, false), "the block was dropped")
+		time.Sleep(testLease)
+		require.True(t, c.trimToLimit(1<<30, false), "the block outlived its lease")
+	})
+}
+
 // newNumberedItem is the whole extent under a key of its own.
 func newNumberedItem(number int) wire.CachedLoadItem {
 	item := newItem(0, blockCount)
