@@ -43,7 +43,10 @@ The 5 s for which another host's failure was ignored covered the coarse ticks of
 |---|---|
 | The client copies modes before the rename | Not built. A file that is saved after it, perhaps by the next job, gets nothing |
 | Look the predecessor up in the displaced tree | Not built. The trash may be purged first, and a version may lack the file |
-| A tombstone for each entry that `chmod` or `chown` has changed, taken by the next entry at its path | Chosen. It is keyed by owner, so nobody can plant a group for another's file. It adds a lookup to each commit |
+| A tombstone for each entry that `chmod` or `chown` has changed, taken by the next entry at its path | Chosen. It is keyed by owner, so nobody can plant a group for another's file |
+
+A lookup for each commit seemed to slow `BenchmarkApplySmallFiles`, so a command now checks once whether its upload has any tombstone. In three alternating runs of 100,000 files
+at a load of about 250, the user CPU seconds were 5.4, 4.6 and 4.1 without tombstones, 4.9, 5.2 and 5.3 with the lookup, and 4.3, 5.0 and 4.2 with the check.
 
 ## Not done: a mark for a single file
 

@@ -36,13 +36,26 @@ func (t *transaction) writeAccessTombstones(root Entry) error {
 		}
 	}
 	for _, entry := range kept {
+		t.hasAccessTombstones = new(true)
 		t.setTombstone(t.encodeAccessTombstoneKey(entry.Path), &pb.TombstoneRecord{Entry: t.encodeEntry(entry)})
 	}
 	return nil
 }
 
+// mayHaveAccessTombstone reports whether the caller has any at the root of the command's upload. Most commands thus need no lookup for each file.
+func (t *transaction) mayHaveAccessTombstone() bool {
+	if t.hasAccessTombstones == nil {
+		_, found, err := rowstore.GetFirst(&t.rows, rowstore.WithPrefix(t.encodeAccessTombstoneKey(t.saving.upload.Root)), rowstore.DecodeMessage[pb.TombstoneRecord])
+		t.hasAccessTombstones = new(found || err != nil)
+	}
+	return *t.hasAccessTombstones
+}
+
 // takeAccessTombstone deletes the caller's tombstone of path and returns its entry, or nil if there is none.
 func (t *transaction) takeAccessTombstone(path string) (*Entry, error) {
+	if !t.mayHaveAccessTombstone() {
+		return nil, nil
+	}
 	rowKey := t.encodeAccessTombstoneKey(path)
 	record, found, err := t.getTombstone(rowKey)
 	if !found {

@@ -30,6 +30,8 @@ type transaction struct {
 	restrictedCount   int64            // of the moved or restored entries whose mode became stricter
 	formerDirectories map[string]Entry // caches findFormerDirectory
 	treeChanges       map[DirectoryID]*treeChange
+	// hasAccessTombstones caches mayHaveAccessTombstone.
+	hasAccessTombstones *bool
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage
