@@ -62,6 +62,19 @@ Identical content now keeps its link revision.
 These were decided by argument, not measured. The first pages of up to 16 listings were once requested together. That was removed when uploads began to
 send each directory's mode before its files, so that a new directory needs no listing.
 
+## Replaced directories
+
+Only a watch's rename moved an old copy aside, and only for `get --follow`. After `rm -r` and then `mv`, `put` or a restore, and in any subscription to single
+files, the copy had entries of both directories, with exit 0. Pruning also deleted a file that the user had edited. These were decided by argument:
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When is a copy that of a predecessor? | Whenever a directory has a new link revision: it would move directories that the user made in advance. A marker file in the copy: it changes the user's tree | The position has the removed paths. The link revision decides only where a manager cannot name the removals |
+| Has the user changed a file? | Comparing mtime with ctime or the birth time: `cp -p` defeats it, and NFS has no birth time. Keeping every old file: a rolling checkpoint fills the disk | A log of 8-byte digests of size and mtime, read only at a replacement |
+| A merge | Merging the local directories: built first, and its test showed that it carries removed files into the destination | The source's copy is retired, and the destination's new entries are downloaded |
+
+A killed subscription repeats its last poll, when the source of a rename may hold the next version already. So its first poll renames onto no existing copy.
+
 ## Abandoned partial files
 
 A killed subscriber left hidden partial files for ever. Only a later download of the same name removed one, and none follows if the upload is aborted or

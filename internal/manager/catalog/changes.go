@@ -43,6 +43,8 @@ type Removal struct {
 	IsDirectory, WasUnfinished bool
 	// IsWithdrawal means that an upload has taken back an empty directory of its own, so no follower has missed anything.
 	IsWithdrawal bool
+	// IsMerge means that the directory at Destination existed, and has gained the entries.
+	IsMerge bool
 }
 
 // AffectsDescendants reports whether the change may concern entries below Path too.

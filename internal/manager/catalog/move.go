@@ -148,5 +148,9 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		}
 	}
 	m.getTreeChange(source.parent).hasMove, m.getTreeChange(destination.Directory).hasMove = true, true
-	return cmp.Or(m.recordRemoval(source, destination.Path), m.copyDirectMarks(source.Directory, destination.Directory), m.deleteEntry(source))
+	if err := m.recordRemoval(source, destination.Path); err != nil {
+		return err
+	}
+	m.changes[len(m.changes)-1].Removal.IsMerge = true
+	return cmp.Or(m.copyDirectMarks(source.Directory, destination.Directory), m.deleteEntry(source))
 }

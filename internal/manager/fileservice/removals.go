@@ -61,7 +61,7 @@ func describeRemoval(names nameFilter, change catalog.Change, hadNewData bool) *
 	if _, isDestinationHidden := names.findVisiblePrefix(removed.Destination); isHidden || isDestinationHidden {
 		removal.Version, removal.IsIncomplete = 0, false // nothing is lost: the follower gets the destination as a new entry
 	} else {
-		removal.Destination, removal.IsIncomplete = []byte(removed.Destination), hadNewData
+		removal.Destination, removal.IsIncomplete, removal.IsMerge = []byte(removed.Destination), hadNewData, removed.IsMerge
 	}
 	return removal
 }

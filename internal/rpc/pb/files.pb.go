@@ -948,6 +948,7 @@ type Removal struct {
 	IsIncomplete bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// It stands for any number of removals at or below path, which cannot be named.
 	IsApproximate bool `protobuf:"varint,7,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
+	IsMerge       bool `protobuf:"varint,8,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"` // the directory at destination existed, and has gained the entries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1028,13 @@ func (x *Removal) GetIsIncomplete() bool {
 func (x *Removal) GetIsApproximate() bool {
 	if x != nil {
 		return x.IsApproximate
+	}
+	return false
+}
+
+func (x *Removal) GetIsMerge() bool {
+	if x != nil {
+		return x.IsMerge
 	}
 	return false
 }
@@ -2675,7 +2683,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"unfinished\x12/\n" +
 	"\bremovals\x18\t \x03(\v2\x13.depotfs.v1.RemovalR\bremovals\x12)\n" +
 	"\x10recheck_required\x18\n" +
-	" \x01(\bR\x0frecheckRequired\"\xe4\x01\n" +
+	" \x01(\bR\x0frecheckRequired\"\xff\x01\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12 \n" +
@@ -2683,7 +2691,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12#\n" +
 	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x12%\n" +
-	"\x0eis_approximate\x18\a \x01(\bR\risApproximate\"9\n" +
+	"\x0eis_approximate\x18\a \x01(\bR\risApproximate\x12\x19\n" +
+	"\bis_merge\x18\b \x01(\bR\aisMerge\"9\n" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +

@@ -88,6 +88,9 @@ func (f *Feed) admitEntry(e entry, after exnode.Version) {
 		return
 	}
 	unit := f.consumer.FindUnit(e.Path, e.isDirectory())
+	if unit == "" && e.isDirectory() {
+		f.inferVacancy(e, after)
+	}
 	wasMoved := unit != "" && f.wasDeliveredAndMoved(e, after)
 	if wasMoved {
 		after = e.linkRevision
@@ -127,6 +130,7 @@ func (f *Feed) isDeliverable(e entry) bool {
 }
 
 func (f *Feed) startDelivery(ctx context.Context, e entry) {
+	f.retireVacated(e.Path)
 	f.mutex.Lock()
 	started := f.backlog[e.Path]
 	if ctx.Err() != nil || !f.isDeliverable(e) {

@@ -49,16 +49,26 @@ type Consumer interface {
 	Prefetch(ctx context.Context, entry listing.Entry, isPending bool)
 	// WaitForDeliveries returns once every delivery has been finished.
 	WaitForDeliveries()
-	// MoveCopy reports whether the copy now has at destination what it had at source.
-	MoveCopy(source, destination string, isDirectory bool) bool
-	// RetireCopy says that the move that follows replaces the directory at path.
-	RetireCopy(path string, version exnode.Version)
+	// MoveCopy reports whether the copy now has at the destination exactly what it had at the source.
+	MoveCopy(Move) bool
+	// RetireCopy must free path, whose directory left it at version. What arrives at successorPath supersedes
+	// its entries. No delivery is running below path.
+	RetireCopy(path, successorPath string, version exnode.Version)
 	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
 	DiscardUnit(path string)
 	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.
 	ReportLoss(path string, isApproximate bool)
 	// ReportUnreadable is called once for an entry that has stayed unreadable for some seconds.
 	ReportUnreadable(error)
+}
+
+// Move is a rename within the tree.
+type Move struct {
+	Source, Destination string
+	Revision            exnode.Version
+	IsDirectory         bool
+	// MayBeRepeated means that a killed process may have made the move already, so the copy of Destination must not be replaced.
+	MayBeRepeated bool
 }
 
 // Feed follows one tree. One goroutine calls Poll, and any may call the other methods.
@@ -69,16 +79,18 @@ type Feed struct {
 
 	// These belong to the goroutine of Poll.
 	consumer   Consumer
-	moves      map[string]move // of the present poll, by destination
+	moves      map[string]followedMove // of the present poll, by destination
 	entryCount int64
 	hasPolled  bool // so the consumer has been offered the files that were pending at the start
 
-	mutex        sync.Mutex
-	resolvedRoot string // root, with its symlinks followed at the first poll
-	revision     exnode.Version
-	backlog      map[string]*item
-	scans        map[string]*Scan
-	spans        []Span // since the last poll
+	mutex           sync.Mutex
+	resolvedRoot    string // root, with its symlinks followed at the first poll
+	revision        exnode.Version
+	backlog         map[string]*item
+	scans           map[string]*Scan
+	vacancies       map[string]exnode.Version // by path; see Vacancy
+	unnamedRemovals []Path                    // the trees in which the last poll could not name every removal
+	spans           []Span                    // since the last poll
 	// lastConsistent is set while removals are being applied, when the backlog is ahead of revision.
 	lastConsistent *Position
 }
@@ -86,7 +98,8 @@ type Feed struct {
 // New returns a feed of the canonical path root. The zero position starts with everything that exists.
 func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
 	f := &Feed{
-		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]move{}, spans: position.Spans,
+		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]followedMove{}, vacancies: map[string]exnode.Version{},
+		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals,
 		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
 	for _, stored := range position.Backlog {
@@ -94,6 +107,9 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 	}
 	for _, scan := range position.Scans {
 		f.scans[string(scan.Path)] = &scan
+	}
+	for _, vacancy := range position.Vacancies {
+		f.vacancies[string(vacancy.Path)] = vacancy.Revision
 	}
 	return f
 }
@@ -194,6 +210,7 @@ func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) 
 	if !e.isPending {
 		f.entryCount++
 	}
+	f.retireVacated(e.Path)
 	switch unit := f.consumer.FindUnit(e.Path, e.isDirectory()); {
 	case e.Unreadable || ctx.Err() != nil:
 	case unit == "" && e.isDirectory():

@@ -123,7 +123,6 @@ func (*fixture) AddDirectory(context.Context, listing.Entry)   {}
 func (*fixture) Prefetch(context.Context, listing.Entry, bool) {}
 func (*fixture) WaitForDeliveries()                            {}
 func (*fixture) DiscardUnit(string)                            {}
-func (*fixture) RetireCopy(string, exnode.Version)             {}
 func (f *fixture) ReportLoss(lostPath string, _ bool)          { f.losses = append(f.losses, lostPath) }
 func (f *fixture) ReportUnreadable(err error)                  { f.unreadable = append(f.unreadable, err) }
 
@@ -136,7 +135,15 @@ func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	f.feed.FinishDelivery(delivery, err)
 }
 
-func (f *fixture) MoveCopy(source, destination string, isDirectory bool) bool {
+func (f *fixture) RetireCopy(directory, _ string, _ exnode.Version) {
+	maps.DeleteFunc(f.copies, func(copyPath string, _ exnode.ContentID) bool { return exnode.IsWithin(copyPath, directory) })
+}
+
+func (f *fixture) MoveCopy(move Move) bool {
+	source, destination, isDirectory := move.Source, move.Destination, move.IsDirectory
+	if isDirectory && !move.MayBeRepeated {
+		f.RetireCopy(destination, destination, move.Revision)
+	}
 	for copyPath := range f.copies {
 		if isDirectory && exnode.IsWithin(copyPath, destination) { // as rename(2) refuses
 			return false

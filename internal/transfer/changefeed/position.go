@@ -9,11 +9,13 @@ import (
 
 // Position is all that a Feed needs to continue. Its JSON form is stored (docs/formats.md).
 type Position struct {
-	ResolvedRoot Path           `json:"resolved_root"`
-	Revision     exnode.Version `json:"revision"`
-	Backlog      []Item         `json:"backlog"`
-	Scans        []Scan         `json:"scans"`
-	Spans        []Span         `json:"spans"`
+	ResolvedRoot    Path           `json:"resolved_root"`
+	Revision        exnode.Version `json:"revision"`
+	Backlog         []Item         `json:"backlog"`
+	Scans           []Scan         `json:"scans"`
+	Spans           []Span         `json:"spans"`
+	Vacancies       []Vacancy      `json:"vacancies,omitempty"`
+	UnnamedRemovals []Path         `json:"unnamed_removals,omitempty"`
 }
 
 // Item is an undelivered unit, or an unreadable entry.
@@ -64,7 +66,7 @@ func (f *Feed) GetPosition() Position {
 	if f.lastConsistent != nil {
 		return *f.lastConsistent
 	}
-	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans}
+	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, Vacancies: f.listLatestVacancies(), UnnamedRemovals: f.unnamedRemovals}
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// move is a rename that the consumer has repeated. At revision after, the feed knew everything in its source.
-type move struct {
+// followedMove is a rename that the consumer has repeated. At revision after, the feed knew everything in its source.
+type followedMove struct {
 	source          string
 	after, revision exnode.Version
 }
@@ -20,24 +20,38 @@ type move struct {
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
 func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	clear(f.moves)
+	f.withLock(func() { f.unnamedRemovals = nil })
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
+			continue
+		case removal.GetIsMerge(): // the copy may have entries that were removed before, so the destination's are downloaded
+			f.takeItems(source, true)
+			f.consumer.RetireCopy(source, f.decodePath(removal.GetDestination()), exnode.Version(removal.GetRevision()))
+			continue
 		case len(removal.GetDestination()) > 0:
-			f.followMove(source, removal, isIncomplete)
-		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
-			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
-			f.consumer.RetireCopy(source, exnode.Version(removal.GetRevision()))
+			if f.followMove(source, removal, isIncomplete) {
+				continue
+			}
 		case removal.GetIsApproximate():
-			f.withLock(func() { f.scheduleRechecks(source) })
+			f.withLock(func() {
+				f.scheduleRechecks(source)
+				f.unnamedRemovals = slices.Compact(append(f.unnamedRemovals, Path(source)))
+			})
 			if isIncomplete {
 				f.consumer.ReportLoss(source, true)
 			}
+			continue
+		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
+			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
 		default:
 			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 {
 				f.consumer.ReportLoss(source, false)
 			}
+		}
+		if removal.GetIsDirectory() {
+			f.addVacancy(source, exnode.Version(removal.GetRevision()))
 		}
 	}
 }
@@ -74,35 +88,47 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 	}
 }
 
-// followMove leaves the destination to be delivered as new, unless the consumer has moved a copy of all of the source.
-// No delivery may be running.
-func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool) {
-	destination, isDirectory := f.decodePath(removal.GetDestination()), removal.GetIsDirectory()
-	// The copy of a file may hold an older content, which must not get the new name.
-	isMoved := (isDirectory || !isIncomplete && f.backlog[source] == nil) &&
-		f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(source, destination, isDirectory)
+// followMove reports whether the consumer has moved its copy. Unless that had all of the source, the
+// destination is left to be delivered as new. No delivery may be running.
+func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool) bool {
+	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
+	f.retireVacated(path.Dir(destination))
+	// The copy of a file may hold an older content, and a vacated path holds another directory. Neither may get the new name.
+	isOutdated := !isDirectory && (isIncomplete || f.backlog[source] != nil) || f.findVacancy(source) != ""
+	isMoved := !isOutdated && f.consumer.IsRequired(destination, isDirectory) &&
+		f.consumer.MoveCopy(Move{Source: source, Destination: destination, IsDirectory: isDirectory, Revision: revision, MayBeRepeated: !f.hasPolled})
 	undelivered := f.takeItems(source, isDirectory)
-	if !isMoved || isIncomplete {
-		return
+	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
+		f.moveVacancies(source, destination)
 	}
-	f.moves[destination] = move{source: source, after: f.revision, revision: exnode.Version(removal.GetRevision())}
+	if !isMoved || isIncomplete {
+		return isMoved
+	}
+	f.moves[destination] = followedMove{source: source, after: f.revision, revision: revision}
 	f.withLock(func() {
 		for _, item := range undelivered {
 			item.Path, item.dueAt, item.wasAbsent = Path(listing.ReplaceRoot(string(item.Path), source, destination)), time.Now(), false
 			f.backlog[string(item.Path)] = item
 		}
 	})
+	return true
+}
+
+// findMoveDestination returns the innermost key of f.moves at or above entryPath, or "".
+func (f *Feed) findMoveDestination(entryPath string) string {
+	for ; len(f.moves) > 0 && entryPath != f.root; entryPath = path.Dir(entryPath) {
+		if _, found := f.moves[entryPath]; found {
+			return entryPath
+		}
+	}
+	return ""
 }
 
 // wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
 func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
-	for ancestor := e.Path; len(f.moves) > 0 && ancestor != f.root; ancestor = path.Dir(ancestor) {
-		if m, found := f.moves[ancestor]; found {
-			return m.revision == e.linkRevision && m.after == after &&
-				f.consumer.FindUnit(listing.ReplaceRoot(e.Path, ancestor, m.source), e.isDirectory()) != ""
-		}
-	}
-	return false
+	destination := f.findMoveDestination(e.Path)
+	m, found := f.moves[destination]
+	return found && m.revision == e.linkRevision && m.after == after && f.consumer.FindUnit(listing.ReplaceRoot(e.Path, destination, m.source), e.isDirectory()) != ""
 }
 
 // takeItems takes a removed entry and its descendants out of the backlog. A running delivery stays, because it can still read from the trash.

@@ -3,11 +3,13 @@ package download
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 const (
@@ -60,11 +62,11 @@ func (d *dirtyDirectories) addDirectory(name string) error {
 	return nil
 }
 
-// addMoved adds the names that the members get when source is renamed to destination.
-func (d *dirtyDirectories) addMoved(source, destination string) error {
-	for name := range d.cleanupTimes {
-		if exnode.IsWithin(name, source) {
-			if err := d.addDirectory(destination + name[len(source):]); err != nil {
+// addMoved adds the names that the members get when a directory is renamed.
+func (d *dirtyDirectories) addMoved(directoryName, newDirectoryName string) error {
+	for _, name := range slices.Collect(maps.Keys(d.cleanupTimes)) {
+		if newName, isMoved := destination.ReplaceDirectory(name, directoryName, newDirectoryName); isMoved {
+			if err := d.addDirectory(newName); err != nil {
 				return err
 			}
 		}

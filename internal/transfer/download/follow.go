@@ -8,7 +8,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -19,16 +18,15 @@ import (
 type follower struct {
 	mirror
 	timeout time.Duration
-	// formerNames has, by local name, the new name of the last copy that a renamed directory has replaced.
-	formerNames map[string]string
 }
 
 func (e *Engine) followTree(ctx context.Context, t *treeDownload) error {
-	f := &follower{mirror: mirror{treeDownload: t, feed: changefeed.New(e.catalog.Files, t.remoteRoot, changefeed.Position{})}, timeout: e.timeout, formerNames: map[string]string{}}
+	f := &follower{timeout: e.timeout}
+	f.mirror = newMirror(f, t, changefeed.New(e.catalog.Files, t.remoteRoot, changefeed.Position{}), "", t.results.addError)
 	var previous changefeed.Status
 	quietSince, isDrained := time.Now(), false
 	for wait := time.Duration(0); ; {
-		status, err := f.pollChanges(ctx, f, wait)
+		status, err := f.pollChanges(ctx, wait)
 		if err != nil {
 			return err
 		}
@@ -44,9 +42,6 @@ func (e *Engine) followTree(ctx context.Context, t *treeDownload) error {
 		case isDrained && f.feed.IsCurrent():
 			for _, err := range f.feed.ListUnreadable() {
 				t.results.addError(err)
-			}
-			for name, formerName := range f.formerNames {
-				t.results.addError(f.tree.PruneSuperseded(formerName, name))
 			}
 			return outcome
 		default:
@@ -96,18 +91,6 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 		}
 		f.feed.FinishDelivery(delivery, err)
 	})
-}
-
-// RetireCopy moves a copy to a name that the catalog never gives. That later keeps only the entries that its successor lacks.
-func (f *follower) RetireCopy(remotePath string, version exnode.Version) {
-	name := f.getLocalName(remotePath)
-	if f.tree == nil || !f.tree.HasEntry(name) {
-		return
-	} else if formerName, isRetired := f.formerNames[name]; isRetired {
-		f.results.addError(f.tree.PruneSuperseded(formerName, name))
-	}
-	f.formerNames[name] = fmt.Sprintf("%s.~replaced-%d~", name, version)
-	f.results.addError(f.tree.MoveEntry(name, f.formerNames[name]))
 }
 
 func (*follower) DiscardUnit(string) {}

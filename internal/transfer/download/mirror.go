@@ -8,6 +8,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -17,13 +18,26 @@ const prefetchTimeout = 30 * time.Minute
 // mirror is the part of [changefeed.Consumer] that a follower and a subscription share.
 type mirror struct {
 	*treeDownload
-	feed *changefeed.Feed
+	feed     *changefeed.Feed
+	consumer changefeed.Consumer // embeds the mirror
 	// writerSites are uploading, so their uplinks are busy.
 	writerSites []exnode.Site
+	retired     map[string]*retiredCopy // by local name
+	reportError func(error)
+	// onRetired reports whether a retired copy may be pruned.
+	onRetired func(name, formerName string) bool
+}
+
+// newMirror must precede t.openDestination. deliveryLogPath is as for [destination.OpenDeliveryLog].
+func newMirror(consumer changefeed.Consumer, t *treeDownload, feed *changefeed.Feed, deliveryLogPath string, reportError func(error)) mirror {
+	t.deliveryLog = destination.OpenDeliveryLog(deliveryLogPath)
+	return mirror{
+		treeDownload: t, feed: feed, consumer: consumer, retired: map[string]*retiredCopy{}, reportError: reportError, onRetired: func(_, _ string) bool { return true },
+	}
 }
 
 // pollChanges also frees what the mirror no longer needs, so that its memory does not grow with the tree.
-func (m *mirror) pollChanges(ctx context.Context, consumer changefeed.Consumer, maxWait time.Duration) (changefeed.Status, error) {
+func (m *mirror) pollChanges(ctx context.Context, maxWait time.Duration) (changefeed.Status, error) {
 	for remotePath, pending := range m.pending {
 		if time.Since(pending.usedAt) > prefetchTimeout {
 			m.closePendingFile(remotePath, false)
@@ -32,7 +46,11 @@ func (m *mirror) pollChanges(ctx context.Context, consumer changefeed.Consumer, 
 	if m.tree != nil && m.feed.IsIdle() {
 		m.results.addError(m.tree.FinishIdle())
 	}
-	return m.feed.Poll(ctx, consumer, maxWait)
+	status, err := m.feed.Poll(ctx, m.consumer, maxWait)
+	if err == nil && len(m.retired) > 0 && m.feed.IsIdle() {
+		m.pruneDueCopies(status.ActiveUploads > 0)
+	}
+	return status, err
 }
 
 // prepareDestination aborts the transfer if it returns false.
@@ -42,6 +60,7 @@ func (m *mirror) prepareDestination(file exnode.File) bool {
 		return false
 	}
 	m.tree.RecheckPath(m.getLocalName(file.Path))
+	m.tree.RecordName(m.getLocalName(file.Path))
 	return true
 }
 
@@ -67,14 +86,25 @@ func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult 
 	}
 }
 
-// MoveCopy needs no error: after a failure, the destination is downloaded like any new entry.
-func (m *mirror) MoveCopy(source, destination string, _ bool) bool {
+func (m *mirror) closePendingWithin(tree string) {
 	for remotePath := range m.pending {
-		if exnode.IsWithin(remotePath, source) {
+		if exnode.IsWithin(remotePath, tree) {
 			m.closePendingFile(remotePath, false)
 		}
 	}
-	return m.tree != nil && m.tree.MoveEntry(m.getLocalName(source), m.getLocalName(destination)) == nil
+}
+
+// MoveCopy needs no error: after a failure, the destination is downloaded like any new entry.
+func (m *mirror) MoveCopy(move changefeed.Move) bool {
+	m.closePendingWithin(move.Source)
+	sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination)
+	if m.tree == nil {
+		return false
+	} else if move.IsDirectory && !move.MayBeRepeated && m.tree.HasEntry(sourceName) {
+		m.consumer.RetireCopy(move.Destination, move.Destination, move.Revision)
+	}
+	m.tree.RecordName(destinationName)
+	return m.tree.MoveEntry(sourceName, destinationName) == nil
 }
 
 func (m *mirror) ReportUnreadable(err error) {

@@ -35,7 +35,7 @@ const (
 // directory output under a hidden name, starting while the output is still being uploaded.
 type outputFollower struct {
 	mirror
-	onDelivered func(delivery changefeed.Delivery, localName string)
+	receiver OutputReceiver
 	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
 	prefetched      map[string]*stagedOutput
 	completionBytes *semaphore.Weighted
@@ -48,24 +48,42 @@ type outputFollower struct {
 	oversized map[string]bool
 }
 
+// OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
+type OutputReceiver interface {
+	// AcceptOutput is called concurrently, and must finish the delivery.
+	AcceptOutput(delivery changefeed.Delivery, localName string)
+	// RenameOutputs says that the outputs in one local directory are now in another. It returns the number of those that are still needed whole.
+	RenameOutputs(directoryName, newName string) int
+}
+
 type stagedOutput struct {
 	*treeDownload
 	usedAt time.Time
 }
 
 // FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends or the directory takes no more
-// data. Of options it uses the patterns and OnNotice. onDelivered is called concurrently, and must finish the delivery.
+// data. Of options it uses the patterns and OnNotice.
 func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, isDiskFull bool,
-	onDelivered func(delivery changefeed.Delivery, localName string),
+	receiver OutputReceiver,
 ) error {
 	dirty, err := openDirtyDirectories(localDirectory)
 	if err != nil {
 		return err
 	}
 	_, err = e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
+		reportError := func(err error) {
+			if err != nil {
+				t.results.reportNotice(fmt.Sprint("Entries of a replaced directory stay in place: ", err))
+			}
+		}
 		f := &outputFollower{
-			mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered, dirty: dirty,
+			receiver: receiver, dirty: dirty,
 			prefetched: map[string]*stagedOutput{}, oversized: map[string]bool{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+		}
+		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
+		f.onRetired = func(name, formerName string) bool {
+			reportError(dirty.addMoved(name, formerName))
+			return receiver.RenameOutputs(name, formerName) == 0
 		}
 		f.isDiskFull.Store(isDiskFull)
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
@@ -85,7 +103,7 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
 		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
 		startedCount := f.startedCount
-		status, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
+		status, err := f.pollChanges(ctx, changefeed.MaxPollWait)
 		if err == nil {
 			f.releaseUnsavedPrefetches(status)
 			f.removeAbandoned()
@@ -221,6 +239,7 @@ func (f *outputFollower) closePrefetches() {
 
 // openStaging returns a download into the hidden directory of an output. The caller must call finishTree.
 func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
+	f.tree.RecordName(f.getLocalName(output))
 	tree, err := f.tree.OpenStaging(f.getLocalName(output))
 	return &treeDownload{
 		pipeline: f.pipeline, selection: f.selection, remoteRoot: output, results: newResultCollector(nil, nil),
@@ -283,7 +302,7 @@ func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
 func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
 	switch code, name := connect.CodeOf(err), f.getLocalName(delivery.Path); {
 	case err == nil:
-		f.onDelivered(delivery, name)
+		f.receiver.AcceptOutput(delivery, name)
 		return
 	case affectsEveryFile(err):
 		f.abort(err)
@@ -348,21 +367,27 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 }
 
 // MoveCopy follows only a move that keeps the bounds of outputs, so that a part of one never gets its name.
-func (f *outputFollower) MoveCopy(source, destination string, isDirectory bool) bool {
-	sourceUnit, destinationUnit := f.FindUnit(source, isDirectory), f.FindUnit(destination, isDirectory)
-	if sourceUnit+destinationUnit != "" && (sourceUnit != source || destinationUnit != destination) {
+func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
+	sourceUnit, destinationUnit := f.FindUnit(move.Source, move.IsDirectory), f.FindUnit(move.Destination, move.IsDirectory)
+	if sourceUnit+destinationUnit != "" && (sourceUnit != move.Source || destinationUnit != move.Destination) {
 		return false
 	}
-	f.stopPrefetching(func(staged *stagedOutput) bool { return exnode.IsWithin(staged.remoteRoot, source) })
-	return f.dirty.addMoved(f.getLocalName(source), f.getLocalName(destination)) == nil && f.mirror.MoveCopy(source, destination, isDirectory)
+	f.stopPrefetchingWithin(move.Source)
+	return f.dirty.addMoved(f.getLocalName(move.Source), f.getLocalName(move.Destination)) == nil && f.mirror.MoveCopy(move)
 }
 
-// RetireCopy leaves the copy of an output to the delivery of its successor.
-func (*outputFollower) RetireCopy(string, exnode.Version) {}
+func (f *outputFollower) RetireCopy(remotePath, successorPath string, version exnode.Version) {
+	f.stopPrefetchingWithin(remotePath)
+	f.mirror.RetireCopy(remotePath, successorPath, version)
+}
+
+func (f *outputFollower) stopPrefetchingWithin(tree string) {
+	f.stopPrefetching(func(staged *stagedOutput) bool { return exnode.IsWithin(staged.remoteRoot, tree) })
+}
 
 func (f *outputFollower) DiscardUnit(output string) {
 	delete(f.oversized, output)
-	f.stopPrefetching(func(staged *stagedOutput) bool { return staged.remoteRoot == output })
+	f.stopPrefetchingWithin(output)
 	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
 		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))
 	}

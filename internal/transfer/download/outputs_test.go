@@ -16,14 +16,21 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
+type fakeReceiver struct{ feed *changefeed.Feed }
+
+func (r fakeReceiver) AcceptOutput(delivery changefeed.Delivery, _ string) {
+	r.feed.FinishDelivery(delivery, nil)
+}
+
+func (fakeReceiver) RenameOutputs(_, _ string) int { return 0 }
+
 // startSubscriber returns a function that stops the subscriber, and leaves in f.localRoot what a kill would have left.
 func (f *fixture) startSubscriber() (kill func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	feed, localRoot := changefeed.New(f, "/run", changefeed.Position{}), f.localRoot
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, false,
-			func(delivery changefeed.Delivery, _ string) { feed.FinishDelivery(delivery, nil) })
+		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, false, fakeReceiver{feed})
 	})
 	time.Sleep(time.Second + time.Millisecond) // on the fake clock, this ends between two polls
 	return func() {

@@ -44,8 +44,9 @@ type treeDownload struct {
 	remoteRoot, localPath string
 	results               *resultCollector
 
-	// owner is as in [destination.Options].
-	owner string
+	// owner and deliveryLog are as in [destination.Options].
+	owner       string
+	deliveryLog *destination.DeliveryLog
 	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
 	directory string
 	// tree stays nil in a dry run whose destination does not exist.
@@ -80,6 +81,9 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	err = addEntries(ctx, t)
 	t.finishTree(err != nil && !t.discardsPartial(err))
 	t.batcher.stop()
+	if t.deliveryLog != nil {
+		t.deliveryLog.Close()
+	}
 	if ctx.Err() != nil {
 		return t.results.result, context.Cause(ctx)
 	}
@@ -153,7 +157,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	}
 	directory := t.localPath
 	t.rootName = destination.RootName
-	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, Owner: t.owner, OnWarning: t.results.reportNotice}
+	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err

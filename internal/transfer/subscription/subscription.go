@@ -24,6 +24,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 const (
@@ -113,14 +114,29 @@ func (s *subscription) deliverOutputs(ctx context.Context) error {
 	s.store.reserveSpace()
 	defer func() { s.hasFilledDisk = true }() // nothing else ends FollowOutputs early
 	options := download.Options{Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames), OnNotice: s.OnNotice}
-	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s.hasFilledDisk, func(delivery changefeed.Delivery, localName string) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.feed.FinishDelivery(delivery, nil)
-		s.deliveryCount.Add(1)
-		s.unannounced = append(s.unannounced, changefeed.Path(localName))
-		wait.Notify(s.saveDue)
-	})
+	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s.hasFilledDisk, s)
+}
+
+func (s *subscription) AcceptOutput(delivery changefeed.Delivery, localName string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.FinishDelivery(delivery, nil)
+	s.deliveryCount.Add(1)
+	s.unannounced = append(s.unannounced, changefeed.Path(localName))
+	wait.Notify(s.saveDue)
+}
+
+// RenameOutputs queues the outputs that Process has yet to finish under their new names too.
+func (s *subscription) RenameOutputs(directoryName, newDirectoryName string) (queuedCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range slices.Concat(s.unprocessed, s.unannounced) {
+		if newName, isMoved := destination.ReplaceDirectory(string(name), directoryName, newDirectoryName); isMoved && s.Process != nil {
+			s.unprocessed, queuedCount = append(s.unprocessed, changefeed.Path(newName)), queuedCount+1
+		}
+	}
+	wait.Notify(s.saveDue)
+	return queuedCount
 }
 
 func (s *subscription) saveUntilCancelled(ctx context.Context) error {

@@ -34,7 +34,7 @@ func (t *Tree) tolerateRefusal(localPath string, err error) error {
 	return nil
 }
 
-// updateAttributes changes only what differs. shownPath names the entry in a warning.
+// updateAttributes changes only what differs, and logs the result. shownPath names the entry in a warning.
 func (t *Tree) updateAttributes(target entry, shownPath string, attributes exnode.Attributes) error {
 	stat, err := target.stat()
 	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
@@ -43,6 +43,7 @@ func (t *Tree) updateAttributes(target entry, shownPath string, attributes exnod
 	if err == nil && !hasType(stat, unix.S_IFLNK) {
 		err = t.tolerateRefusal(shownPath, target.setPermissions(stat, attributes.Mode))
 	}
+	t.recordFile(target)
 	return err
 }
 

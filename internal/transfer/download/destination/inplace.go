@@ -102,6 +102,10 @@ func openStagingFile(final entry) (*os.File, error) {
 		return nil, err
 	}
 	output.Close()
+	return createNamelessFile()
+}
+
+func createNamelessFile() (*os.File, error) {
 	file, err := os.CreateTemp("", "depotfs-")
 	if err != nil {
 		return nil, err

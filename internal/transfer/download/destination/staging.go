@@ -63,12 +63,12 @@ func (t *Tree) DiscardStaging(name string) error {
 }
 
 // PublishStaging gives a finished staging directory its name, with exactly the entries of manifest. What had the name leaves
-// it first, so it never has a mixture of two versions. Its entries that manifest lacks are kept in NAME.~version~.
+// it first, so it never has a mixture of two versions. Its entries that manifest lacks, or that the user has changed, are kept in NAME.~version~.
 func (t *Tree) PublishStaging(name string, manifest Manifest, version exnode.Version) error {
 	stagingName := t.getStagingName(name)
 	formerName := stagingName + ".former"
 	retireFormer := func() error {
-		if err := t.pruneTree(formerName, RootName, func(child string) bool { return manifest[child] }); err != nil || !t.HasEntry(formerName) {
+		if err := t.pruneUnchanged(formerName, func(child string) bool { return manifest[child] }); err != nil || !t.HasEntry(formerName) {
 			return err
 		}
 		return t.renameEntry(formerName, t.FindNumberedName(name, version))
@@ -94,11 +94,6 @@ func (t *Tree) FindNumberedName(name string, version exnode.Version) string {
 			return numbered
 		}
 	}
-}
-
-// PruneSuperseded deletes the entries of formerName that the directory name has too.
-func (t *Tree) PruneSuperseded(formerName, name string) error {
-	return t.pruneTree(formerName, RootName, func(child string) bool { return t.HasEntry(path.Join(name, child)) })
 }
 
 // pruneTree deletes the selected entries at and below top/relativeName, except directories that keep an entry. isSelected takes a name relative to top.

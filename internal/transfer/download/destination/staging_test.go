@@ -37,12 +37,15 @@ func stageVersion(t *testing.T, tree *Tree, content string) Manifest {
 func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
 	root := t.TempDir()
 	t.Cleanup(func() { _, _ = os.Chmod(root+"/output", 0o755), os.Chmod(root+"/output/a", 0o755) })
-	tree, err := OpenTree(root, newTestOptions(t, observingSyncer{observe: func() {
+	options := newTestOptions(t, observingSyncer{observe: func() {
 		first, _ := os.ReadFile(root + "/output/a/file")
 		if second, _ := os.ReadFile(root + "/output/b/file"); string(first) != string(second) {
 			t.Errorf("the output has the versions %q and %q", first, second)
 		}
-	}}))
+	}})
+	options.DeliveryLog = OpenDeliveryLog("")
+	defer options.DeliveryLog.Close()
+	tree, err := OpenTree(root, options)
 	require.NoError(t, err)
 	for _, content := range []string{"first", "second"} {
 		require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, content), 7))

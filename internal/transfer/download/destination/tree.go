@@ -51,6 +51,8 @@ type Options struct {
 	RootMode fs.FileMode
 	// Owner, if set, is part of the hidden names of incomplete entries. Only one process at a time may use it in a directory.
 	Owner string
+	// DeliveryLog, if set, records the files that the tree writes or keeps. Replacing a directory requires it.
+	DeliveryLog *DeliveryLog
 	// OnWarning is told, once for each kind, what the destination did not allow.
 	OnWarning func(message string)
 }

@@ -1,0 +1,90 @@
+package changefeed
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// A path is vacated if a directory has left it and the consumer's copy has stayed. Before anything else
+// arrives at or below that path, the copy is retired, so that it never has entries of two directories.
+
+// maxStoredVacancies bounds a Position, which keeps the latest ones.
+const maxStoredVacancies = 4096
+
+// Vacancy is a vacated path, and the revision at which its directory left.
+type Vacancy struct {
+	Path     Path           `json:"path"`
+	Revision exnode.Version `json:"revision"`
+}
+
+// addVacancy skips a unit, because the delivery of its successor replaces it as a whole.
+func (f *Feed) addVacancy(directory string, revision exnode.Version) {
+	if f.consumer.FindUnit(directory, true) == "" {
+		f.withLock(func() { f.vacancies[directory] = revision })
+	}
+}
+
+// inferVacancy covers the removals that a manager could not name: a copy of a directory that has got its path
+// after a revision is that of a predecessor. Everything in such a directory is delivered anew. The caller holds the mutex.
+func (f *Feed) inferVacancy(directory entry, after exnode.Version) {
+	isInTree := func(tree Path) bool { return exnode.IsWithin(directory.Path, string(tree)) }
+	if directory.linkRevision > after && f.findMoveDestination(directory.Path) == "" && slices.ContainsFunc(f.unnamedRemovals, isInTree) {
+		f.vacancies[directory.Path] = directory.linkRevision
+	}
+}
+
+// findVacancy returns the outermost vacated path at or above entryPath, or "".
+func (f *Feed) findVacancy(entryPath string) (outermost string) {
+	for ; len(f.vacancies) > 0; entryPath = path.Dir(entryPath) {
+		if _, isVacated := f.vacancies[entryPath]; isVacated {
+			outermost = entryPath
+		}
+		if entryPath == f.root {
+			break
+		}
+	}
+	return outermost
+}
+
+// retireVacated must precede each call by which the consumer writes at entryPath.
+func (f *Feed) retireVacated(entryPath string) {
+	if vacated := f.findVacancy(entryPath); vacated != "" {
+		if f.hasItem(func(i *item) bool { return i.isRunning && exnode.IsWithin(string(i.Path), vacated) }) {
+			f.consumer.WaitForDeliveries()
+		}
+		f.consumer.RetireCopy(vacated, vacated, f.vacancies[vacated])
+		f.withLock(func() { f.deleteVacancies(vacated) })
+	}
+}
+
+// deleteVacancies requires the mutex.
+func (f *Feed) deleteVacancies(tree string) {
+	maps.DeleteFunc(f.vacancies, func(vacated string, _ exnode.Version) bool { return exnode.IsWithin(vacated, tree) })
+}
+
+// moveVacancies follows a directory that the consumer has renamed.
+func (f *Feed) moveVacancies(source, destination string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.deleteVacancies(destination)
+	for vacated, revision := range f.vacancies {
+		if exnode.IsWithin(vacated, source) {
+			f.vacancies[listing.ReplaceRoot(vacated, source, destination)] = revision
+			delete(f.vacancies, vacated)
+		}
+	}
+}
+
+// listLatestVacancies requires the mutex.
+func (f *Feed) listLatestVacancies() (latest []Vacancy) {
+	for vacated, revision := range f.vacancies {
+		latest = append(latest, Vacancy{Path(vacated), revision})
+	}
+	slices.SortFunc(latest, func(a, b Vacancy) int { return cmp.Compare(b.Revision, a.Revision) })
+	return latest[:min(len(latest), maxStoredVacancies)]
+}

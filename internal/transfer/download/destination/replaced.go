@@ -1,0 +1,85 @@
+package destination
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// The methods in this file require [Options.DeliveryLog].
+
+// ReplaceDirectory returns the name that an entry has once directoryName, which may be RootName, has become newDirectoryName.
+func ReplaceDirectory(name, directoryName, newDirectoryName string) (newName string, isWithin bool) {
+	relativeName, err := filepath.Rel(directoryName, name)
+	return path.Join(newDirectoryName, relativeName), err == nil && filepath.IsLocal(relativeName)
+}
+
+// RecordName logs that the entry of the root directory which is or contains name belongs to the download.
+func (t *Tree) RecordName(name string) {
+	topName, _, _ := strings.Cut(name, "/")
+	t.options.DeliveryLog.addRecord(newNameRecord(topName))
+}
+
+// RetireEntry renames name to an unused NAME.~replaced-VERSION~, and returns that. No file in it may be open. The root
+// cannot be renamed and may hold anything, so its recorded entries move into a subdirectory .~replaced-VERSION~.
+func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName string, _ error) {
+	const maxStemLength = 255 - len(".~replaced-18446744073709551615~")
+	directory, stem := path.Split(name)
+	if name == RootName {
+		stem = ""
+	}
+	for ; formerName == "" || t.HasEntry(formerName); version++ {
+		formerName = fmt.Sprintf("%s%s.~replaced-%d~", directory, stem[:min(len(stem), maxStemLength)], version)
+	}
+	if name != RootName {
+		return formerName, t.MoveEntry(name, formerName)
+	}
+	children, err := os.ReadDir(t.root.Name())
+	isRecorded := map[deliveryRecord]bool{}
+	for _, child := range children {
+		isRecorded[newNameRecord(child.Name())] = false
+	}
+	t.options.DeliveryLog.markRecorded(isRecorded)
+	for _, child := range children {
+		if isRecorded[newNameRecord(child.Name())] {
+			err = cmp.Or(err, t.MoveEntry(child.Name(), path.Join(formerName, child.Name())))
+		}
+	}
+	return formerName, err
+}
+
+// PruneSuperseded deletes the entries of formerName that the directory name has too, except files that the user has made or changed.
+func (t *Tree) PruneSuperseded(formerName, name string) error {
+	return t.pruneUnchanged(formerName, func(child string) bool { return child == RootName || t.HasEntry(path.Join(name, child)) })
+}
+
+// pruneUnchanged is pruneTree, but keeps each file whose size and modification time no download has given it.
+func (t *Tree) pruneUnchanged(top string, isSelected func(string) bool) error {
+	isRecorded := map[deliveryRecord]bool{}
+	isUnchanged := func(child string) bool {
+		stat, err := t.statEntry(path.Join(top, child))
+		if err != nil || !isSelected(child) {
+			return false
+		} else if hasType(stat, unix.S_IFDIR) {
+			return true
+		}
+		result, isKey := isRecorded[newFileRecord(stat)]
+		if !isKey {
+			isRecorded[newFileRecord(stat)] = false
+		}
+		return result
+	}
+	// The first pass deletes no file. It collects the records to look up.
+	if err := t.pruneTree(top, RootName, isUnchanged); err != nil {
+		return err
+	}
+	t.options.DeliveryLog.markRecorded(isRecorded)
+	return t.pruneTree(top, RootName, isUnchanged)
+}
