@@ -65,7 +65,7 @@ func (n computeNode) newCommand(arguments ...string) *harness.Command {
 func logInOnComputeNode(t *testing.T, c *harness.Cluster, name string, environment ...string) computeNode {
 	node := computeNode{t, harness.NewUser(t, filepath.Join(t.TempDir(), "config.json")), environment}
 	token := c.ForTest(t).MustRun("user", "add", name, "--site", "site-04").Stdout
-	node.newCommand("login", strings.TrimSpace(token)).Run().RequireExitCode(0)
+	node.newCommand("login", "--device", "node", strings.TrimSpace(token)).Run().RequireExitCode(0)
 	return node
 }
 
@@ -134,6 +134,13 @@ func TestHostBehindAFirewall(t *testing.T) {
 			})
 			require.NoError(t, subscriber.Process.Kill())
 			subscriber.Wait()
+
+			c.ForTest(t).MustRun("user", "revoke", verdict, "--device", "node")
+			harness.WaitUntil(t, "a relay refuses the device", func() bool {
+				refusal := node.newCommand("ls", "/").Run().RequireExitCode(1)
+				require.Contains(t, refusal.Stderr, "is revoked")
+				return strings.Contains(refusal.Stderr, "relay")
+			})
 		})
 	}
 

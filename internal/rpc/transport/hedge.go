@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 )
 
@@ -77,6 +78,9 @@ func dialWithFallback(ctx context.Context, delay time.Duration, primary dialFunc
 			return conn, nil
 		case primaryErr = <-primaryFailure:
 		case fallbackErr = <-fallbackFailure:
+			if connect.CodeOf(fallbackErr) == connect.CodeUnauthenticated { // every node would refuse the client too
+				return nil, fallbackErr
+			}
 		}
 	}
 	if errors.Is(fallbackErr, errNoFallback) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
@@ -114,7 +117,11 @@ func (t *tunnel) sendRequest(request *http.Request) error {
 	sentAt := time.Now()
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(t, maxHeaderBytes)), request) //nolint:bodyclose // the body is the tunnel
 	t.roundTrip = time.Since(sentAt)
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && response.StatusCode == http.StatusUnauthorized && request.URL.Path == RelayPath {
+		refusal := struct{ Message string }{Message: response.Status}
+		_ = json.NewDecoder(response.Body).Decode(&refusal) // the status stands if there is no message
+		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("a relay refuses this login: %s", refusal.Message))
+	} else if err == nil && response.StatusCode != http.StatusOK {
 		return fmt.Errorf("CONNECT %s: status %d %s", request.Host, response.StatusCode, http.StatusText(response.StatusCode))
 	}
 	return err

@@ -66,6 +66,8 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 			c.client.learnManagers(response.Header)
 			c.client.followLeader(index, response.Header.Get(transport.LeaderHeader))
 			return response, nil
+		} else if connect.CodeOf(err) == connect.CodeUnauthenticated { // from a relay
+			return nil, err
 		}
 		if move, isMove := errors.AsType[moveError](err); isMove || attemptCtx.Err() != nil {
 			index, moveCount = move.index, moveCount+1
