@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 // Config configures an Engine.
@@ -40,6 +41,7 @@ type Engine struct {
 	catalog *catalog
 	cache   *fetch.SiteCache
 	timeout time.Duration
+	syncer  destination.Syncer
 	buffers *budget.Memory
 	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
 	readerFetches *semaphore.Weighted
@@ -50,7 +52,7 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	engine := &Engine{
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive, cache: newSiteCache(config),
-		buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
+		syncer: destination.DiskSyncer{}, buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
 	}
 	fetchConfig := fetch.Config{Loader: config.Depots, CacheLoader: config.Caches, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {

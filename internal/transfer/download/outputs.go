@@ -1,13 +1,13 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
@@ -35,17 +34,12 @@ const (
 // directory output under a hidden name, starting while the output is still being uploaded.
 type outputFollower struct {
 	mirror
+	spaceState
 	receiver OutputReceiver
 	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
 	prefetched      map[string]*stagedOutput
 	completionBytes *semaphore.Weighted
 	dirty           *dirtyDirectories
-	// isDiskFull makes the follower complete one output at a time until it has caught up. Incomplete outputs
-	// could otherwise fill the disk for good, although each would fit once the user has deleted the previous one.
-	isDiskFull   atomic.Bool
-	startedCount int
-	// oversized has the outputs that were last found larger than the free space.
-	oversized map[string]bool
 }
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
@@ -61,11 +55,8 @@ type stagedOutput struct {
 	usedAt time.Time
 }
 
-// FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends or the directory takes no more
-// data. Of options it uses the patterns and OnNotice.
-func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, isDiskFull bool,
-	receiver OutputReceiver,
-) error {
+// FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends. Of options it uses the patterns and OnNotice.
+func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, receiver OutputReceiver) error {
 	dirty, err := openDirtyDirectories(localDirectory)
 	if err != nil {
 		return err
@@ -78,17 +69,17 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		}
 		f := &outputFollower{
 			receiver: receiver, dirty: dirty,
-			prefetched: map[string]*stagedOutput{}, oversized: map[string]bool{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}},
+			completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
 		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
 		f.onRetired = func(name, formerName string) bool {
 			reportError(dirty.addMoved(name, formerName))
 			return receiver.RenameOutputs(name, formerName) == 0
 		}
-		f.isDiskFull.Store(isDiskFull)
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
-		t.discardsPartial = func(err error) bool { return affectsEveryFile(errors.Join(err, context.Cause(ctx))) }
-		defer f.closePrefetches()
+		t.discardsPartial = affectsEveryFile
+		defer f.stopPrefetchingWithin(remoteRoot)
 		// The tree has the name of a remote root that is a file. A directory is never declared under it.
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
 			return err
@@ -102,14 +93,14 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
 		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
-		startedCount := f.startedCount
+		startedAt := time.Now()
 		status, err := f.pollChanges(ctx, changefeed.MaxPollWait)
 		if err == nil {
-			f.releaseUnsavedPrefetches(status)
+			if status.ActiveUploads+status.InterruptedUploads == 0 { // no upload is left that could save the others
+				f.discardPrefetches(f.feed.IsInBacklog)
+			}
 			f.removeAbandoned()
-		}
-		if err == nil && f.startedCount == startedCount {
-			f.isDiskFull.Store(false)
+			f.resumeConcurrency(startedAt)
 		}
 		if err == nil || ctx.Err() != nil {
 			lastCode = 0
@@ -124,18 +115,14 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// releaseUnsavedPrefetches deletes what was prefetched and never saved, once no upload is left that could save it.
-func (f *outputFollower) releaseUnsavedPrefetches(status changefeed.Status) {
-	if status.ActiveUploads+status.InterruptedUploads > 0 {
-		return
-	}
+func (f *outputFollower) discardPrefetches(isKept func(output string) bool) {
 	for output := range f.pending {
-		if !f.feed.IsInBacklog(output) {
+		if !isKept(output) {
 			f.closePendingFile(output, false)
 		}
 	}
 	for output := range f.prefetched {
-		if !f.feed.IsInBacklog(output) {
+		if !isKept(output) {
 			f.DiscardUnit(output)
 		}
 	}
@@ -228,15 +215,6 @@ func (f *outputFollower) stopPrefetching(isSelected func(*stagedOutput) bool) {
 	}
 }
 
-func (f *outputFollower) closePrefetches() {
-	if f.discardsPartial(nil) {
-		for output := range f.prefetched {
-			f.DiscardUnit(output)
-		}
-	}
-	f.stopPrefetching(func(*stagedOutput) bool { return true })
-}
-
 // openStaging returns a download into the hidden directory of an output. The caller must call finishTree.
 func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 	f.tree.RecordName(f.getLocalName(output))
@@ -248,19 +226,32 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 }
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
-	if (f.isDiskFull.Load() || f.oversized[delivery.Path]) && !f.checkSpace(delivery) {
+	switch wasOversized := f.oversized[delivery.Path]; {
+	case wasOversized && !f.checkSpace(delivery):
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
-		return
+	case wasOversized || f.isDiskFull.Load():
+		f.deliverAlone(ctx, delivery)
+	default:
+		f.startOutput(ctx, delivery, func(err error) {
+			if affectsEveryFile(err) {
+				if f.finishedAt.Store(new(time.Now())); !f.isDiskFull.Swap(true) {
+					f.reportDelay(delivery, err)
+				}
+				err = changefeed.ErrPostponed
+			}
+			f.finishDelivery(ctx, delivery, err)
+		})
 	}
-	if f.startedCount++; f.isDiskFull.Load() {
-		defer f.jobs.Wait()
-	}
+}
+
+// startOutput calls onResult before f.jobs counts the output as finished.
+func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.Delivery, onResult func(error)) {
 	if err := f.dirty.addDirectory(path.Dir(f.getLocalName(delivery.Path))); err != nil {
-		f.finishDelivery(ctx, delivery, err)
+		onResult(err)
 		return
 	}
 	if delivery.Type != exnode.TypeDirectory {
-		f.deliverFile(ctx, delivery.Entry, func(err error) { f.finishDelivery(ctx, delivery, err) })
+		f.deliverFile(ctx, delivery.Entry, onResult)
 		return
 	}
 	prefetched, writerSites := f.prefetched[delivery.Path], f.writerSites
@@ -273,30 +264,19 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 			prefetched.finishTree(true)
 		}
 		err := f.deliverDirectory(ctx, delivery, writerSites)
-		if err != nil && f.discardsPartial(err) {
+		if affectsEveryFile(err) {
 			err = errors.Join(err, f.tree.DiscardStaging(f.getLocalName(delivery.Path)))
 		}
-		f.finishDelivery(ctx, delivery, err)
+		onResult(err)
 	})
 }
 
-// checkSpace reports whether an output fits on the disk without its incomplete copy. One that does not would keep the disk full for the others.
-func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
-	name, requiredBytes := f.getLocalName(delivery.Path), max(delivery.Size, delivery.Tree.Bytes)
-	freeBytes, _, err := platform.GetDiskSpace(f.directory)
-	if err == nil && freeBytes < requiredBytes && !f.oversized[delivery.Path] {
-		f.DiscardUnit(delivery.Path)
-		freeBytes, _, err = platform.GetDiskSpace(f.directory)
-	}
-	if err != nil || freeBytes >= requiredBytes || delivery.Tree.Version <= delivery.After && delivery.Type == exnode.TypeDirectory && f.tree.HasEntry(name) {
-		delete(f.oversized, delivery.Path)
-		return true
-	}
-	if !f.oversized[delivery.Path] {
-		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v: it has %d bytes, and %d are free", delivery.Path, syscall.ENOSPC, requiredBytes, freeBytes))
-	}
-	f.oversized[delivery.Path] = true
-	return false
+func (f *outputFollower) reportDelay(delivery changefeed.Delivery, err error) {
+	f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))
+}
+
+func (f *outputFollower) wasOnlyMoved(delivery changefeed.Delivery) bool {
+	return delivery.Type == exnode.TypeDirectory && delivery.Tree.Version <= delivery.After && f.tree.HasEntry(f.getLocalName(delivery.Path))
 }
 
 func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
@@ -304,34 +284,33 @@ func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed
 	case err == nil:
 		f.receiver.AcceptOutput(delivery, name)
 		return
-	case affectsEveryFile(err):
-		f.abort(err)
-		fallthrough
+	case errors.Is(err, changefeed.ErrPostponed):
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case errors.Is(err, syscall.EISDIR) && f.tree.MoveEntry(name, f.tree.FindNumberedName(name, delivery.Version)) == nil: // an earlier output had the name
 	case errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound: // the feed brings that change
 	default:
-		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))
+		f.reportDelay(delivery, err)
 	}
 	f.feed.FinishDelivery(delivery, err)
 }
 
 func (f *outputFollower) deliverDirectory(ctx context.Context, delivery changefeed.Delivery, writerSites []exnode.Site) error {
-	name := f.getLocalName(delivery.Path)
-	if delivery.Tree.Version <= delivery.After && f.tree.HasEntry(name) { // it has only been moved
+	if f.wasOnlyMoved(delivery) {
 		return nil
 	}
 	staging, err := f.openStaging(delivery.Path)
 	if err != nil {
 		return err
 	}
+	ctx, staging.abort = context.WithCancelCause(ctx)
+	defer staging.abort(nil)
 	manifest, err := f.stageDirectory(ctx, staging, delivery, writerSites)
 	staging.finishTree(false)
-	if err := errors.Join(err, staging.results.toError()); err != nil {
+	if err := cmp.Or(context.Cause(ctx), errors.Join(err, staging.results.toError())); err != nil {
 		return err
 	}
-	return f.tree.PublishStaging(name, manifest, delivery.Tree.Version)
+	return f.tree.PublishStaging(f.getLocalName(delivery.Path), manifest, delivery.Tree.Version)
 }
 
 // stageDirectory starts the download of what the local copy of an output lacks. It fails if the output is no longer that of delivery.
@@ -354,7 +333,7 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 			staging.tree.LinkFrom(f.tree, f.getLocalName(node.Path), name)
 			staging.startFile(ctx, node, writerSites, func(err error) {
 				if staging.results.addError(err); affectsEveryFile(err) {
-					f.abort(err)
+					staging.abort(err)
 				}
 			})
 		}

@@ -2,8 +2,11 @@ package download
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,7 +33,7 @@ func (f *fixture) startSubscriber() (kill func()) {
 	feed, localRoot := changefeed.New(f, "/run", changefeed.Position{}), f.localRoot
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, false, fakeReceiver{feed})
+		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, fakeReceiver{feed})
 	})
 	time.Sleep(time.Second + time.Millisecond) // on the fake clock, this ends between two polls
 	return func() {
@@ -118,5 +121,45 @@ func TestSubscriberKeepsThePartialFilesOfOtherDownloads(t *testing.T) {
 		defer f.startSubscriber()()
 		time.Sleep(2 * prefetchTimeout)
 		f.requireIncompleteCount(1)
+	})
+}
+
+// quotaSyncer refuses each file above a size, as NFS reports an exceeded quota.
+type quotaSyncer struct {
+	destination.DeferredSyncer
+	maxBytes, refusalCount atomic.Int64
+}
+
+func (s *quotaSyncer) Sync(file *os.File) error {
+	if info, err := file.Stat(); err != nil || info.IsDir() || info.Size() <= s.maxBytes.Load() {
+		return err
+	}
+	s.refusalCount.Add(1)
+	return syscall.EDQUOT
+}
+
+func TestOutputsAboveTheQuotaHoldUpNoOther(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		syncer, large, small := &quotaSyncer{}, fetchtest.GenerateData(1, 300), []byte("small")
+		syncer.maxBytes.Store(100)
+		f.engine.syncer = syncer
+		expected := map[string][]byte{"plt0": large, "plt1/data": large, "plt2": large, "plt3/data": small}
+		for name, data := range expected {
+			f.saveFile("/run/"+name, data, 100)
+		}
+		defer f.startSubscriber()()
+		time.Sleep(time.Minute)
+		f.saveFile("/run/plt4", small, 100)
+		time.Sleep(time.Second)
+		names, err := fs.Glob(os.DirFS(f.localRoot), "plt*")
+		require.NoError(t, err)
+		require.Equal(t, []string{"plt3", "plt4"}, names)
+		require.Less(t, syncer.refusalCount.Load(), int64(15), "the attempts back off")
+
+		syncer.maxBytes.Store(300)
+		time.Sleep(2 * time.Minute)
+		for name := range expected {
+			require.FileExists(t, f.localRoot+"/"+name)
+		}
 	})
 }

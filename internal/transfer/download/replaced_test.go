@@ -70,7 +70,7 @@ func (f *scriptFixture) subscribeDuring(script string, position changefeed.Posit
 	feed := changefeed.New(f.files, "/run", position)
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, Options{Include: includes, Exclude: []string{"*.old"}}, false, fakeReceiver{feed})
+		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, Options{Include: includes, Exclude: []string{"*.old"}}, fakeReceiver{feed})
 	})
 	f.runScript(script)
 	cancel()

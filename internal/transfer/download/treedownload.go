@@ -30,7 +30,7 @@ type pipeline struct {
 	batcher *batcher
 	options Options
 	slots   fileSlots
-	abort   context.CancelCauseFunc
+	syncer  destination.Syncer
 	// discardsPartial reports whether to delete what a download has written before it failed.
 	discardsPartial func(error) bool
 
@@ -43,6 +43,7 @@ type treeDownload struct {
 	selection
 	remoteRoot, localPath string
 	results               *resultCollector
+	abort                 context.CancelCauseFunc
 
 	// owner and deliveryLog are as in [destination.Options].
 	owner       string
@@ -69,9 +70,9 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &treeDownload{
-		pipeline:  &pipeline{catalog: e.catalog, abort: abort, options: options, slots: newFileSlots(), discardsPartial: func(error) bool { return false }},
+		pipeline:  &pipeline{catalog: e.catalog, syncer: e.syncer, options: options, slots: newFileSlots(), discardsPartial: func(error) bool { return false }},
 		selection: selection, remoteRoot: remoteRoot, localPath: localPath, results: newResultCollector(options.OnProgress, options.OnNotice),
-		pending: map[string]*pendingFile{},
+		pending: map[string]*pendingFile{}, abort: abort,
 	}
 	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.results.reportNotice(FormatWaitNotice(reason)) })
 	t.batcher = startBatcher(ctx, e)
@@ -157,7 +158,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	}
 	directory := t.localPath
 	t.rootName = destination.RootName
-	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice}
+	options := destination.Options{Syncer: t.syncer, RootMode: fs.ModePerm, Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err

@@ -53,6 +53,7 @@ type store struct {
 	localDirectory, stateDirectory string
 	definition                     definition
 	lock                           *flock.Flock
+	hasReserve                     bool
 }
 
 func openStore(config Config) (*store, progress, error) {
@@ -112,20 +113,24 @@ func (s *store) writeNext(next progress) error {
 		return err
 	}
 	if err = writeSynced(s.getPositionPath()+".next", data); err != nil && os.Remove(s.stateDirectory+"/reserve") == nil {
+		s.hasReserve = false
 		return writeSynced(s.getPositionPath()+".next", data)
 	}
 	return err
 }
 
 func (s *store) commitNext() error {
+	defer s.reserveSpace()
 	return cmp.Or(os.Rename(s.getPositionPath()+".next", s.getPositionPath()), syncPath(s.stateDirectory))
 }
 
 // reserveSpace writes random bytes, which no file system compresses. If the disk is full, the downloads report it.
 func (s *store) reserveSpace() {
-	data := make([]byte, reserveBytes)
-	rand.Read(data)
-	_ = writeSynced(s.stateDirectory+"/reserve", data)
+	if !s.hasReserve {
+		data := make([]byte, reserveBytes)
+		rand.Read(data)
+		s.hasReserve = writeSynced(s.stateDirectory+"/reserve", data) == nil
+	}
 }
 
 // syncParents makes local names durable. It skips a directory that the user has deleted, or that may not be listed.

@@ -56,7 +56,6 @@ type subscription struct {
 	feed                   *changefeed.Feed
 	saveDue, processingDue chan struct{}
 	deliveryCount          atomic.Int64
-	hasFilledDisk          bool
 
 	mutex sync.Mutex // guards the fields below, and makes them change together with the feed's position
 	// An output passes through these two queues of local names.
@@ -73,6 +72,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.close()
+	store.reserveSpace()
 	s := &subscription{
 		Config: config, store: store, feed: changefeed.New(config.Files, config.RemoteRoot, stored.Position), unprocessed: stored.Unprocessed,
 		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1),
@@ -111,10 +111,8 @@ func (s *subscription) deliverOutputs(ctx context.Context) error {
 		}
 	}
 	wait.Notify(s.saveDue)
-	s.store.reserveSpace()
-	defer func() { s.hasFilledDisk = true }() // nothing else ends FollowOutputs early
 	options := download.Options{Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames), OnNotice: s.OnNotice}
-	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s.hasFilledDisk, s)
+	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s)
 }
 
 func (s *subscription) AcceptOutput(delivery changefeed.Delivery, localName string) {
