@@ -51,9 +51,8 @@ type Consumer interface {
 	WaitForDeliveries()
 	// MoveCopy reports whether the copy now has at the destination exactly what it had at the source.
 	MoveCopy(Move) bool
-	// RetireCopy must free path, whose directory left it at version. What arrives at successorPath supersedes
-	// its entries. No delivery is running below path.
-	RetireCopy(path, successorPath string, version exnode.Version)
+	// RetireCopy must free path for the successor of the directory that left it at version. No delivery is running below path.
+	RetireCopy(path string, version exnode.Version)
 	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
 	DiscardUnit(path string)
 	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.
@@ -67,6 +66,9 @@ type Move struct {
 	Source, Destination string
 	Revision            exnode.Version
 	IsDirectory         bool
+	// IsOutdated means that the copy must not get the new name. That of a file may hold an older
+	// content, and that of a merged directory may hold entries that were removed before.
+	IsOutdated bool
 	// MayBeRepeated means that a killed process may have made the move already, so the copy of Destination must not be replaced.
 	MayBeRepeated bool
 }

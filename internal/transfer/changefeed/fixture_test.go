@@ -135,14 +135,16 @@ func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	f.feed.FinishDelivery(delivery, err)
 }
 
-func (f *fixture) RetireCopy(directory, _ string, _ exnode.Version) {
+func (f *fixture) RetireCopy(directory string, _ exnode.Version) {
 	maps.DeleteFunc(f.copies, func(copyPath string, _ exnode.ContentID) bool { return exnode.IsWithin(copyPath, directory) })
 }
 
 func (f *fixture) MoveCopy(move Move) bool {
 	source, destination, isDirectory := move.Source, move.Destination, move.IsDirectory
-	if isDirectory && !move.MayBeRepeated {
-		f.RetireCopy(destination, destination, move.Revision)
+	if move.IsOutdated {
+		return false
+	} else if isDirectory && !move.MayBeRepeated {
+		f.RetireCopy(destination, move.Revision)
 	}
 	for copyPath := range f.copies {
 		if isDirectory && exnode.IsWithin(copyPath, destination) { // as rename(2) refuses

@@ -26,10 +26,6 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 			continue
-		case removal.GetIsMerge(): // the copy may have entries that were removed before, so the destination's are downloaded
-			f.takeItems(source, true)
-			f.consumer.RetireCopy(source, f.decodePath(removal.GetDestination()), exnode.Version(removal.GetRevision()))
-			continue
 		case len(removal.GetDestination()) > 0:
 			if f.followMove(source, removal, isIncomplete) {
 				continue
@@ -93,10 +89,10 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool) bool {
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
 	f.retireVacated(path.Dir(destination))
-	// The copy of a file may hold an older content, and a vacated path holds another directory. Neither may get the new name.
-	isOutdated := !isDirectory && (isIncomplete || f.backlog[source] != nil) || f.findVacancy(source) != ""
-	isMoved := !isOutdated && f.consumer.IsRequired(destination, isDirectory) &&
-		f.consumer.MoveCopy(Move{Source: source, Destination: destination, IsDirectory: isDirectory, Revision: revision, MayBeRepeated: !f.hasPolled})
+	isMoved := f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
+		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory, MayBeRepeated: !f.hasPolled,
+		IsOutdated: removal.GetIsMerge() || !isDirectory && (isIncomplete || f.backlog[source] != nil),
+	})
 	undelivered := f.takeItems(source, isDirectory)
 	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
 		f.moveVacancies(source, destination)

@@ -57,7 +57,7 @@ func (f *Feed) retireVacated(entryPath string) {
 		if f.hasItem(func(i *item) bool { return i.isRunning && exnode.IsWithin(string(i.Path), vacated) }) {
 			f.consumer.WaitForDeliveries()
 		}
-		f.consumer.RetireCopy(vacated, vacated, f.vacancies[vacated])
+		f.consumer.RetireCopy(vacated, f.vacancies[vacated])
 		f.withLock(func() { f.deleteVacancies(vacated) })
 	}
 }

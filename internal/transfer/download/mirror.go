@@ -94,17 +94,19 @@ func (m *mirror) closePendingWithin(tree string) {
 	}
 }
 
-// MoveCopy needs no error: after a failure, the destination is downloaded like any new entry.
+// MoveCopy retires a copy that it cannot rename. The destination is then downloaded like any new entry.
 func (m *mirror) MoveCopy(move changefeed.Move) bool {
 	m.closePendingWithin(move.Source)
-	sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination)
-	if m.tree == nil {
-		return false
-	} else if move.IsDirectory && !move.MayBeRepeated && m.tree.HasEntry(sourceName) {
-		m.consumer.RetireCopy(move.Destination, move.Destination, move.Revision)
+	if sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination); m.tree != nil && !move.IsOutdated {
+		if move.IsDirectory && !move.MayBeRepeated && m.tree.HasEntry(sourceName) {
+			m.consumer.RetireCopy(move.Destination, move.Revision)
+		}
+		if m.tree.RecordName(destinationName); m.tree.MoveEntry(sourceName, destinationName) == nil {
+			return true
+		}
 	}
-	m.tree.RecordName(destinationName)
-	return m.tree.MoveEntry(sourceName, destinationName) == nil
+	_ = m.retireEntry(move.Source, move.Destination, move.Revision) // the copy then stays, like that of a removed entry
+	return false
 }
 
 func (m *mirror) ReportUnreadable(err error) {

@@ -355,9 +355,9 @@ func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
 	return f.dirty.addMoved(f.getLocalName(move.Source), f.getLocalName(move.Destination)) == nil && f.mirror.MoveCopy(move)
 }
 
-func (f *outputFollower) RetireCopy(remotePath, successorPath string, version exnode.Version) {
+func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) {
 	f.stopPrefetchingWithin(remotePath)
-	f.mirror.RetireCopy(remotePath, successorPath, version)
+	f.mirror.RetireCopy(remotePath, version)
 }
 
 func (f *outputFollower) stopPrefetchingWithin(tree string) {

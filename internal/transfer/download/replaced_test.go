@@ -174,3 +174,21 @@ func TestSubscriberInfersAReplacementThatNoManagerNames(t *testing.T) {
 		f.requireEntries("out/both out/second out.~replaced-N~/first new/both new/second")
 	})
 }
+
+func TestSubscriberCatchesUpWithRenames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring(twoDirectoriesScript+"put /run/log.tmp", changefeed.Position{})
+		f.runScript("rm /run/out; mv /run/new /run/out; put /run/log.tmp; mv /run/log.tmp /run/log")
+		f.subscribeDuring("wait", position)
+		f.requireEntries("log out/both out/second out.~replaced-N~/first")
+	})
+}
+
+func TestMergeOutOfAnOutputLeavesItsCopyWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		f.subscribeDuring("put /run/out/part/a /run/rest/b; mv /run/out/part /run/rest", changefeed.Position{}, "out")
+		f.requireEntries("out/part/a")
+	})
+}

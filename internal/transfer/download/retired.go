@@ -1,37 +1,43 @@
 package download
 
 import (
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
-// retiredCopy is the copy of a directory that has been replaced or merged. It loses the entries that its successor gets.
+// retiredCopy is the copy of an entry that has been replaced, merged or moved. It loses the entries that arrive at its former name or at successorName.
 type retiredCopy struct {
-	successorName       string
+	name, successorName string
 	retiredAt, prunedAt time.Time
 }
 
-// RetireCopy moves a copy to a name that the catalog never gives.
-func (m *mirror) RetireCopy(remotePath, successorPath string, version exnode.Version) {
+func (m *mirror) RetireCopy(remotePath string, version exnode.Version) {
+	m.reportError(m.retireEntry(remotePath, remotePath, version))
+}
+
+// retireEntry moves a copy to a name that the catalog never gives. What arrives at successorPath supersedes its entries.
+func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Version) error {
 	m.closePendingWithin(remotePath)
 	name, successorName := m.getLocalName(remotePath), m.getLocalName(successorPath)
 	if remotePath == m.remoteRoot {
 		name, successorName = destination.RootName, destination.RootName
 	}
 	if m.tree == nil || !m.tree.HasEntry(name) {
-		return
+		return nil
 	}
 	for formerName, retired := range m.retired {
 		if retired.successorName == name {
-			m.pruneCopy(formerName, true)
+			m.pruneCopy(formerName, retired.name == name)
 		}
 	}
 	formerName, err := m.tree.RetireEntry(name, version)
-	if m.reportError(err); m.onRetired(name, formerName) {
-		m.retired[formerName] = &retiredCopy{successorName: successorName, retiredAt: time.Now(), prunedAt: time.Now()}
+	if m.onRetired(name, formerName) {
+		m.retired[formerName] = &retiredCopy{name: name, successorName: successorName, retiredAt: time.Now(), prunedAt: time.Now()}
 	}
+	return err
 }
 
 // pruneDueCopies doubles the interval each time while uploads may still add to a successor, because pruning reads the whole copy.
@@ -45,7 +51,9 @@ func (m *mirror) pruneDueCopies(hasActiveUploads bool) {
 
 func (m *mirror) pruneCopy(formerName string, isFinal bool) {
 	retired := m.retired[formerName]
-	m.reportError(m.tree.PruneSuperseded(formerName, retired.successorName))
+	for _, name := range slices.Compact([]string{retired.name, retired.successorName}) {
+		m.reportError(m.tree.PruneSuperseded(formerName, name))
+	}
 	if retired.prunedAt = time.Now(); isFinal || !m.tree.HasEntry(formerName) {
 		delete(m.retired, formerName)
 	}

@@ -57,7 +57,8 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 
 // PruneSuperseded deletes the entries of formerName that the directory name has too, except files that the user has made or changed.
 func (t *Tree) PruneSuperseded(formerName, name string) error {
-	return t.pruneUnchanged(formerName, func(child string) bool { return child == RootName || t.HasEntry(path.Join(name, child)) })
+	_, isDirectory := t.statDirectory(formerName)
+	return t.pruneUnchanged(formerName, func(child string) bool { return isDirectory && child == RootName || t.HasEntry(path.Join(name, child)) })
 }
 
 // pruneUnchanged is pruneTree, but keeps each file whose size and modification time no download has given it.
