@@ -92,9 +92,8 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// SelectFastestManager times a read at each manager, and sends later requests to the fastest. It helps a program
-// that makes many requests in sequence, far from the managers. A change of leader can outdate the choice.
-func (c *Client) SelectFastestManager(ctx context.Context) { c.managers.SelectFastest(ctx) }
+// SelectFastestManager does nothing, because every client moves from a distant follower to the leader by itself.
+func (*Client) SelectFastestManager(context.Context) {}
 
 // Close releases the client's connections.
 func (c *Client) Close() error {

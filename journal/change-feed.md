@@ -59,6 +59,9 @@ Identical content now keeps its link revision.
 | An output changes | Hide it during the update, perhaps for days. Move the changed files in one by one: built first, but readers and crashes saw some of each version, and removed files stayed | Stage the whole version, with hard links to the unchanged files, and swap the directories by two renames, since NFS has no atomic exchange. What only the old one has is kept beside it |
 | The disk fills | Keep every partial file | Discard them once, and then deliver one output at a time. Otherwise several halves can fill a disk on which `--exec` deletes each whole output |
 
+A full disk once restarted all deliveries. A quota does not show in `statfs`, so each restart began with the same oversized output, and no later one arrived. Now only that output fails.
+Probing with `fallocate` was rejected, because each probe would use up the quota of the user's other programs.
+
 These were decided by argument, not measured. The first pages of up to 16 listings were once requested together. That was removed when uploads began to
 send each directory's mode before its files, so that a new directory needs no listing.
 

@@ -40,7 +40,7 @@ starts after the call does. `bench/read -tools` counts the reads, and found thes
 | Cause | Change | Its own effect, 40 files at 80 ms |
 |---|---|---|
 | `ls -l` asked each file for its ACL, by name. The kernel turned the mount's `ENOSYS` into "this file has none" | `ENOTSUP`, after which `ls` 9.1 stops asking | 96 reads to 55, with assumed directories |
-| A site without a manager used a random one. A read takes three round trips at a follower, and two at the leader | The mount times `/readyz` at each manager | About 250 ms a read to 167 ms, unless the random choice was the leader |
+| A site without a manager used a random one. A read takes three round trips at a follower, and two at the leader | The mount timed `/readyz` at each manager, until every client came to [move to the leader](round-trips.md) | About 250 ms a read to 167 ms, unless the random choice was the leader |
 | With `--name-cache`, each small file still cost a read for its extent | One listing brings the extents of the files that follow | `tar`: 48 reads to 12 |
 
 The kernel also kept each directory's name for 1 s. That was **wrong**: after `depotfs rm -r d`, `stat` and `ls` of `d` succeeded.

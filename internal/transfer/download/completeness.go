@@ -10,43 +10,27 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// addTree downloads the remote root as it is now. It delivers all that it can, and then fails if
-// something that the filter selects is unreadable, or is unfinished and allowsUnfinished is not set.
-func (e *Engine) addTree(ctx context.Context, t *treeDownload, allowsUnfinished bool) error {
+// addTree downloads the entries of a listing or of a portable exNode. It delivers all that it can, and then
+// fails if something that the filter selects is unreadable, or is unfinished without Options.Partial.
+func (e *Engine) addTree(ctx context.Context, t *treeDownload, nodes iter.Seq2[exnode.ExNode, error]) error {
 	var unfinished exnode.UnfinishedError
-	err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
-		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, t.GetPatterns(), true) {
-			if len(node.Tree.Unfinished) > 0 && !allowsUnfinished && t.requiresFile(node.File) {
-				unfinished.AddDirectory(node.File)
-			}
-			if node.Unreadable {
-				if t.requiresFile(node.File) {
-					t.results.addError(listing.NewUnreadableError(node.File))
-				}
-				continue
-			}
-			if !yield(node, err) {
-				return
-			}
+	for node, err := range nodes {
+		if err = errors.Join(err, ctx.Err()); err == nil && !node.Unreadable {
+			err = t.openDestination(node.File)
 		}
-	})
-	if err == nil {
-		err = e.restartSuperseded(ctx, t)
-	}
-	return errors.Join(err, listing.WrapUnfinished(unfinished))
-}
-
-// listForExport ends with an error at an unreadable entry, because an export has no way to record one.
-func (e *Engine) listForExport(ctx context.Context, root string, unfinished *exnode.UnfinishedError) iter.Seq2[exnode.ExNode, error] {
-	return func(yield func(exnode.ExNode, error) bool) {
-		e.catalog.listTree(ctx, root, listing.Options{}, true)(func(node exnode.ExNode, err error) bool {
+		if len(node.Tree.Unfinished) > 0 && !t.options.Partial && t.requiresFile(node.File) {
 			unfinished.AddDirectory(node.File)
-			if node.Unreadable {
-				err = listing.NewUnreadableError(node.File)
-			}
-			return yield(node, err)
-		})
+		}
+		switch {
+		case err != nil:
+			return errors.Join(err, listing.WrapUnfinished(unfinished))
+		case !node.Unreadable:
+			t.addEntry(ctx, node)
+		case t.requiresFile(node.File):
+			t.results.addError(listing.NewUnreadableError(node.File))
+		}
 	}
+	return errors.Join(e.restartSuperseded(ctx, t), listing.WrapUnfinished(unfinished))
 }
 
 // getLocalMode keeps a shared, sticky directory, such as an implicitly created parent, from being writable by every user of the reader's machine.

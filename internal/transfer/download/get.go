@@ -86,7 +86,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 			}
 		})
 
-		return e.addTree(ctx, t, options.Partial)
+		return e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, t.GetPatterns(), true))
 	})
 }
 
@@ -122,16 +122,7 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 	}
 	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		t.countTotals(portable.ExNodes())
-		var unfinished exnode.UnfinishedError
-		err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
-			portable.ExNodes()(func(node exnode.ExNode, err error) bool {
-				if len(node.Tree.Unfinished) > 0 && !options.Partial && t.requiresFile(node.File) {
-					unfinished.AddDirectory(node.File)
-				}
-				return yield(node, err)
-			})
-		})
-		return errors.Join(err, listing.WrapUnfinished(unfinished))
+		return e.addTree(ctx, t, portable.ExNodes())
 	})
 }
 
@@ -141,8 +132,10 @@ func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.Por
 	var result Result
 	var unfinished exnode.UnfinishedError
 	err := exnode.WritePortable(output, header, func(yield func(exnode.ExNode, error) bool) {
-		e.listForExport(ctx, header.Root, &unfinished)(func(node exnode.ExNode, err error) bool {
-			if node.Type == exnode.TypeFile {
+		e.catalog.listTree(ctx, header.Root, listing.Options{}, true)(func(node exnode.ExNode, err error) bool {
+			if unfinished.AddDirectory(node.File); node.Unreadable { // an export has no way to record that
+				err = listing.NewUnreadableError(node.File)
+			} else if node.Type == exnode.TypeFile {
 				result.Files++
 				result.Bytes += node.Size
 			}

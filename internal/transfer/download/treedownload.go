@@ -105,19 +105,6 @@ func (t *treeDownload) finishTree(keepsPending bool) {
 	}
 }
 
-func (t *treeDownload) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
-	for node, err := range nodes {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		if err := t.openDestination(node.File); err != nil {
-			return err
-		}
-		t.addEntry(ctx, node)
-	}
-	return nil
-}
-
 // addEntry starts the download of one entry, if the filter selects it.
 func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 	if t.options.OnDryRun != nil {

@@ -11,6 +11,8 @@ const (
 	// maxNearRoundTrip is the distance up to which a follower serves a client as fast as the leader
 	// would: it saves the round trip that it adds. Its clients stay, which spreads the load.
 	maxNearRoundTrip = 10 * time.Millisecond
+	// firstProbeTimeout covers the handshakes of a new connection as well.
+	firstProbeTimeout = 3 * time.Second
 	// avoidanceDuration is how long a manager that has failed is not chosen for being the leader or at the client's site.
 	avoidanceDuration = 2 * time.Minute
 )
@@ -72,12 +74,12 @@ func (c *Client) followLeader(index int, leaderAddress string) {
 	}
 	leader := c.listEndpoints()[leaderIndex]
 	c.distantLeader.Store(leader)
-	if leaderIndex == index || leader.isAvoided() || c.isSelectedByLatency.Load() || !c.isMoving.CompareAndSwap(false, true) {
+	if leaderIndex == index || leader.isAvoided() || !c.isMoving.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		defer c.isMoving.Store(false)
-		if leader.sendProbe(leader.lifetime, selectionProbeTimeout) == ready {
+		if leader.sendProbe(leader.lifetime, firstProbeTimeout) == ready {
 			c.preferred.CompareAndSwap(int64(index), int64(leaderIndex))
 		} else if leader.lifetime.Err() == nil {
 			leader.recordFailure()

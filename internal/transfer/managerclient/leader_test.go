@@ -34,7 +34,7 @@ func requireLatencies(t *testing.T, client *Client, expectedLatencies ...time.Du
 		_, elapsed, err := timeCall(t, client)
 		require.NoError(t, err)
 		require.Equal(t, expected, elapsed)
-		time.Sleep(2 * selectionProbeTimeout)
+		time.Sleep(2 * firstProbeTimeout)
 	}
 }
 
@@ -73,4 +73,8 @@ func TestUnreachableLeaderDelaysOneProcessAndIsTriedAgainLater(t *testing.T) {
 		time.Sleep(avoidanceDuration)
 		runProcess(newDistantManager(leaderLatency), leaderLatency)
 	})
+}
+
+func newDistantManager(latency time.Duration) *fakeManager {
+	return &fakeManager{status: http.StatusOK, probeDelay: latency, callDelay: latency}
 }

@@ -1,7 +1,6 @@
 // Package managerclient sends unary RPCs to whichever manager can answer.
 //
-// A call starts at the manager that answered last, at the leader if that manager is
-// a distant follower, or at the one that [Client.SelectFastest] has chosen since.
+// A call starts at the manager that answered last, or at the leader if that manager is a distant follower.
 // It moves to another when that one fails, or when another answers a readiness probe
 // much sooner. It is never at two managers at once, so a slow group receives no more
 // requests than a fast one. Every manager RPC is safe to repeat.
@@ -58,9 +57,8 @@ type Client struct {
 
 	reportedAt atomic.Pointer[time.Time] // of the last wait
 
-	distantLeader       atomic.Pointer[endpoint] // as named by the last distant manager that answered
-	isMoving            atomic.Bool              // a connection to the leader is being opened
-	isSelectedByLatency atomic.Bool              // SelectFastest has been called
+	distantLeader atomic.Pointer[endpoint] // as named by the last distant manager that answered
+	isMoving      atomic.Bool              // a connection to the leader is being opened
 }
 
 // New returns a client that prefers a manager at site. A call that no manager

@@ -39,7 +39,7 @@ func (c *Client) FollowMembership(onGrowth func([]Manager)) {
 func (c *Client) pollMembership() {
 	firstIndex, endpoints := int(c.preferred.Load()), c.listEndpoints()
 	for offset := 0; offset < len(endpoints) && !c.membership.hasNewReply.Swap(false); offset++ {
-		ctx, cancel := context.WithTimeout(c.lifetime, selectionProbeTimeout)
+		ctx, cancel := context.WithTimeout(c.lifetime, firstProbeTimeout)
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "/healthz", nil) // the arguments are valid
 		if response, err := endpoints[(firstIndex+offset)%len(endpoints)].sendRequest(ctx, request, nil, false); err == nil {
 			c.learnManagers(response.Header)

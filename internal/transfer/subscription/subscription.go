@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,7 +54,6 @@ type subscription struct {
 	store                  *store
 	feed                   *changefeed.Feed
 	saveDue, processingDue chan struct{}
-	deliveryCount          atomic.Int64
 
 	mutex sync.Mutex // guards the fields below, and makes them change together with the feed's position
 	// An output passes through these two queues of local names.
@@ -91,11 +89,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (s *subscription) retryUntilCancelled(ctx context.Context, label string, run func(context.Context) error) error {
 	for failureCount := 0; ; failureCount++ {
-		deliveryCount := s.deliveryCount.Load()
 		err := run(ctx)
-		if s.deliveryCount.Load() > deliveryCount {
-			failureCount = 0
-		}
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -119,7 +113,6 @@ func (s *subscription) AcceptOutput(delivery changefeed.Delivery, localName stri
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.feed.FinishDelivery(delivery, nil)
-	s.deliveryCount.Add(1)
 	s.unannounced = append(s.unannounced, changefeed.Path(localName))
 	wait.Notify(s.saveDue)
 }

@@ -41,15 +41,8 @@ func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
 	names, err := directory.Readdirnames(-1)
 	for _, name := range names {
 		if match := incompletePattern.FindStringSubmatch(name); match != nil && match[2]+match[3] == t.getOwnerTag() && !keptPrefixes[match[1]] {
-			err = cmp.Or(err, t.removeIncomplete(path.Join(directoryName, name)))
+			err = cmp.Or(err, t.removeTree(path.Join(directoryName, name)))
 		}
 	}
 	return err
-}
-
-func (t *Tree) removeIncomplete(name string) error {
-	if _, isDirectory := t.statDirectory(name); isDirectory {
-		return t.pruneTree(name, RootName, func(string) bool { return true })
-	}
-	return t.withParent(name, func(hidden entry) error { return t.changeParent(hidden, hidden.remove) })
 }

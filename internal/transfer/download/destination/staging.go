@@ -58,8 +58,10 @@ func (t *Tree) LinkFrom(source *Tree, sourceName, name string) {
 }
 
 // DiscardStaging deletes the staging directory of name, if there is one.
-func (t *Tree) DiscardStaging(name string) error {
-	return t.pruneTree(t.getStagingName(name), RootName, func(string) bool { return true })
+func (t *Tree) DiscardStaging(name string) error { return t.removeTree(t.getStagingName(name)) }
+
+func (t *Tree) removeTree(name string) error {
+	return t.pruneTree(name, RootName, func(string) bool { return true })
 }
 
 // PublishStaging gives a finished staging directory its name, with exactly the entries of manifest. What had the name leaves
@@ -114,7 +116,7 @@ func (t *Tree) pruneTree(top, relativeName string, isSelected func(string) bool)
 	case hasType(stat, unix.S_IFDIR):
 		return t.withParent(name, func(target entry) error { return t.changeParent(target, target.removeDirectory) })
 	default:
-		return t.withParent(name, entry.remove)
+		return t.withParent(name, func(target entry) error { return t.changeParent(target, target.remove) })
 	}
 }
 
