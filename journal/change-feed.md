@@ -76,7 +76,12 @@ files, the copy had entries of both directories, with exit 0. Pruning also delet
 | Has the user changed a file? | Comparing mtime with ctime or the birth time: `cp -p` defeats it, and NFS has no birth time. Keeping every old file: a rolling checkpoint fills the disk | A log of 8-byte digests of size and mtime, read only at a replacement |
 | A merge | Merging the local directories: built first, and its test showed that it carries removed files into the destination | The source's copy is retired, and the destination's new entries are downloaded |
 
-A killed subscription repeats its last poll, when the source of a rename may hold the next version already. So its first poll renames onto no existing copy.
+`TestCopyIsExactAfterRandomChangesOfDirectories` then failed in 6 of 300 seeds, from two wrong guesses:
+
+| Guess | Counterexample | Correction |
+|---|---|---|
+| A killed subscription may repeat a rename, if its destination is unused | The source had the next version already | The revision of a move is synced before the rename |
+| A rename can be followed beside removals that no manager names | The source held a removed directory; or the destination's new parent was retired afterwards, with the moved files | The source is retired, and the destination is downloaded |
 
 ## Abandoned partial files
 

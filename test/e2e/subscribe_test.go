@@ -100,6 +100,7 @@ func TestSubscribe(t *testing.T) {
 			"dead upload": testSubscriptionOutlastsDeadUpload,
 			"omissions":   testSubscriptionReportsOmissions,
 			"exec":        testProgramRunsAtLeastOnce,
+			"replaced":    testProgramGetsOutputsOfAReplacedRun,
 			"follower":    testFollowerRepeatsRename,
 			"watched run": testSubscriptionToWatchedRun,
 			"refusals":    testSubscriptionRefusals,
@@ -233,6 +234,21 @@ func testProgramRunsAtLeastOnce(t *testing.T, user harness.User) {
 	s.waitForNotice("later: exit status 3")
 	require.Equal(t, 2, strings.Count(s.readLog("stderr"), "1 "+s.localDirectory+"/"+name+"\n"))
 	require.Len(t, s.listDelivered(), 2)
+}
+
+func testProgramGetsOutputsOfAReplacedRun(t *testing.T, user harness.User) {
+	program := t.TempDir() + "/program"
+	require.NoError(t, os.WriteFile(program, []byte("#!/bin/sh\nwhile [ -e \"$0.pause\" ]; do sleep 0.05; done\ncat \"$1\"\n"), 0o755))
+	require.NoError(t, os.WriteFile(program+".pause", nil, 0o644))
+	putText(user, "/replaced/run/output", "first run\n").RequireExitCode(0)
+	s := startSubscriber(t, user, "/replaced", "--exec", program)
+	s.requireDelivered("run/output")
+	user.MustRun("rm", "-r", "/replaced/run")
+	putText(user, "/replaced/run/output", "second run\n").RequireExitCode(0)
+	s.requireDelivered("run/output", "run/output")
+	require.NoError(t, os.Remove(program+".pause"))
+	s.waitForNotice("first run")
+	s.waitForNotice("second run")
 }
 
 func testSubscriptionRefusals(t *testing.T, user harness.User) {

@@ -67,10 +67,8 @@ type Move struct {
 	Revision            exnode.Version
 	IsDirectory         bool
 	// IsOutdated means that the copy must not get the new name. That of a file may hold an older
-	// content, and that of a merged directory may hold entries that were removed before.
+	// content, and that of a directory may hold entries that were removed before.
 	IsOutdated bool
-	// MayBeRepeated means that a killed process may have made the move already, so the copy of Destination must not be replaced.
-	MayBeRepeated bool
 }
 
 // Feed follows one tree. One goroutine calls Poll, and any may call the other methods.

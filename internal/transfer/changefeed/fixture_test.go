@@ -143,7 +143,7 @@ func (f *fixture) MoveCopy(move Move) bool {
 	source, destination, isDirectory := move.Source, move.Destination, move.IsDirectory
 	if move.IsOutdated {
 		return false
-	} else if isDirectory && !move.MayBeRepeated {
+	} else if isDirectory {
 		f.RetireCopy(destination, move.Revision)
 	}
 	for copyPath := range f.copies {

@@ -20,7 +20,7 @@ type followedMove struct {
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
 func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	clear(f.moves)
-	f.withLock(func() { f.unnamedRemovals = nil })
+	f.setUnnamedRemovals(removals)
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
 		switch {
@@ -31,10 +31,7 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 				continue
 			}
 		case removal.GetIsApproximate():
-			f.withLock(func() {
-				f.scheduleRechecks(source)
-				f.unnamedRemovals = slices.Compact(append(f.unnamedRemovals, Path(source)))
-			})
+			f.withLock(func() { f.scheduleRechecks(source) })
 			if isIncomplete {
 				f.consumer.ReportLoss(source, true)
 			}
@@ -90,8 +87,9 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool)
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
 	f.retireVacated(path.Dir(destination))
 	isMoved := f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
-		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory, MayBeRepeated: !f.hasPolled,
-		IsOutdated: removal.GetIsMerge() || !isDirectory && (isIncomplete || f.backlog[source] != nil),
+		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory,
+		IsOutdated: removal.GetIsMerge() || f.overlapsUnnamedRemoval(source) || f.overlapsUnnamedRemoval(destination) ||
+			!isDirectory && (isIncomplete || f.backlog[source] != nil),
 	})
 	undelivered := f.takeItems(source, isDirectory)
 	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
@@ -110,21 +108,15 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool)
 	return true
 }
 
-// findMoveDestination returns the innermost key of f.moves at or above entryPath, or "".
-func (f *Feed) findMoveDestination(entryPath string) string {
-	for ; len(f.moves) > 0 && entryPath != f.root; entryPath = path.Dir(entryPath) {
-		if _, found := f.moves[entryPath]; found {
-			return entryPath
-		}
-	}
-	return ""
-}
-
 // wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
 func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
-	destination := f.findMoveDestination(e.Path)
-	m, found := f.moves[destination]
-	return found && m.revision == e.linkRevision && m.after == after && f.consumer.FindUnit(listing.ReplaceRoot(e.Path, destination, m.source), e.isDirectory()) != ""
+	for ancestor := e.Path; len(f.moves) > 0 && ancestor != f.root; ancestor = path.Dir(ancestor) {
+		if m, found := f.moves[ancestor]; found {
+			return m.revision == e.linkRevision && m.after == after &&
+				f.consumer.FindUnit(listing.ReplaceRoot(e.Path, ancestor, m.source), e.isDirectory()) != ""
+		}
+	}
+	return false
 }
 
 // takeItems takes a removed entry and its descendants out of the backlog. A running delivery stays, because it can still read from the trash.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -29,11 +30,27 @@ func (f *Feed) addVacancy(directory string, revision exnode.Version) {
 	}
 }
 
+func (f *Feed) setUnnamedRemovals(removals []*pb.Removal) {
+	trees := map[Path]bool{}
+	for _, removal := range removals {
+		if removal.GetIsApproximate() {
+			trees[Path(f.decodePath(removal.GetPath()))] = true
+		}
+	}
+	f.withLock(func() { f.unnamedRemovals = slices.Sorted(maps.Keys(trees)) })
+}
+
+func (f *Feed) overlapsUnnamedRemoval(entryPath string) bool {
+	return slices.ContainsFunc(f.unnamedRemovals, func(tree Path) bool {
+		return exnode.IsWithin(entryPath, string(tree)) || exnode.IsWithin(string(tree), entryPath)
+	})
+}
+
 // inferVacancy covers the removals that a manager could not name: a copy of a directory that has got its path
 // after a revision is that of a predecessor. Everything in such a directory is delivered anew. The caller holds the mutex.
 func (f *Feed) inferVacancy(directory entry, after exnode.Version) {
 	isInTree := func(tree Path) bool { return exnode.IsWithin(directory.Path, string(tree)) }
-	if directory.linkRevision > after && f.findMoveDestination(directory.Path) == "" && slices.ContainsFunc(f.unnamedRemovals, isInTree) {
+	if directory.linkRevision > after && slices.ContainsFunc(f.unnamedRemovals, isInTree) {
 		f.vacancies[directory.Path] = directory.linkRevision
 	}
 }

@@ -142,12 +142,12 @@ func (f *fixture) getRun(options Options) (Result, error) {
 	return f.engine.Get(f.t.Context(), "/run", f.localRoot, options)
 }
 
-// requireLocalFiles checks every regular file below localRoot, hidden ones included, except the delivery log.
+// requireLocalFiles checks every regular file below localRoot, hidden ones included, except those directly in the state directory.
 func (f *fixture) requireLocalFiles(expected map[string][]byte) {
 	f.t.Helper()
 	var names []string
 	require.NoError(f.t, filepath.WalkDir(f.localRoot, func(localPath string, entry os.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && localPath != filepath.Join(f.localRoot, StateDirectoryName, "delivered") {
+		if err == nil && entry.Type().IsRegular() && filepath.Dir(localPath) != filepath.Join(f.localRoot, StateDirectoryName) {
 			names = append(names, localPath[len(f.localRoot)+1:])
 		}
 		return err

@@ -98,7 +98,7 @@ func (m *mirror) closePendingWithin(tree string) {
 func (m *mirror) MoveCopy(move changefeed.Move) bool {
 	m.closePendingWithin(move.Source)
 	if sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination); m.tree != nil && !move.IsOutdated {
-		if move.IsDirectory && !move.MayBeRepeated && m.tree.HasEntry(sourceName) {
+		if move.IsDirectory && m.tree.HasEntry(sourceName) {
 			m.consumer.RetireCopy(move.Destination, move.Revision)
 		}
 		if m.tree.RecordName(destinationName); m.tree.MoveEntry(sourceName, destinationName) == nil {

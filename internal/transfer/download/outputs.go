@@ -40,6 +40,7 @@ type outputFollower struct {
 	prefetched      map[string]*stagedOutput
 	completionBytes *semaphore.Weighted
 	dirty           *dirtyDirectories
+	lastMove        *lastMoveFile
 }
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
@@ -61,6 +62,11 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 	if err != nil {
 		return err
 	}
+	lastMove, err := openLastMoveFile(path.Join(localDirectory, StateDirectoryName, "last-move"))
+	if err != nil {
+		return err
+	}
+	defer lastMove.file.Close()
 	_, err = e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
 		reportError := func(err error) {
 			if err != nil {
@@ -68,7 +74,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 			}
 		}
 		f := &outputFollower{
-			receiver: receiver, dirty: dirty,
+			receiver: receiver, dirty: dirty, lastMove: lastMove,
 			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}},
 			completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
@@ -352,6 +358,7 @@ func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
 		return false
 	}
 	f.stopPrefetchingWithin(move.Source)
+	move.IsOutdated = !f.lastMove.beginMove(move.Revision) || move.IsOutdated
 	return f.dirty.addMoved(f.getLocalName(move.Source), f.getLocalName(move.Destination)) == nil && f.mirror.MoveCopy(move)
 }
 

@@ -2,8 +2,12 @@ package download
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,12 +16,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // scriptFixture follows /run of a real catalog, whose files are empty.
@@ -191,4 +199,75 @@ func TestMergeOutOfAnOutputLeavesItsCopyWhole(t *testing.T) {
 		f.subscribeDuring("put /run/out/part/a /run/rest/b; mv /run/out/part /run/rest", changefeed.Position{}, "out")
 		f.requireEntries("out/part/a")
 	})
+}
+
+// changeRandomly removes only directories, so a copy may have no extra file in a directory that still exists.
+func (f *scriptFixture) changeRandomly(random *rand.Rand, token *pb.UploadToken) {
+	writer := catalogtest.WithUser(f.t.Context(), "alice")
+	choosePath := func() []byte {
+		return []byte([]string{"/run/a", "/run/b", "/run/c", "/other/a"}[random.IntN(4)] + []string{"", "", "/a"}[random.IntN(3)])
+	}
+	switch random.IntN(5) { // a command that does not fit the tree is rejected
+	case 0:
+		request := &pb.RemoveRequest{Path: choosePath(), Recursive: true}
+		_, err := f.files.Remove(writer, request)
+		f.t.Log("rm", request, err)
+	case 1, 2:
+		request := &pb.MoveRequest{Source: choosePath(), Destination: choosePath()}
+		_, err := f.files.Move(writer, request)
+		f.t.Log("mv", request, err)
+	default:
+		filePath := fmt.Sprintf("%s/%d", choosePath(), random.IntN(4))
+		f.t.Log("put", filePath, f.SaveFiles(writer, token, catalogtest.NewFile(filePath, 0)))
+	}
+}
+
+func (f *scriptFixture) requireExactDirectories() {
+	expected := map[string][]string{}
+	for entry, err := range f.engine.catalog.List(f.t.Context(), "/run", listing.Options{Recursive: true}) {
+		if require.NoError(f.t, err); entry.Type == exnode.TypeFile {
+			name := strings.TrimPrefix(entry.Path, "/run/")
+			expected[path.Dir(name)] = append(expected[path.Dir(name)], name)
+		}
+	}
+	for directory, names := range expected {
+		actual, err := fs.Glob(os.DirFS(f.localRoot), directory+"/[0-9]")
+		require.NoError(f.t, err)
+		require.Equal(f.t, names, actual)
+	}
+}
+
+func runRandomChanges(t *testing.T, seed uint64) {
+	f, random := newScriptFixture(t), rand.New(rand.NewPCG(seed, 0))
+	f.engine.syncer = destination.DeferredSyncer{}
+	token, position := f.MustOpenUpload(catalogtest.WithUser(t.Context(), "alice"), nil), f.subscribeDuring("put /run/0", changefeed.Position{})
+	for range 4 {
+		remainingPollCount := 3
+		t.Log("start at revision", position.Revision)
+		f.files.OnMessage = func(message proto.Message) error {
+			if response, isPoll := message.(*pb.PollChangesResponse); isPoll {
+				t.Log("poll up to revision", response.GetRevision(), response.GetRemovals())
+			}
+			if _, isPoll := message.(*pb.PollChangesRequest); isPoll && remainingPollCount > 0 {
+				for remainingPollCount--; random.IntN(4) > 0; {
+					f.changeRandomly(random, token)
+				}
+			}
+			return nil
+		}
+		if next := f.subscribeDuring("wait; wait", position); random.IntN(4) > 0 { // otherwise the process is killed before it stores that
+			position = next
+		}
+		f.requireExactDirectories()
+	}
+}
+
+var seedCount = flag.Uint64("seeds", 32, "number of seeded sequences")
+
+func TestCopyIsExactAfterRandomChangesOfDirectories(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runRandomChanges(t, seed) })
+		})
+	}
 }
