@@ -40,5 +40,6 @@ func WritePrivate(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(target, data, 0o600)
+	// By default renameio would create two more files, to test whether it can rename from $TMPDIR.
+	return renameio.WriteFile(target, data, 0o600, renameio.WithTempDir(filepath.Dir(target)))
 }

@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -145,7 +145,7 @@ func saveMembership(path string, membership *pb.RaftMembership) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, data, 0o600); err != nil {
+	if err := atomicfile.WritePrivate(path, data); err != nil {
 		return fmt.Errorf("write membership file %s: %w", path, err)
 	}
 	return platform.SyncDirectory(filepath.Dir(path))

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -91,7 +91,7 @@ func (c *Cluster) renewAdminCertificate() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(config.CredentialsFile, bundle, 0o600)
+	return atomicfile.WritePrivate(config.CredentialsFile, bundle)
 }
 
 func (c *Cluster) startAll(ctx context.Context) error {
