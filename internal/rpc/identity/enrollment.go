@@ -16,13 +16,15 @@ const CertificateValidity = 365 * 24 * time.Hour
 func ParseHost(address string) (string, error) {
 	host, port, err := net.SplitHostPort(address)
 	portNumber, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || portNumber == 0 || !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
+	if err != nil || portErr != nil || portNumber == 0 || len(host) > maxHostLength || !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("invalid address %q: expected the HOST:PORT at which other sites reach the node", address)
 	}
 	return host, nil
 }
 
-var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.:_-]{1,253}$`)
+const maxHostLength = 253
+
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.:_-]+$`)
 
 // HashSecret returns the value under which the catalog records a token.
 func HashSecret(secret []byte) []byte {
