@@ -2,7 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -95,12 +94,6 @@ type flushingWriter struct{ response http.ResponseWriter }
 func (w flushingWriter) Write(data []byte) (int, error) {
 	count, err := w.response.Write(data)
 	return count, cmp.Or(err, http.NewResponseController(w.response).Flush())
-}
-
-type connKey struct{}
-
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
 }
 
 func wrapBulkConn(conn net.Conn, err error) (net.Conn, error) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"container/list"
+	"context"
 	"net"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type inboundConn struct {
 	net.Conn
 	table      *inboundTable
 	acceptedAt time.Time
+	ctx        context.Context // ends with Close
+	cancel     context.CancelFunc
 
 	isAdmitted, isClosed bool
 	requestCount         int
@@ -103,6 +106,7 @@ func (t *inboundTable) addConn(socket net.Conn) *inboundConn {
 		t.mutex.Lock()
 	}
 	conn := &inboundConn{Conn: socket, table: t, acceptedAt: time.Now()}
+	conn.ctx, conn.cancel = context.WithCancel(context.Background())
 	t.fresh.addConn(getHost(socket.RemoteAddr().String()), conn)
 	t.count++
 	t.freshCount++
@@ -178,6 +182,7 @@ func (t *inboundTable) forgetConn(conn *inboundConn) {
 }
 
 func (c *inboundConn) Close() error {
+	defer c.cancel()
 	err := c.Conn.Close()
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net/http"
 	"strings"
@@ -67,7 +66,7 @@ func (g *overloadGuard) guardRequests(handler http.Handler) http.Handler {
 			WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
 		}
 		isEssential := peer.Role == identity.RoleManager || (peer.Role == identity.RoleDepot && g.serverRole == identity.RoleManager)
-		conn := request.Context().Value(connKey{}).(*tls.Conn).NetConn().(*bulkConn).Conn.(*inboundConn)
+		conn := getInboundConn(request.Context())
 		if !conn.beginRequest(caller, isEssential) {
 			writer.Header().Set("Connection", "close")
 			refuseRequest("connection")

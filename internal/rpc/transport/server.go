@@ -44,6 +44,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	guard := newOverloadGuard(s.Credentials.Identity.Role, s.Limits)
 	server := &http.Server{
 		Handler:           authenticateRequests(guard.guardRequests(s.Handler), s.Revocations),
+		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
@@ -51,7 +52,6 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: streamCount},
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	trackConnections(server)
 	listener = inboundListener{listener, guard.connections}
 	return ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(listener, "", "") })
 }
