@@ -1,12 +1,13 @@
 package catalog
 
 import (
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
-// ExtentReader looks up many extents in one view. It keeps its last content and
-// its position, so lookups in ascending order cost little more than a scan.
-// It is not safe for concurrent use.
+// ExtentReader looks up many contents and extents in one view. It keeps its last content and its position, so lookups in ascending
+// order, as of files that were saved together, cost little more than a scan. It does not see later writes, and is not safe for concurrent use.
 type ExtentReader struct {
 	content  Content
 	contents *rowstore.Cursor[Content]
@@ -19,6 +20,15 @@ func (r *reader) NewExtentReader() *ExtentReader {
 		contents: rowstore.NewCursor(&r.rows, decodeContent),
 		extents:  rowstore.NewCursor(&r.rows, decodeExtent),
 	}
+}
+
+// RequireFile returns the file of an entry that is a regular file.
+func (r *ExtentReader) RequireFile(entry Entry) (File, error) {
+	content, found, err := r.contents.Get(newKey(tableContent).withContent(entry.Content))
+	if err == nil && !found {
+		err = reject(connect.CodeNotFound, "content %d of %q does not exist", entry.Content, entry.Path)
+	}
+	return NewFile(entry, content), err
 }
 
 // GetLiveExtent is like [View.GetLiveExtent].

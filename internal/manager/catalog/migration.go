@@ -60,7 +60,7 @@ func (t *transaction) migrateBatch() error {
 	if err != nil {
 		return err
 	}
-	contents := t.NewContentReader()
+	contents := t.NewExtentReader()
 	defer contents.Close()
 	for _, entry := range entries {
 		if err := t.migrateEntry(entry, contents); err != nil {
@@ -77,7 +77,7 @@ func (t *transaction) migrateBatch() error {
 	return nil
 }
 
-func (t *transaction) migrateEntry(entry Entry, contents *ContentReader) error {
+func (t *transaction) migrateEntry(entry Entry, contents *ExtentReader) error {
 	parentPath, name := splitPath(entry.Path)
 	parent, err := t.access.findDeepestEntry(parentPath, true)
 	if err == nil && (parent.Path != parentPath || !parent.IsDirectory()) {

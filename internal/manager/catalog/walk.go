@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
@@ -133,7 +132,7 @@ func NewFile(entry Entry, content Content) File {
 // firstPath. It fails at a file that the caller may not read, or a directory that it may not list.
 func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
 	return func(yield func(File, error) bool) {
-		contents := a.reader.NewContentReader()
+		contents := a.reader.NewExtentReader()
 		defer contents.Close()
 		for entry, err := range a.ScanTree(root, firstPath) {
 			if err == nil && !entry.IsFile() {
@@ -152,24 +151,3 @@ func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
 		}
 	}
 }
-
-// ContentReader looks up the contents of many entries. Files that were saved together have
-// consecutive IDs, so it costs little more than a scan. It must be closed before its view.
-type ContentReader struct{ cursor *rowstore.Cursor[Content] }
-
-// NewContentReader returns a reader, which does not see later writes.
-func (r *reader) NewContentReader() *ContentReader {
-	return &ContentReader{rowstore.NewCursor(&r.rows, decodeContent)}
-}
-
-// RequireFile returns the file of an entry that is a regular file.
-func (r *ContentReader) RequireFile(entry Entry) (File, error) {
-	content, found, err := r.cursor.Get(newKey(tableContent).withContent(entry.Content))
-	if err == nil && !found {
-		err = reject(connect.CodeNotFound, "content %d of %q does not exist", entry.Content, entry.Path)
-	}
-	return NewFile(entry, content), err
-}
-
-// Close releases the reader.
-func (r *ContentReader) Close() { r.cursor.Close() }

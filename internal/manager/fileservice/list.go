@@ -149,8 +149,7 @@ func newMoveError(path string) error {
 }
 
 func (l *listing) readPage(ctx context.Context, page *page, limit int) (response *pb.ListResponse, err error) {
-	page.contents, page.extentReader = page.view.NewContentReader(), page.view.NewExtentReader()
-	defer page.contents.Close()
+	page.extentReader = page.view.NewExtentReader()
 	defer page.extentReader.Close()
 	response = &pb.ListResponse{Revision: uint64(page.view.Revision())}
 	if !l.hasSentRoot {

@@ -27,8 +27,7 @@ type page struct {
 	isBrief  bool // as in pb.ListRequest
 	// omitsReplicas is as in pb.StatBatchRequest.
 	omitsReplicas bool
-	// A listing sets these, because it reads the files in the order in which they were saved.
-	contents     *catalog.ContentReader
+	// A listing sets extentReader, because it reads the files in the order in which they were saved.
 	extentReader *catalog.ExtentReader
 
 	fileCount, fileBytes int
@@ -117,8 +116,8 @@ func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool
 }
 
 func (p *page) requireFile(entry catalog.Entry) (catalog.File, error) {
-	if p.contents != nil {
-		return p.contents.RequireFile(entry)
+	if p.extentReader != nil {
+		return p.extentReader.RequireFile(entry)
 	}
 	content, err := p.view.RequireContent(entry.Content)
 	return catalog.NewFile(entry, content), err
