@@ -27,7 +27,7 @@ func (n *runningNode) keepCertificateValid(ctx context.Context) {
 }
 
 func (n *runningNode) renewCertificate(ctx context.Context) error {
-	connection, err := n.connectToManagers()
+	connection, err := n.directory.connectToManagers(n.config, client.DefaultTimeout)
 	if err != nil {
 		return err
 	}
@@ -44,16 +44,16 @@ func (n *runningNode) renewCertificate(ctx context.Context) error {
 	return nil
 }
 
-func (n *runningNode) connectToManagers() (_ *access.Connection, err error) {
-	known := peers{Managers: []string{n.config.Address}} // a manager asks itself
-	if n.config.Role == identity.RoleDepot {
-		if known, err = n.directory.loadPeers(); err != nil {
+func (d Directory) connectToManagers(config Config, timeout time.Duration) (_ *access.Connection, err error) {
+	known := peers{Managers: []string{config.Address}} // a manager asks itself
+	if config.Role == identity.RoleDepot {
+		if known, err = d.loadPeers(); err != nil {
 			return nil, err
 		}
 	}
-	config := client.Config{CredentialsFile: n.directory.CredentialsPath(), SourceAddress: n.config.SourceAddress, Timeout: client.DefaultTimeout}
+	clientConfig := client.Config{CredentialsFile: d.CredentialsPath(), SourceAddress: config.SourceAddress, Timeout: timeout}
 	for _, address := range known.Managers {
-		config.Managers = append(config.Managers, client.Manager{Address: address})
+		clientConfig.Managers = append(clientConfig.Managers, client.Manager{Address: address})
 	}
-	return access.Connect(config)
+	return access.Connect(clientConfig)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/version"
 	"github.com/suvela/depotfs/internal/depot"
@@ -78,7 +79,7 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 
 func (n *runningNode) listNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
 	const timeout = 5 * time.Second
-	connection, err := n.connectToManagers()
+	connection, err := n.directory.connectToManagers(n.config, client.DefaultTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -34,17 +33,11 @@ func (d Directory) OpenRetirement(timeout time.Duration) (*Retirement, error) {
 	if config.Role != identity.RoleDepot {
 		return nil, fmt.Errorf("%s holds a %s, not a depot", d, config.Role)
 	}
-	dialer, dialerErr := d.loadDialer(config)
-	known, peersErr := d.loadPeers()
-	if err := errors.Join(dialerErr, peersErr); err != nil {
+	connection, err := d.connectToManagers(config, timeout)
+	if err != nil {
 		return nil, err
 	}
-	var managers []managerclient.Manager
-	for _, address := range known.Managers {
-		managers = append(managers, managerclient.Manager{Address: address})
-	}
-	connection := managerclient.New(dialer, managers, dialer.Credentials.Identity.Site, timeout)
-	return &Retirement{managers: connection, service: managerclient.NewService(connection, pbconnect.NewRetirementServiceClient), timeout: timeout}, nil
+	return &Retirement{managers: connection.Managers, service: managerclient.NewService(connection.Managers, pbconnect.NewRetirementServiceClient), timeout: timeout}, nil
 }
 
 // Close closes the connections to the managers.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -127,13 +126,6 @@ func (d *Depot) Pause() { d.network.setPaused(true) }
 
 // Resume ends a Pause.
 func (d *Depot) Resume() { d.network.setPaused(false) }
-
-// BlockOutbound restarts the depot so that it answers requests, but cannot connect to another depot.
-func (d *Depot) BlockOutbound() {
-	d.t.Helper()
-	d.config.Dialer.SourceAddress = netip.IPv6Loopback() // every depot listens on IPv4
-	d.Restart()
-}
 
 // GetStatus returns the depot's status without a request.
 func (d *Depot) GetStatus() depot.Status { return d.server.GetStatus() }
