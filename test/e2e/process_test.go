@@ -16,17 +16,17 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// processFixture is a cluster that holds content at /large.
+// processFixture is a cluster and a large local file.
 type processFixture struct {
-	cluster *harness.Cluster
+	cluster harness.SharedCluster
+	source  string
 	content []byte
 }
 
 func TestProcessManners(t *testing.T) {
 	t.Parallel()
-	f, source := processFixture{cluster: harness.StartCluster(t, localcluster.Options{})}, t.TempDir()+"/large"
-	f.content = harness.WriteRandomFile(t, source, 12<<20)
-	f.cluster.MustRun("put", source, "/large")
+	f := processFixture{cluster: harness.NewSharedCluster(t, localcluster.Options{}), source: t.TempDir() + "/large"}
+	f.content = harness.WriteRandomFile(t, f.source, 12<<20)
 	for name, test := range map[string]func(*testing.T){
 		"ending signals":          f.testEndingSignals,
 		"closed pipe":             f.testClosedPipe,
@@ -41,6 +41,12 @@ func TestProcessManners(t *testing.T) {
 	}
 }
 
+func (f processFixture) putSource(t *testing.T) (remotePath string) {
+	remotePath = "/" + filepath.Base(t.Name())
+	f.cluster.ForTest(t).MustRun("put", f.source, remotePath)
+	return remotePath
+}
+
 // startBlockedOnOutput returns once the command has written one byte to a pipe that is not being read.
 func startBlockedOnOutput(t *testing.T, command *harness.Command) (output io.ReadCloser) {
 	command.Stdout = nil
@@ -53,10 +59,10 @@ func startBlockedOnOutput(t *testing.T, command *harness.Command) (output io.Rea
 }
 
 func (f processFixture) testEndingSignals(t *testing.T) {
-	user := f.cluster.ForTest(t)
+	user, remotePath := f.cluster.ForTest(t), f.putSource(t)
 	commands := map[*harness.Command]syscall.Signal{}
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT} {
-		reader, writer := user.Command("cat", "/large"), user.Command("put", "-", "/interrupted-"+signal.String())
+		reader, writer := user.Command("cat", remotePath), user.Command("put", "-", "/interrupted-"+signal.String())
 		reader.Dir, writer.Dir = t.TempDir(), t.TempDir() // for core files
 		startBlockedOnOutput(t, reader)
 		input, err := writer.StdinPipe()
@@ -76,14 +82,14 @@ func (f processFixture) testEndingSignals(t *testing.T) {
 }
 
 func (f processFixture) testClosedPipe(t *testing.T) {
-	command := f.cluster.ForTest(t).Command("cat", "/large")
+	command := f.cluster.ForTest(t).Command("cat", f.putSource(t))
 	require.NoError(t, startBlockedOnOutput(t, command).Close())
 	require.Empty(t, command.RequireEndBySignal(syscall.SIGPIPE).Stderr)
 }
 
 func (f processFixture) testNohupAndSuspension(t *testing.T) {
 	const timeout = 5 * time.Second
-	command := f.cluster.ForTest(t).Command("cat", "/large", "--timeout", timeout.String()).WithShellPrelude("trap '' HUP")
+	command := f.cluster.ForTest(t).Command("cat", f.putSource(t), "--timeout", timeout.String()).WithShellPrelude("trap '' HUP")
 	output := startBlockedOnOutput(t, command)
 	require.NoError(t, command.Process.Signal(syscall.SIGHUP))
 	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))

@@ -19,7 +19,7 @@ import (
 
 func TestRemoveSource(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{})
+	cluster := harness.NewSharedCluster(t, localcluster.Options{})
 	for name, test := range map[string]func(*testing.T, harness.User){
 		"only closed files":        testRemoveClosedFiles,
 		"watch waits for a writer": testWatchWaitsForWriter,

@@ -92,7 +92,7 @@ func (s *subscriber) countMatches(glob string) int {
 
 func TestSubscribe(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{Sites: 4})
+	cluster := harness.NewSharedCluster(t, localcluster.Options{Sites: 4})
 	t.Run("healthy", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, harness.User){
 			"files":       testSubscriptionToFiles,
@@ -112,7 +112,7 @@ func TestSubscribe(t *testing.T) {
 			})
 		}
 	})
-	t.Run("kills", func(t *testing.T) { testSubscriptionsOutlastKills(t, cluster) })
+	t.Run("kills", func(t *testing.T) { testSubscriptionsOutlastKills(t, cluster.GetCluster(t)) })
 }
 
 func testSubscriptionToFiles(t *testing.T, user harness.User) {

@@ -60,7 +60,7 @@ func readFiles(t *testing.T, directory string) map[string]string {
 
 func TestWatch(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{})
+	cluster := harness.NewSharedCluster(t, localcluster.Options{})
 	for name, test := range map[string]func(*testing.T, harness.User){
 		"follower ends with the run": testWatchWithFollower,
 		"growing log":                testWatchGrowingLog,

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,30 @@ type Cluster struct {
 // small: four sites of one depot each, with a manager at each of the first three.
 func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 	t.Helper()
+	return NewSharedCluster(t, options).GetCluster(t)
+}
+
+// SharedCluster is the cluster of one test's parallel subtests. It starts at its first use, because they queue
+// behind every other parallel test of the package, and idle managers would take CPU time from those.
+type SharedCluster struct{ startOnce func() (*Cluster, error) }
+
+// NewSharedCluster is like StartCluster, but starts nothing yet.
+func NewSharedCluster(parent testing.TB, options localcluster.Options) SharedCluster {
+	return SharedCluster{sync.OnceValues(func() (*Cluster, error) { return startCluster(parent, options) })}
+}
+
+// GetCluster returns the running cluster, and fails t if it cannot start.
+func (s SharedCluster) GetCluster(t testing.TB) *Cluster {
+	t.Helper()
+	c, err := s.startOnce()
+	require.NoError(t, err)
+	return c
+}
+
+// ForTest returns the running cluster's admin, reporting failures to a subtest.
+func (s SharedCluster) ForTest(t testing.TB) User { return s.GetCluster(t).ForTest(t) }
+
+func startCluster(t testing.TB, options localcluster.Options) (*Cluster, error) {
 	if options.Sites == 0 && options.Topology == nil {
 		options.Sites, options.Managers = 4, cmp.Or(options.Managers, 3)
 	}
@@ -42,7 +67,9 @@ func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 		createWithOwnBinary(t, options)
 	}
 	local, err := localcluster.Up(t.Context(), options)
-	require.NoError(t, err)
+	if err != nil {
+		return nil, err
+	}
 
 	c := &Cluster{Cluster: local, User: NewUser(t, local.ClientConfigPath(local.Sites()[0]))}
 	t.Cleanup(func() {
@@ -51,7 +78,7 @@ func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 			checkLog(t, member.Name, c.ReadLog(member))
 		}
 	})
-	return c
+	return c, nil
 }
 
 // checkLog fails the test if a server crashed or raced, and shows the end of its log if the test failed.
