@@ -31,6 +31,27 @@ func (c *Cache) findOrStartLoad(remotePath string) *load {
 	if !ok {
 		return nil
 	}
+	c.lastMissedScope = plan.scope
+	return c.startLoad(plan)
+}
+
+// loadAhead takes a directory that is being listed. If that is inside the tree that the last miss loaded, the caller is walking
+// the tree, and its next miss will be beside it. That miss is counted now, so that the load of a wider tree overlaps the walk.
+func (c *Cache) loadAhead(listedPath string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	walked := c.lastMissedScope
+	if !walked.contains(listedPath) || walked.path == listedPath || walked.path == c.config.Root || len(c.loads) > 0 || c.ctx.Err() != nil {
+		return
+	}
+	c.lastMissedScope = scope{}
+	if plan, _ := c.planner.planLoad(path.Dir(walked.path), c.directories.estimateTreeSize); plan.scope.isTree {
+		c.requestLease(c.startLoad(plan).leaseScope)
+	}
+}
+
+// startLoad requires the mutex.
+func (c *Cache) startLoad(plan loadPlan) *load {
 	started := &load{loadPlan: plan, leaseScope: plan.scope, outdated: scopeSet{}}
 	if parent := c.directories.byPath[path.Dir(plan.scope.path)]; parent != nil && parent.scope.isTree {
 		started.leaseScope = parent.scope

@@ -58,6 +58,8 @@ type Cache struct {
 	planner     loadPlanner
 	loads       map[scope]*load
 	leases      map[scope]*lease
+	// lastMissedScope is that of the last load that a miss started, until loadAhead has used it.
+	lastMissedScope scope
 	// revision is the last whose changes have been applied to directories and loads.
 	revision   uint64
 	isWatching bool
@@ -132,6 +134,7 @@ func (c *Cache) List(ctx context.Context, remotePath string) iter.Seq2[listing.E
 		case cached == nil:
 			c.reader.List(ctx, remotePath, listing.Options{Prefetch: true, FailOnMove: true, IncludeMarkers: c.config.IncludeMarkers})(yield)
 		default:
+			c.loadAhead(remotePath)
 			for _, file := range cached.children {
 				if !yield(listing.Entry{File: file}, nil) {
 					return
