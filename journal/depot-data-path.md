@@ -127,6 +127,9 @@ The limit of two streams needs a measured round trip below 0.5 ms, because at 2 
 | `outputs-depots`: delivery, s | 30.0 | 28.9 |
 | `site-cache -scale 0.2`: one reader; eight, in link times of one copy | 1.23; 1.17 | 1.22; 1.25 |
 
+**A cache's copy under its mutex.** Blocks in memory are now served by reference. In four alternating series of three gets of 512 MiB, on new clusters at a load average of about 150, the depots took
+5.2, 4.8, 4.9 and 4.6 s/GB against 5.5, 4.9, 5.0 and 4.8. That is about the copy's share of the profile, and within the noise.
+
 **Other hash code.** On one core with AVX-512 disabled, zeebo's BLAKE3 0.3.0 hashed 2.5 to 2.8 GB/s, and the present library 2.5 to 2.9. With AVX-512 it was 3.2 to 3.6 against 5.5 to 6.7.
 
 **Not built.** One of the five hash passes, and one of the reads, is the last read of a source whose times cannot be trusted, as on tmpfs. It cost 0.4 s/GB with AVX-512. If a whole file were hashed before any of it

@@ -22,7 +22,7 @@ a file onto another spelling of its name removed it, and a refused removal raise
 - **The socket is in `/tmp`.** `$XDG_RUNTIME_DIR` ends with the login, and each batch job has its own `$TMPDIR`.
 - **Each control group has its own agent,** because a scheduler freezes and kills a job's whole group. A timeout could not tell a frozen agent from a slow one,
   and a write that it had received would be committed on resumption, after its repetition.
-- **A thread for each asynchronous call.** Python's executors refuse work once the main thread has ended.
+- **A thread for each asynchronous call.** Python's executors refuse work once the main thread has ended. The read of a small file [needs none](read-cache.md#tiny-chunks-in-python).
 - **Results keep the argument's leading slash.** The released names had none, and pyarrow requires the one that it gave.
 - **Listings are cached only while many files are being opened,** because [leases](read-leases.md) delay writers. [The gain](read-cache.md#each-parts-own-effect) is up to fourfold.
 

@@ -93,3 +93,24 @@ Most of the rest is three FUSE requests for each file, each of which wakes anoth
 `tar` and the mount pinned to one core, the first took 3.3 s and the second 1.0 s.
 
 Answering `open` with `ENOSYS` would save requests, but the `!UNFINISHED` marker and private files could then be opened, and would fail only when read. It was not built.
+
+A later trace, at a load average of 110 to 250, showed that a walk of that tree waits 2.3 s for the network: 0.17, 0.35 and 0.69 s for three listings, and two round trips for the extents of each of six files.
+The last listing now starts when a program lists a directory inside the tree that the last miss loaded. The waits fell from 2.34, 2.43 and 2.23 s to 1.73, 1.89 and 1.63. Six alternating runs of `tar`
+took 5.3 to 6.9 s before (median 5.6), and 4.3 to 5.8 s after (5.3). The price is that a walk of one subtree leases the wider tree one miss earlier. Starting it at the miss itself was not built, because a `cat` would pay for it too.
+In the mount's profile, 44% of the samples are in context switches and wake-ups, and 15% in our lookup and open.
+
+## Tiny chunks in Python
+
+zarr's 1,024 chunks were all in memory after 2.5 s. The rest was Python: a thread and two connections for each chunk, whose system calls each hand over the interpreter lock.
+
+| Variant, in single runs at a load average of 35 to 150 | Seconds | Python's CPU seconds |
+|---|---|---|
+| Before | 6.7 to 8.3 | 3.4 to 4.8 |
+| The reply to an open includes a file of one block, and a tree of up to 4,096 entries is listed in one request | 6.7, 6.7 | 2.6 |
+| **Also, the event loop sends that request itself** | 3.7, 3.3 | 1.3, 1.2 |
+
+Alternating at a load average of about 210, it took 9.3, 8.3 and 9.4 s before, and 3.9, 4.6 and 4.2 s after, where `get` took 1.9 to 2.3.
+xarray on chunks of 1 MiB gained nothing: twelve runs took 5.6 to 6.8 s before (mean 6.2), and 5.5 to 7.6 s after (6.6). The later build also had [the rule for busy cores](starved-cores.md).
+Six runs with only the Go or only the Python changes did not show whether either causes that difference.
+
+**Wrong guess:** that halving the requests would halve the time.

@@ -23,6 +23,7 @@ The test and all its nodes were pinned beside busy loops, on a machine with a lo
 |---|---|---|---|
 | One core, 12 loops | 411 MB; in two runs, 62 of 65 requests to the cache were cancelled | 67 MB; none of 32 | |
 | `-race`, two cores, 6 loops | 717 MB; 44 of 44 | 120 MB; none of 32 | 67 MB twice; none of 64 |
+| One core, 6 loops in sessions of their own | 0 of 5 runs passed | | 40 of 40; none of 1,280 requests |
 
 A `get` of 256 MiB with the busiest depot paused (`bench/deliver -workload large -pause get`) took 2.7, 2.4 and 1.8 s before, and 1.8, 2.9 and 2.2 s after, alternating at a load average of about 220.
 On busy cores a paused depot is noticed 8 to 16 scheduling delays later than on idle ones. The forty machines were not run again.
