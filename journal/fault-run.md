@@ -195,3 +195,12 @@ That was only part of the cause. On 9885035, seed 3101 passed 4 of 4 runs, but 3
 They have 36 and 38 sites, nearly all of 16 MiB and full, and lose the one or two sites that have ten times as much. In two logs, the first displacement was planned 10 and 11 s after the loss, following
 the grace period and the wait for a purge. Each plan then took 0.2 to 1 s on the six shared cores, and most held a few dozen replicas. At the end of W, 54 to 283 checks of extents found fewer than k replicas.
 No other check failed. [The reconciler's journal](reconciler.md#accounting-for-purged-space) has the causes and the fix.
+
+With that fix, each of these seeds ran once for 3 minutes, two or three at a time, on a shared 32-core machine at load averages of 33 to 245.
+Eight of the 25 new seeds drew a full pool. Under such load, 31f18ed had just failed 3110 and 3125 again.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 39836d7 | 3200 to 3203 | None |
+| a3bcde6 | 3204 to 3215 | None |
+| e3790a8 | 3216 to 3224, and 3101, 3110 and 3125 | None |
