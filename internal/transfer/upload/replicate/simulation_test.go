@@ -144,7 +144,9 @@ func TestWritersUseMostOfAllLinks(t *testing.T) {
 		for _, megabits := range []float64{400, 400, 400, 400, 100, 100, 100, 100, 20, 20} {
 			c.links = append(c.links, siteLink{megabits * megabit, 40 * time.Millisecond})
 		}
-		require.Greater(t, c.runWriters(t, c.newDepots(), 1, 60), 0.7)
+		share := c.runWriters(t, c.newDepots(), 1, 60)
+		t.Logf("share of the bound: %.3f", share)
+		require.Greater(t, share, 0.7)
 	})
 }
 
