@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -82,35 +83,49 @@ type linkDirection struct {
 	isInbound bool
 }
 
-func (n *fluidNetwork) listLinks(flow *fluidFlow) []linkDirection {
-	return slices.DeleteFunc([]linkDirection{{flow.from, false}, {flow.to, true}}, func(link linkDirection) bool {
-		return flow.from == flow.to || n.links[link.site].rate == 0
-	})
+// linkBudget is the state of one linkDirection during one step.
+type linkBudget struct {
+	unusedBytes, fairShare float64
+	risingCount            int
+}
+
+// listBudgets returns the budgets of the links that flow crosses, and adds the missing ones to budgets.
+func (n *fluidNetwork) listBudgets(flow *fluidFlow, budgets map[linkDirection]*linkBudget) (path []*linkBudget) {
+	for _, link := range []linkDirection{{flow.from, false}, {flow.to, true}} {
+		if rate := n.links[link.site].rate; rate > 0 && flow.from != flow.to {
+			if budgets[link] == nil {
+				budgets[link] = &linkBudget{unusedBytes: rate * networkStep.Seconds()}
+			}
+			path = append(path, budgets[link])
+		}
+	}
+	return path
 }
 
 // shareLinks raises the shares of all flows together, until each meets its demand or a full link.
 func (n *fluidNetwork) shareLinks() []float64 {
-	shares, demands, used := make([]float64, len(n.flows)), make([]float64, len(n.flows)), map[linkDirection]float64{}
-	paths := make([][]linkDirection, len(n.flows))
+	shares, demands, budgets := make([]float64, len(n.flows)), make([]float64, len(n.flows)), map[linkDirection]*linkBudget{}
+	paths := make([][]*linkBudget, len(n.flows))
 	var rising []int
 	for index, flow := range n.flows {
-		demands[index], paths[index], rising = n.computeDemand(flow), n.listLinks(flow), append(rising, index)
+		demands[index], paths[index], rising = n.computeDemand(flow), n.listBudgets(flow, budgets), append(rising, index)
 	}
-	for len(rising) > 0 {
-		counts, room := map[linkDirection]float64{}, map[linkDirection]float64{}
+	for links := slices.Collect(maps.Values(budgets)); len(rising) > 0; {
 		for _, index := range rising {
 			for _, link := range paths[index] {
-				counts[link]++
-				room[link] = n.links[link.site].rate*networkStep.Seconds() - used[link]
+				link.risingCount++
 			}
+		}
+		for _, link := range links {
+			link.fairShare, link.risingCount = link.unusedBytes/float64(link.risingCount), 0
 		}
 		rising = slices.DeleteFunc(rising, func(index int) bool {
 			added := demands[index] - shares[index]
 			for _, link := range paths[index] {
-				added = max(0, min(added, room[link]/counts[link]))
+				added = max(0, min(added, link.fairShare))
 			}
 			for _, link := range paths[index] {
-				used[link] += added
+				link.unusedBytes -= added
 			}
 			shares[index] += added
 			return added <= shares[index]/1000 || shares[index] >= demands[index]
