@@ -72,18 +72,6 @@ func (p *Pool) getAssumedRate(site *sitePool) float64 {
 	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
 }
 
-// EstimateQueueTime returns the mean time that the links of the pool need for their inbound queues.
-func (p *Pool) EstimateQueueTime(now time.Time) time.Duration {
-	var queuedBytes, rate float64
-	for _, site := range p.sites {
-		queuedBytes, rate = queuedBytes+float64(p.sumLoads(now, site).queuedBytes), rate+p.getAssumedRate(site)
-	}
-	if p.maxLinkRate == 0 {
-		return 0
-	}
-	return time.Duration(queuedBytes / rate * float64(time.Second))
-}
-
 // siteLoad is the sum of the recent reports of a site's depots.
 type siteLoad struct {
 	queuedBytes, outboundBytes int64

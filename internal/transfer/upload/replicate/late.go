@@ -22,10 +22,9 @@ const (
 
 // replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
 func (s *Scheduler) replaceLateHops(now time.Time) {
-	windowBytes := s.computeWindowBytes()
-	unsentBytes := s.countUnsentBytes(windowBytes)
+	unsentBytes := s.countUnsentBytes()
 	factor := time.Duration(busyLateFactor)
-	if len(s.queue) == 0 || float64(unsentBytes) < windowBytes*3/4 {
+	if len(s.queue) == 0 || unsentBytes < s.computeWindowBytes()*3/4 {
 		factor = idleLateFactor
 	}
 	for _, b := range s.batches {
@@ -52,9 +51,9 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 }
 
 // countUnsentBytes returns the work ahead of the writer's link. A duplicate counts too, so each makes the next less attractive.
-func (s *Scheduler) countUnsentBytes(windowBytes float64) (unsentBytes int64) {
+func (s *Scheduler) countUnsentBytes() (unsentBytes int64) {
 	for _, b := range s.batches {
-		unsentBytes += int64(s.countDueBytes(b, windowBytes))
+		unsentBytes += b.byteCount - b.sentBytes
 		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
 			unsentBytes += b.byteCount
 		}

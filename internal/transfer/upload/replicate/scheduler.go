@@ -73,7 +73,6 @@ type Scheduler struct {
 	goodput placement.RateMeter
 	// Moving averages of the time until a depot admits a fill, and until a hop to another site ends.
 	answerTime, hopTime time.Duration
-	queueTime           time.Duration // of the pool, at the last survey
 	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
 	idleTime                       time.Duration
 	openedAt, surveyedAt, wakeUpAt time.Time

@@ -16,7 +16,7 @@ func (s *Scheduler) surveySites(now time.Time) {
 	if now.Sub(s.surveyedAt) < placement.QueueTime || len(s.batches) == 0 || s.batches[0].byteCount <= maxDirectBytes || s.config.GetRemainingBytes() <= MaxBatchBytes {
 		return
 	}
-	s.surveyedAt, s.queueTime = now, s.pool.EstimateQueueTime(now)
+	s.surveyedAt = now
 	isUsable := func(id exnode.DepotID) bool { return s.health.GetCondition(s.known[id].Depot) == link.Healthy }
 	for _, depot := range s.pool.ListFirstDepots(now, placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
 		if !s.isSurveying[depot.ID] {

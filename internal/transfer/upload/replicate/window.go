@@ -6,16 +6,15 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/units"
-	"github.com/suvela/depotfs/internal/placement"
 )
 
 // Few batches are open at a time: followers cannot read them yet, and an interrupt loses them.
 const (
-	// The open batches have placement.QueueTime of work left for the writer's link, plus the wait in other sites' queues, within these limits.
-	maxWindowTime                    = 2500 * time.Millisecond
+	// The open batches have windowTime of work left for the writer's link, which allows for the wait in other sites' queues.
+	windowTime                       = 2500 * time.Millisecond
 	minWindowBytes, minWindowBatches = 32 << 20, 2
-	// Until the link has a rate, the window is a share of the upload.
-	initialWindowShare, maxInitialWindowBytes = 1.0 / 6, 128 << 20
+	// Until the link has a rate, the window is a share of the upload, or the bytes that the client's streams move in slow start.
+	initialWindowShare, initialStreamBytes, maxInitialWindowBytes = 1.0 / 6, 3 << 20, 128 << 20
 	// The later hops may lag by maxLagFactor windows.
 	maxLagFactor = 4
 	// maxIdleBatches bounds the batches, and so the connections, that wait for depots while they use no stream.
@@ -35,7 +34,7 @@ const (
 func (s *Scheduler) chooseUnit() int64 {
 	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
 	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip {
-		streamShare := units.RoundDownToPowerOfTwo(max(int64(s.computeWindowBytes())/int64(s.flow.GetLimit()), minWideAreaUnit))
+		streamShare := units.RoundDownToPowerOfTwo(max(s.computeWindowBytes()/int64(s.flow.GetLimit()), minWideAreaUnit))
 		return min(unit, streamShare, maxWideAreaUnit)
 	}
 	return unit
@@ -68,24 +67,20 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	return b
 }
 
-func (s *Scheduler) computeWindowBytes() float64 {
-	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
-	windowBytes = max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
-	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip { // the client's own streams need work to leave slow start
-		return max(windowBytes, min(float64(s.flow.GetLimit())*2*maxWideAreaUnit, maxInitialWindowBytes, cmp.Or(s.getLinkRate()*maxWindowTime.Seconds(), maxInitialWindowBytes)))
-	}
-	return windowBytes
+func (s *Scheduler) computeWindowBytes() int64 {
+	initialBytes := max(initialWindowShare*float64(s.config.GetRemainingBytes()), float64(s.flow.GetLimit())*initialStreamBytes)
+	return int64(max(cmp.Or(s.getLinkRate()*windowTime.Seconds(), min(initialBytes, maxInitialWindowBytes)), minWindowBytes))
 }
 
 // hasRoomInWindow reports whether the open batches may soon leave the writer's link idle.
 func (s *Scheduler) hasRoomInWindow() bool {
 	windowBytes := s.computeWindowBytes()
-	var unsentBytes, unstoredBytes float64
+	var unsentBytes, unstoredBytes int64
 	var unsentCount, hashingCount int
 	for _, b := range s.batches {
-		unstoredBytes += float64(b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas))
-		if dueBytes := s.countDueBytes(b, windowBytes); dueBytes > 0 {
-			unsentBytes, unsentCount = unsentBytes+dueBytes, unsentCount+1
+		unstoredBytes += b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas)
+		if b.sentBytes < b.byteCount {
+			unsentBytes, unsentCount = unsentBytes+b.byteCount-b.sentBytes, unsentCount+1
 		}
 		if b.isHashing {
 			hashingCount++
@@ -94,17 +89,6 @@ func (s *Scheduler) hasRoomInWindow() bool {
 	return hashingCount < maxHashingBatches && len(s.batches) < s.flow.GetLimit()+maxIdleBatches &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
 		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
-}
-
-// countDueBytes returns the bytes of b that its site could take while the writer's link carries windowBytes.
-func (s *Scheduler) countDueBytes(b *batch, windowBytes float64) float64 {
-	dueBytes := float64(b.byteCount - b.sentBytes)
-	if index := slices.IndexFunc(b.hops, func(h *hop) bool { return h.isCounted() && !h.isLocal }); index >= 0 {
-		if rate := s.pool.GetLinkRate(b.hops[index].target.Site); rate > 0 && s.getLinkRate() > 0 {
-			return min(dueBytes, rate*max(placement.QueueTime.Seconds(), windowBytes/s.getLinkRate()-s.queueTime.Seconds()))
-		}
-	}
-	return dueBytes
 }
 
 // getLinkRate returns the bytes per second that the writer's link is known to carry, or zero.
