@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
 )
 
 const (
@@ -41,10 +42,6 @@ type SeenDepot struct {
 	Site    exnode.Site    `json:"site"`
 	Address string         `json:"address"`
 	SeenAt  time.Time      `json:"seen_at"` // to the hour, so that the file seldom changes
-}
-
-func (d SeenDepot) getDepot() exnode.Depot {
-	return exnode.Depot{ID: d.ID, Site: d.Site, Address: d.Address}
 }
 
 // Connector opens connections to depots. A depotclient.Client is one.
@@ -84,28 +81,48 @@ func NewWarmer(ctx context.Context, connector Connector, network *link.Network, 
 
 // PrepareUpload starts the connections for an upload of byteCount bytes.
 func (w *Warmer) PrepareUpload(byteCount int64) {
-	w.stores.Do(func() { w.startConnections(w.network.Send, w.connector.ConnectForStores, byteCount) })
+	w.stores.Do(func() { w.startConnections(w.network.Send, w.connector.ConnectForStores, byteCount, predictTargets) })
+}
+
+// predictTargets returns the depot of each site that an upload will use, if they have equal capacities and free space.
+func predictTargets(depots []exnode.Depot) []exnode.Depot {
+	candidates := make([]placement.Candidate, len(depots))
+	for index, depot := range depots {
+		candidates[index] = placement.Candidate{Depot: depot, CapacityBytes: 1}
+	}
+	pool := placement.NewPool(candidates, nil)
+	pool.OrderDepots(time.Now())
+	return pool.ListFirstDepots(time.Now(), placement.Request{})
 }
 
 // PrepareDownload starts the connections for a download.
 func (w *Warmer) PrepareDownload() {
 	w.loads.Do(func() {
-		w.startConnections(w.network.Receive, w.connector.ConnectForLoads, w.getHistory().DownloadBytes)
+		w.startConnections(w.network.Receive, w.connector.ConnectForLoads, w.getHistory().DownloadBytes, slices.Clone)
 	})
 }
 
-func (w *Warmer) startConnections(flow *link.Flow, connect func(context.Context, exnode.Depot, int), byteCount int64) {
-	depots := w.getHistory().Seen
+// startConnections divides the connections among the depots that selectTargets returns. Every other depot gets one.
+func (w *Warmer) startConnections(flow *link.Flow, connect func(context.Context, exnode.Depot, int), byteCount int64, selectTargets func([]exnode.Depot) []exnode.Depot) {
+	var depots []exnode.Depot
+	for _, seen := range w.getHistory().Seen {
+		depots = append(depots, exnode.Depot{ID: seen.ID, Site: seen.Site, Address: seen.Address})
+	}
 	if len(depots) == 0 {
 		return
 	}
-	flow.MeasurePath(depots[rand.IntN(len(depots))].getDepot())
+	flow.MeasurePath(depots[rand.IntN(len(depots))])
 	if len(depots) > min(maxWarmDepots, w.maxConnections) {
 		return
 	}
-	connectionCount := int(min(byteCount/bytesPerConnection, int64(w.maxConnections)))
+	targets := selectTargets(depots)
+	spareCount := max(0, int(min(byteCount/bytesPerConnection, int64(w.maxConnections)))-len(depots))
 	for _, depot := range depots {
-		go connect(w.ctx, depot.getDepot(), max(1, connectionCount/len(depots)))
+		connectionCount := 1
+		if slices.Contains(targets, depot) {
+			connectionCount += spareCount / len(targets)
+		}
+		go connect(w.ctx, depot, connectionCount)
 	}
 }
 

@@ -3,6 +3,7 @@ package hints
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,12 +13,17 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
 )
 
-type countingConnector struct{ storeCount, loadCount atomic.Int64 }
+type countingConnector struct {
+	storeCount, loadCount atomic.Int64
+	storeCountsByDepot    sync.Map
+}
 
-func (c *countingConnector) ConnectForStores(_ context.Context, _ exnode.Depot, connectionCount int) {
+func (c *countingConnector) ConnectForStores(_ context.Context, depot exnode.Depot, connectionCount int) {
 	c.storeCount.Add(int64(connectionCount))
+	c.storeCountsByDepot.Store(depot, connectionCount)
 }
 
 func (c *countingConnector) ConnectForLoads(_ context.Context, _ exnode.Depot, connectionCount int) {
@@ -67,4 +73,29 @@ func TestNextProcessConnectsByTheSizeOfThePoolAndOfTheTransfer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadConnectsMostlyToTheDepotsThatPlacementChooses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const siteCount, depotCount = 6, 12
+		var connector countingConnector
+		warmer := newTestWarmer(t, &connector, DepotHistory{})
+		var candidates []placement.Candidate
+		for index := range depotCount {
+			depot := exnode.Depot{ID: exnode.DepotID{byte(index)}, Site: exnode.Site(fmt.Sprint("site-", index%siteCount)), Address: fmt.Sprintf("depot-%d.invalid:1", index)}
+			warmer.RecordDepots([]exnode.Depot{depot}, false)
+			candidates = append(candidates, placement.Candidate{Depot: depot, CapacityBytes: 1 << 40, FreeBytes: 1 << 39})
+		}
+		warmer.PrepareUpload(1 << 30)
+		synctest.Wait()
+
+		pool := placement.NewPool(candidates, nil)
+		pool.OrderDepots(time.Now())
+		for _, candidate := range candidates[:siteCount] {
+			target, err := pool.ChooseTarget(time.Now(), placement.TargetRequest{Request: placement.Request{Count: 1, Length: 1 << 20, WriterSite: candidate.Site}})
+			require.NoError(t, err)
+			connectionCount, _ := connector.storeCountsByDepot.Load(target.Depot)
+			require.Equal(t, 1+(maxWarmConnections-depotCount)/siteCount, connectionCount)
+		}
+	})
 }
