@@ -35,6 +35,7 @@ type scriptFixture struct {
 	files     *fileservicetest.Client
 	engine    *Engine
 	localRoot string
+	notices   []string
 }
 
 func newScriptFixture(t *testing.T) *scriptFixture {
@@ -56,7 +57,9 @@ func (f *scriptFixture) runScript(script string) {
 		switch words := strings.Fields(command); words[0] {
 		case "put":
 			for _, remotePath := range words[1:] {
-				f.SaveFiles(writer, token, catalogtest.NewFile(remotePath, 0))
+				file := catalogtest.NewFile(remotePath, 0)
+				file.Commit.Attributes.ModTimeSeconds = time.Now().Unix()
+				f.SaveFiles(writer, token, file)
 			}
 		case "rm":
 			_, err = f.files.Remove(writer, &pb.RemoveRequest{Path: []byte(words[1]), Recursive: true})
@@ -78,7 +81,8 @@ func (f *scriptFixture) subscribeDuring(script string, position changefeed.Posit
 	feed := changefeed.New(f.files, "/run", position)
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, Options{Include: includes, Exclude: []string{"*.old"}}, fakeReceiver{feed})
+		options := Options{Include: includes, Exclude: []string{"*.old"}, OnNotice: func(notice string) { f.notices = append(f.notices, notice) }}
+		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, options, fakeReceiver{feed})
 	})
 	f.runScript(script)
 	cancel()
@@ -115,6 +119,10 @@ func TestCopyNeverMixesADirectoryWithItsSuccessor(t *testing.T) {
 		"no successor":       {"rm /run/out", untouched + "out/both out/first"},
 		"merge":              {"rm /run/out/both; mv /run/new /run/out", "out/both out/first out/second"},
 		"empty merge":        {"rm /run/new/both; rm /run/new/second; mv /run/new /run/out", "out/both out/first new.~replaced-N~/second"},
+		"merge without a removed file": {
+			"put /run/new/both; rm /run/new/both; mv /run/new /run/out",
+			"out/both out/first out/second new.~replaced-N~/both",
+		},
 		"files of the user": {
 			"edit out/both; edit out/second; edit new/notes; rm /run/out; mv /run/new /run/out",
 			replaced + "out/notes=user out.~replaced-N~/both=user out.~replaced-N~/second=user",
@@ -143,6 +151,19 @@ func TestCopyNeverMixesADirectoryWithItsSuccessor(t *testing.T) {
 				f.subscribeDuring(twoDirectoriesScript+test.script, changefeed.Position{})
 				f.requireEntries(test.expected)
 			})
+		})
+	}
+}
+
+func TestSubscriberReportsARetiredCopyOnceIfItRemains(t *testing.T) {
+	for script, expectedPattern := range map[string]string{
+		"rm /run; put /run/third; wait; wait": `^The local copy .* is now "\.~replaced-\d+~"$`,
+		"rm /run/new; mv /other /run/new":     `^$`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			f.subscribeDuring(twoDirectoriesScript+script, changefeed.Position{})
+			require.Regexp(t, expectedPattern, strings.Join(f.notices, "\n"))
 		})
 	}
 }

@@ -1,17 +1,19 @@
 package download
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
-// retiredCopy is the copy of an entry that has been replaced, merged or moved. It loses the entries that arrive at its former name or at successorName.
+// retiredCopy is the copy of an entry that has been replaced, merged or moved. It loses the entries that arrive at its former name,
+// and the duplicates of those at successorName, where a file of the same name may be unrelated.
 type retiredCopy struct {
 	name, successorName string
 	retiredAt, prunedAt time.Time
+	isReported          bool
 }
 
 func (m *mirror) RetireCopy(remotePath string, version exnode.Version) {
@@ -36,6 +38,8 @@ func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Ve
 	formerName, err := m.tree.RetireEntry(name, version)
 	if m.onRetired(name, formerName) {
 		m.retired[formerName] = &retiredCopy{name: name, successorName: successorName, retiredAt: time.Now(), prunedAt: time.Now()}
+	} else if err == nil {
+		m.reportRetiredCopy(formerName)
 	}
 	return err
 }
@@ -51,10 +55,20 @@ func (m *mirror) pruneDueCopies(hasActiveUploads bool) {
 
 func (m *mirror) pruneCopy(formerName string, isFinal bool) {
 	retired := m.retired[formerName]
-	for _, name := range slices.Compact([]string{retired.name, retired.successorName}) {
-		m.reportError(m.tree.PruneSuperseded(formerName, name))
+	m.reportError(m.tree.PruneSuperseded(formerName, retired.name))
+	if retired.successorName != retired.name {
+		m.reportError(m.tree.PruneDuplicates(formerName, retired.successorName))
 	}
-	if retired.prunedAt = time.Now(); isFinal || !m.tree.HasEntry(formerName) {
+	exists := m.tree.HasEntry(formerName)
+	if exists && !retired.isReported {
+		retired.isReported = true
+		m.reportRetiredCopy(formerName)
+	}
+	if retired.prunedAt = time.Now(); isFinal || !exists {
 		delete(m.retired, formerName)
 	}
+}
+
+func (m *mirror) reportRetiredCopy(formerName string) {
+	m.results.reportNotice(fmt.Sprintf("The local copy of a replaced or moved entry is now %q", formerName))
 }

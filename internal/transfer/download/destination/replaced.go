@@ -2,7 +2,9 @@ package destination
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -59,6 +61,54 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 func (t *Tree) PruneSuperseded(formerName, name string) error {
 	_, isDirectory := t.statDirectory(formerName)
 	return t.pruneUnchanged(formerName, func(child string) bool { return isDirectory && child == RootName || t.HasEntry(path.Join(name, child)) })
+}
+
+// PruneDuplicates is PruneSuperseded, but deletes a file of a directory only if name has an identical one.
+func (t *Tree) PruneDuplicates(formerName, name string) error {
+	if _, isDirectory := t.statDirectory(formerName); !isDirectory {
+		return t.PruneSuperseded(formerName, name)
+	}
+	isDuplicate := map[string]bool{RootName: true} // pruneUnchanged tests a file several times
+	return t.pruneUnchanged(formerName, func(child string) bool {
+		if _, isCached := isDuplicate[child]; !isCached {
+			isDuplicate[child] = t.withParent(path.Join(formerName, child), func(former entry) error {
+				return t.withParent(path.Join(name, child), former.checkIdentical)
+			}) == nil
+		}
+		return isDuplicate[child]
+	})
+}
+
+// checkIdentical succeeds for two directories, and for two files or symlinks with the same modification time and content.
+func (e entry) checkIdentical(other entry) error {
+	stat, err := e.stat()
+	otherStat, otherErr := other.stat()
+	if err != nil || otherErr != nil || hasType(stat, unix.S_IFDIR) && hasType(otherStat, unix.S_IFDIR) {
+		return cmp.Or(err, otherErr)
+	} else if newFileRecord(stat) != newFileRecord(otherStat) {
+		return errDifferent
+	} else if target, err := os.Readlink(e.getPath()); err == nil && other.isSymlinkTo(target) {
+		return nil
+	} else if !hasType(stat, unix.S_IFREG) || !hasType(otherStat, unix.S_IFREG) {
+		return errDifferent
+	}
+	digest, err := e.hashContent()
+	otherDigest, otherErr := other.hashContent()
+	if digest != otherDigest {
+		return errDifferent
+	}
+	return cmp.Or(err, otherErr)
+}
+
+func (e entry) hashContent() (string, error) {
+	file, err := e.open(os.O_RDONLY, 0)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hasher := sha256.New()
+	_, err = io.Copy(hasher, file)
+	return string(hasher.Sum(nil)), err
 }
 
 // pruneUnchanged is pruneTree, but keeps each file whose size and modification time no download has given it.
