@@ -92,7 +92,9 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// SelectFastestManager does nothing, because every client moves from a distant follower to the leader by itself.
+// SelectFastestManager does nothing.
+//
+// Deprecated: Every client moves from a distant follower to the leader by itself.
 func (*Client) SelectFastestManager(context.Context) {}
 
 // Close releases the client's connections.

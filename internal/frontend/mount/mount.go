@@ -20,14 +20,9 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 )
 
-const (
-	maxReadSize = 1 << 20
-	// managerSelectionInterval bounds how long lookups stay slower after a change of leader.
-	managerSelectionInterval = time.Minute
-)
+const maxReadSize = 1 << 20
 
 // unmountCommands are those of FUSE 3, FUSE 2 and macOS. The first that is installed has also made the mount.
 var unmountCommands = [][]string{{"fusermount3", "-uz", "--"}, {"fusermount", "-uz", "--"}, {"umount", "-f"}}
@@ -62,7 +57,6 @@ type fileSystem struct {
 func Run(ctx context.Context, config Config) error {
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
-	go trackFastestManager(serveCtx, config.Client)
 	root, err := config.Client.ResolvePath(ctx, config.RemotePath)
 	if err != nil {
 		return err
@@ -106,16 +100,6 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	case <-ctx.Done():
 		return detachMount(config.Directory)
-	}
-}
-
-// trackFastestManager runs until ctx ends. Programs wait for each lookup in turn, so latency limits their rate.
-func trackFastestManager(ctx context.Context, c *client.Client) {
-	for {
-		c.SelectFastestManager(ctx)
-		if wait.Sleep(ctx, managerSelectionInterval) != nil {
-			return
-		}
 	}
 }
 
