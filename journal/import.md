@@ -23,3 +23,6 @@ With 6 sites the gain is smaller: 15.2 s before, 14.0 and 12.3 s after. An earli
 About 3 s of the remaining gap is the validation of the whole file before anything is copied. Decoding JSON on one goroutine also
 dominates the profile of the second pass, but decoding small files in parallel there gave 11.4 s against a `put` of 5.8 and 6.5 s,
 the same ratio as without it, and was removed.
+
+**Batches with lost extents.** `import --timeout 10s` never ended if some files of a batch had lost all their depots. The first guess was that such a batch always has a hop, and so is never split.
+A trace showed the cause: the client cancelled each stalled pull after 3.3 s, and the depot would have named the failed items after 5 s. Both now use one timeout, and the client waits for the depot's response.

@@ -87,7 +87,7 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 	if h.isLocal && request.IsRelay {
 		request.WriterRate = int64(s.goodput.GetRate())
 	} else if h.method == methodPull && h.upstream == nil {
-		request.IdleTimeout = min(stallTimeout, s.config.Timeout)
+		request.IdleTimeout = s.computeIdleTimeout(b, h)
 	}
 	request.OnLoad = func(load *pb.DepotLoad) {
 		s.mutex.Lock()

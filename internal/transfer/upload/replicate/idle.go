@@ -52,12 +52,25 @@ func (s *Scheduler) cancelStalledFills(b *batch, now time.Time) {
 		if !h.isReadable || !h.isCounted() || h.upstream != nil || h.isWaitingForStream() || h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
 			continue
 		}
-		h.stalledTime += tickInterval
-		if h.stalledTime > max(s.config.Timeout/minAttemptCount, link.BaseStallTimeout) || h.method == methodPull && h.stalledTime > s.computeStallTimeout(b) {
+		maxStalledTime := s.computeIdleTimeout(b, h)
+		if h.method == methodPull && !h.isChained {
+			// The depot ends this fill itself, and only its response tells which extents have no source.
+			maxStalledTime += s.health.GetStallTimeout()
+		}
+		if h.stalledTime += tickInterval; h.stalledTime > maxStalledTime {
 			h.cancel()
 			s.recordFailure(b, h, depotclient.ErrIncomplete)
 		}
 	}
+}
+
+// computeIdleTimeout returns how long the fill of h may receive no byte.
+func (s *Scheduler) computeIdleTimeout(b *batch, h *hop) time.Duration {
+	timeout := max(s.config.Timeout/minAttemptCount, link.BaseStallTimeout)
+	if h.method == methodPull {
+		return min(timeout, s.computeStallTimeout(b))
+	}
+	return timeout
 }
 
 func (s *Scheduler) failBatch(b *batch) {

@@ -209,6 +209,26 @@ func TestCopyTriesEverySource(t *testing.T) {
 	})
 }
 
+func TestCopyReportsOnlyUnreachableExtentsAtAnyTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{3 * time.Second, 10 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			depots, digest := newFakeDepots(6, 1), exnode.ComputeDigest([]byte("data"))
+			scheduler, job := depots.startScheduler(t), &Job{Path: "/copy"}
+			scheduler.update(func() { scheduler.config.Timeout = timeout })
+			for index, source := range depots.candidates[:2] {
+				key := exnode.NewManageKey()
+				depots.writeAllocation(source.Depot, key.WriteKey(), digest)
+				job.Extents = append(job.Extents, &Extent{Offset: 4 * int64(index), Length: 4, Digest: digest, Sources: []exnode.Replica{{Depot: source.Depot, ReadKey: key.ReadKey()}}})
+			}
+			depots.setFault(fault{isDown: true}, 1)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
+			defer cancel()
+			scheduler.Submit(job)
+			require.Equal(t, &NoSourceError{Extents: []exnode.MissingExtent{{Path: "/copy", Offset: 4, Length: 4}}}, scheduler.Wait(ctx, job), "timeout %v", timeout)
+		})
+	}
+}
+
 func TestCopyAvoidsASourceThatCannotConnectOutward(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		depots, digest := newFakeDepots(5, 1), exnode.ComputeDigest([]byte("data"))
