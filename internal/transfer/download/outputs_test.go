@@ -138,7 +138,7 @@ func (s *quotaSyncer) Sync(file *os.File) error {
 	return syscall.EDQUOT
 }
 
-func TestOutputsAboveTheQuotaHoldUpNoOther(t *testing.T) {
+func TestOutputsAboveTheQuotaBlockNoOther(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		syncer, large, small := &quotaSyncer{}, fetchtest.GenerateData(1, 300), []byte("small")
 		syncer.maxBytes.Store(100)
