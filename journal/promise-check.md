@@ -442,3 +442,42 @@ The checker wrote both fixes. Not covered: separate machines, upgrades, the moun
 
 A third pass of the seventh check, on 9dedc73, ran 796 commands, 89 faults and 182 kills of subscribers. It lost no file and returned no wrong byte. Four of its 2,938
 assertions failed by finding 55: each of four subscribers left a hidden `.depotfs-*.partial-*` file. 8494750 [removes those](change-feed.md); the check was not repeated on it.
+
+## Eighth check: upgrades, rewritten outputs and separate machines
+
+A model that wrote none of the code drove the binary as ordinary users, and changed no code. On one machine, mostly at a load average of 100 to 260, T = 8 s, L = 45 s and
+W = 60 s (L and W doubled on starved cores). A fault kills, pauses or wipes two sites; in the last two rows it kills or pauses one.
+
+| Scenario | Commits | Commands | Faults | Assertions | Findings |
+|---|---|---|---|---|---|
+| Upgrades from 8690089, from 19b02c2 and through both, with 0, 3, 9 and 14 of 14 depots upgraded | 31f18ed, 39836d7, 0f097a2 | 11,603 | 30 | 10,003 | 56 |
+| Permissions and the trash: 4,520 drawn operations through the command line, the gateway and Python | 31f18ed, e3790a8 | 6,330 | 12 | 15,649 | None |
+| A full pool of unequal sites, with five depots of 19b02c2, watches, subscribers and a drain | f9f08d5, 0f097a2 | 1,532 | 23 | 1,651 | None |
+| Killed and edited puts with three followers, 26 drains and 163 corruptions of cache files, at 30 ms | f9f08d5 | 311 | 12 | 121 | None |
+| All nodes and clients on two cores, beside 16 busy loops | e3790a8 | 286 | 4 | 226 | None |
+| 168 runs of drawn local rewrites, renames and kills, beside watches on one or two hosts | 39836d7 to 74b3d52 | 2,531 | 9 | 1,667 | 57, 60, 61 |
+| 180 drawn sequences of `put`, `mv`, `rm` and restore, beside followers whose user adds files | 138e07c, ee4740b | 5,845 | 12 | 1,276 | None |
+
+Another 108 assertions failed without a fault of the product: 87 by two errors in the checker's models, 10 because it removed files to free a full pool, 4 because
+watches waited for that space, and 7 because `--by-age` keeps earlier files, as documented.
+
+724803e ran for 390 s on eight one-core virtual machines, with 40 ms added to each round trip, 300 Mbit/s, T = 10 s, L = 120 s and W = 80 s. Two of the eight depots ran 19b02c2.
+Four users kept the pool at its admission limit, with four watches that removed sources, and two subscribers that each got all 223 outputs whole. The two largest sites
+lost power, and every extent was back at k within W. A three-way partition then left no quorum, all five managers lost power, and one site lost power during a one-way cut of another.
+None of 1,823 assertions failed, in 1,400 commands. Then all eight machines lost power during a loop of `put --remove-source` and `get`, and none of 28 failed.
+
+No run lost a file, returned a wrong byte or let a lease lapse. **The check is not clean:** 57 to 60 reproduce on 74b3d52, with no fault of the cluster. Findings 58 and 59 came from reading the changes.
+
+| # | Finding |
+|---|---|
+| 56 | **Stuck.** `import --timeout 10s` of an export with some extents only on wiped depots ran until it was aborted, after 50 to 240 s, four times on 31f18ed and 39836d7. On 74b3d52 it exited 5 in all five tries, but at a far lower load. The cause is not established |
+| 57 | **Leak.** A watch sees an output of mode 700 deleted and created again with mode 755. Colleagues can then read the old files |
+| 58 | **Wrong answer, since ba2d07e.** In an open run, saving one changed file of an output with no numbered files moves its other files to a backup. `get` of the output exits 0 with that one file. A `chmod` of a directory that continues a series and overwrites one file has the same effect |
+| 59 | **Wrong answer, since ba2d07e.** The backup of a killed job's half-written output has no mark and matches `plt*`, so a subscriber runs `--exec` on it |
+| 60 | **Wrong answer.** `NAME.tmp` is saved, created again with fewer files, and renamed within `--min-age`. `get` exits 0 with files of both versions |
+| 61 | Two hosts whose parts of one directory end with different names rename it back and forth, so one part is saved under the other's name. Seen on f9f08d5 and 138e07c |
+
+A failed job's half-written single file still reads as whole, as documented.
+
+Not covered: the mount, relays, quotas, network file systems, and upgrades of managers on separate machines. The large puts that overlapped a power loss there had all been waiting for
+space, so that run does not show a power loss in the middle of a large transfer. Its cores were not shown to be saturated.
