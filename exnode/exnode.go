@@ -75,8 +75,6 @@ type File struct {
 	Unreadable bool
 	// HasSourceMode means that Mode is that of the uploaded source, so a repeated upload follows a chmod of that source.
 	HasSourceMode bool
-	// SourceChecksum is equal for entries that were last saved from the same local paths of one host.
-	SourceChecksum uint32
 	// Tree is set for a directory that the caller may list.
 	Tree Tree
 	// Checksums are those that are stored for a regular file. A brief listing and a portable exNode omit them.

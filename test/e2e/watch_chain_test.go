@@ -306,10 +306,10 @@ func testMergedOutputIsReported(t *testing.T, user harness.User) {
 
 func testFailureOfOneHostOutlastsTheOther(t *testing.T, user harness.User) {
 	good, failed := newWatchedRun(t, user, "/one-fails"), newWatchedRun(t, user, "/one-fails")
-	failedWatch := failed.startWatch()
-	failed.writeAndWait("b1")
 	goodWatch := good.startWatch()
 	good.writeAndWait("a1")
+	failedWatch := failed.startWatch()
+	failed.writeAndWait("b1")
 	failed.crashJob(failedWatch)
 	good.endWatch(goodWatch)
 	good.runGet("").RequireExitCode(6)
@@ -374,14 +374,13 @@ func testRenameReplacesHalfOutputOfDeadJob(t *testing.T, user harness.User) {
 	next.renameEntry("plt1.temp", "plt1")
 	next.endWatch(watch)
 	next.runGet("").RequireExitCode(0)
-	require.Equal(t, []string{"new"}, listRemoteNames(user, next.remotePath+"/plt1"))
-	require.Equal(t, []string{"stale"}, next.listBackupNames("plt1"))
+	require.Equal(t, []string{"plt1/", "plt1/new"}, listRemoteNames(user, next.remotePath))
 }
 
 // The first version goes to the trash. The second is an only copy, and gets a numbered name.
 func testFollowerKeepsThreeVersionsApart(t *testing.T, user harness.User) {
 	run, destination := newWatchedRun(t, user, "/three-versions"), t.TempDir()
-	run.writeVersion("plt1", "first second", "first")
+	run.writeFile("plt1/first", "first")
 	runPut(user, run.source, run.remotePath, "--partial")
 	follower := user.Command("get", "--follow", "--timeout", "1h", run.remotePath, destination).Start()
 	waitForFile(t, destination+"/plt1/first")

@@ -23,9 +23,6 @@ var runSeedCount = flag.Uint64("run-seeds", 3, "number of seeds of the model of 
 // rewrittenOutput is in a series of its own, and any job may write it again.
 const rewrittenOutput = "plt-slice1"
 
-// restartedOutput is another such one, which a restarted simulation writes with any number of ranks.
-const restartedOutput = "plt-step1"
-
 // runModel is a simulation whose outputs a watch saves and removes, while its job fails and other users interfere.
 // It knows what the simulation has written, and nothing of how depotfs decides.
 type runModel struct {
@@ -68,7 +65,7 @@ func testRunsAgainstModel(t *testing.T, admin harness.User) {
 				m.addOutputFile, m.addOutputFile, m.startNextOutput, m.startNextOutput, m.appendToLog, m.rewriteRestartFile, m.compute, m.compute,
 				m.startJob, m.startJob, m.killJob, m.crashSimulation, m.putUnrelatedFiles, m.damageRemoteCopy,
 				m.waitForScans, m.deleteCurrentOutput, m.loseScratch, m.replaceBackup,
-				m.renameFileAfterKill, m.rewriteOutputInNextJob, m.closeRunByUnrelatedPut, m.removeAbandonedOutput, m.rewriteStep,
+				m.renameFileAfterKill, m.rewriteOutputInNextJob, m.closeRunByUnrelatedPut, m.removeAbandonedOutput,
 			}
 			for range 30 {
 				operations[m.random.IntN(len(operations))]()
@@ -244,45 +241,6 @@ func (m *runModel) rewriteOutputInNextJob() {
 	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))
 }
 
-// rewriteStep writes two versions of an output, between which the owner closes one of its files.
-func (m *runModel) rewriteStep() {
-	header := m.remotePath + "/" + restartedOutput + "/Header"
-	m.writeStep()
-	m.user.MustRun("chmod", "600", header)
-	m.writeStep()
-	assert.NotZero(m.t, m.colleague.Run("cat", header).ExitCode, "%s has become public", header)
-	for _, name := range listRemoteNames(m.user, m.remotePath) {
-		if strings.HasSuffix(name, "/Header") { // also of a backup, which the watch may just have removed
-			m.user.Run("chmod", "644", m.remotePath+"/"+name)
-		}
-	}
-}
-
-// writeStep writes in place or renames into place, while a watch is running or not.
-func (m *runModel) writeStep() {
-	if m.random.IntN(2) == 0 {
-		m.stopJob()
-	}
-	m.deleteOutput(restartedOutput)
-	delete(m.deleted, restartedOutput)
-	directory, content := restartedOutput+[]string{"", ".temp"}[m.random.IntN(2)], fmt.Sprint(m.random.Uint64())
-	names := []string{"Header", "rank0", "rank1", "rank2"}[:2+m.random.IntN(3)]
-	m.t.Log("write", directory, names)
-	m.writeVersion(directory, strings.Join(names, " "), content)
-	if directory != restartedOutput {
-		if m.random.IntN(2) == 0 {
-			m.waitForScans()
-		}
-		m.renameEntry(directory, restartedOutput)
-	}
-	m.startJob()
-	for _, name := range names {
-		m.written[restartedOutput+"/"+name] = content
-		m.waitUntilSaved(restartedOutput+"/"+name, []byte(content))
-	}
-	assert.Equal(m.t, names, listRemoteNames(m.user, m.remotePath+"/"+restartedOutput), "%s mixes two versions", restartedOutput)
-}
-
 // replaceBackup deletes a backup of the next output just before that appears, and perhaps gets its inode.
 func (m *runModel) replaceBackup() {
 	m.completeOutput()
@@ -403,6 +361,6 @@ func (m *runModel) finishRun() {
 		m.user.Run("rm", "-r", m.remotePath+"/"+output)
 	}
 	destination := m.t.TempDir()
-	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*", "--exclude", rewrittenOutput+".~*", "--exclude", restartedOutput+".~*")
+	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*", "--exclude", rewrittenOutput+".~*")
 	require.Equal(m.t, m.written, readFiles(m.t, destination), "the finished run")
 }

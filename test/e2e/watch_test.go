@@ -110,16 +110,8 @@ func TestWatch(t *testing.T) {
 		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
 		"output leaves a private staging directory":           testOutputLeavesPrivateStagingDirectory,
 		"directory takes the name of a removed file":          testDirectoryTakesNameOfRemovedFile,
-		"output has one version":                              testOutputHasOneVersion,
-		"plain put adds to a finished tree":                   testPlainPutAddsToFinishedTree,
-		"step is rewritten during a watch":                    testStepIsRewrittenDuringWatch,
-		"slow rewrite of all names leaves no backup":          testSlowRewriteOfAllNamesLeavesNoBackup,
-		"rename replaces the half output of its own upload":   testRenameReplacesHalfOutputOfOwnUpload,
-		"part of an earlier host stays":                       testPartOfEarlierHostStays,
-		"restarted host adds to the part of a running one":    testRestartedHostAddsToPartOfRunningHost,
-		"rename over unsaved declarations":                    testRenameOverUnsavedDeclarations,
-		"model":                                               testRunsAgainstModel,
-		"job chain of the guide":                              testJobChainOfTheGuide,
+		"model":                  testRunsAgainstModel,
+		"job chain of the guide": testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

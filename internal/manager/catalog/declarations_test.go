@@ -168,7 +168,7 @@ func TestMergeOfAnImplicitParentKeepsTheModesOfItsFiles(t *testing.T) {
 	late := catalogtest.NewFile("/run/plt1.temp/late", 1)
 	late.Commit.Attributes.Mode = 0o644
 	s.mustSaveFile(late)
-	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp"), Displacement: pb.Displacement_DISPLACEMENT_MERGE}).GetErrorMessage())
+	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp"), MergesDirectory: true}).GetErrorMessage())
 	merged, err := s.GetView().RequireEntry("/run/plt1/late")
 	require.NoError(t, err)
 	require.EqualValues(t, 0o644, merged.Attributes.GetMode())

@@ -62,9 +62,6 @@ func (e Entry) IsFile() bool { return e.Attributes.GetType() == pb.FileType_FILE
 // HasSourceMode reports whether the entry has the mode of its source, which a later upload may therefore change.
 func (e Entry) HasSourceMode() bool { return e.modeSentBy != 0 }
 
-// GetSourceChecksum identifies the source of the last upload that saved the entry.
-func (e Entry) GetSourceChecksum() uint32 { return e.modeSource }
-
 // SortKey returns the path, followed by a slash for a directory. In byte order
 // of sort keys, a directory is directly followed by all its descendants.
 func (e Entry) SortKey() string {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
 	"slices"
 
@@ -114,7 +115,7 @@ func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
 	// An upload's rename does not count a directory that is private only until its open mode arrives, or only as its source is.
 	above := entry.above
 	for upload := t.saving.upload; upload.IsResumable() && above.HasSourceMode() && above.Owner == upload.Owner && entry.modeSource == above.modeSource &&
-		above.modeSource == upload.getSourceChecksum(); {
+		above.modeSource == crc32.ChecksumIEEE(upload.Source); {
 		above = above.above
 	}
 	former := slices.DeleteFunc(listProtections(above), func(p protection) bool { return t.saving.result != nil && p.modePendingFrom == anyUpload })
@@ -203,7 +204,7 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		return entry, nil
 	}
 	upload, requestedMode := t.saving.upload, entry.Attributes.GetMode()
-	entry.modeSentBy, entry.modeSource = upload.ID, upload.getSourceChecksum()
+	entry.modeSentBy, entry.modeSource = upload.ID, crc32.ChecksumIEEE(upload.Source)
 	if entry.IsDirectory() && (replaced == nil || replaced.modePendingFrom == upload.ID || replaced.modePendingFrom == anyUpload) {
 		recreated, err := t.findRecreatedDirectory(path)
 		if replaced = nil; err != nil {

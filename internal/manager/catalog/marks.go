@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
@@ -196,14 +195,15 @@ func (t *transaction) copyDirectMarks(source, destination DirectoryID) error {
 
 // clearMarksWithin clears an upload's marks at or below a path. The empty path also selects those of removed directories.
 func (t *transaction) clearMarksWithin(upload UploadID, path string) error {
-	_, err := t.clearListedMarks(upload, path, true, new(math.MaxInt))
-	return err
-}
-
-func (t *transaction) clearAllMarksWithin(path string) error {
-	marks, err := t.NewAccess(nil).ListMarksAt(path)
-	for _, mark := range marks {
-		err = cmp.Or(err, t.clearMarksWithin(mark.Upload, path))
+	for directory, err := range t.scanMarkedDirectories(upload) {
+		if err == nil && (path == "" || directory.path != "" && exnode.IsWithin(directory.path, path)) {
+			err = t.clearMark(directory.id, upload)
+		} else if err == nil {
+			err = t.reviewMarks(directory.id) // it may be marked only for a subdirectory's sake
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

@@ -32,9 +32,9 @@ func (id markID) encodeMissingKey(name string) key {
 	return newKey(tableMissing).withUint64(uint64(id.upload)).withUint64(uint64(id.directory)).withString(name)
 }
 
-func (r *reader) scanMissingNames(id markID, firstName string) Scan[[]byte] {
+func (r *reader) scanMissingNames(id markID) Scan[[]byte] {
 	prefix := id.encodeMissingKey("")
-	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(prefix).StartAt(id.encodeMissingKey(firstName)), func(suffix, _ []byte) ([]byte, error) {
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(prefix), func(suffix, _ []byte) ([]byte, error) {
 		return bytes.Clone(suffix[len(prefix)-1:]), nil
 	})
 }
@@ -131,7 +131,7 @@ func (t *transaction) deleteMissingNames(id markID) error {
 	if err != nil || record.GetMissingCount() == 0 {
 		return err
 	}
-	for name, err := range t.scanMissingNames(id, "") {
+	for name, err := range t.scanMissingNames(id) {
 		if err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func (t *transaction) deleteMissingNames(id markID) error {
 // copyMark adds a mark, with its reasons, to those of destination.
 func (t *transaction) copyMark(id markID, destination DirectoryID) error {
 	original, err := t.editMark(id)
-	names, _, namesErr := Collect(t.scanMissingNames(id, ""), -1)
+	names, _, namesErr := Collect(t.scanMissingNames(id), -1)
 	if err := cmp.Or(err, namesErr); err != nil {
 		return err
 	}
@@ -223,25 +223,17 @@ func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
 			} else if !isVisible {
 				continue
 			}
-			names, err := a.reader.listMissingNames(markID{mark.Upload, directory.id}, maxListedMissingPaths-len(paths))
+			names, _, err := Collect(a.reader.scanMissingNames(markID{mark.Upload, directory.id}), maxListedMissingPaths-len(paths))
 			if err != nil {
 				return nil, err
 			}
 			for _, name := range names {
+				if bytes.HasPrefix(name, []byte(undeclaredRest)) {
+					name = []byte("*")
+				}
 				paths = slices.CompactFunc(append(paths, []byte(joinPath(directory.path, string(name)))), bytes.Equal)
 			}
 		}
 	}
 	return paths, nil
-}
-
-// listMissingNames returns up to limit names. One "*" stands for all that begin with undeclaredRest.
-func (r *reader) listMissingNames(id markID, limit int) ([][]byte, error) {
-	names, _, err := Collect(r.scanMissingNames(id, ""), limit)
-	index := slices.IndexFunc(names, func(name []byte) bool { return bytes.HasPrefix(name, []byte(undeclaredRest)) })
-	if index < 0 {
-		return names, err
-	}
-	later, _, err := Collect(r.scanMissingNames(id, ".0"), limit-index-1) // "0" follows "/"
-	return slices.Concat(names[:index], [][]byte{[]byte("*")}, later), err
 }

@@ -59,7 +59,7 @@ func (t *transaction) preserveOnlyCopyAt(path string, commit *pb.FileCommit) err
 	return t.preserveOnlyCopy(&destination, commit)
 }
 
-// moveToNumberedName drops a directory's marks, since no source has that name. It writes nothing if it is rejected.
+// moveToNumberedName writes nothing if it is rejected.
 func (t *transaction) moveToNumberedName(entry Entry) error {
 	for version := uint64(entry.Revision); ; version++ {
 		path := fingerprint.FormatNumberedName(entry.Path, version)
@@ -71,15 +71,12 @@ func (t *transaction) moveToNumberedName(entry Entry) error {
 		} else if err := t.checkPathLengths(entry, path); err != nil {
 			return err
 		}
-		if err := cmp.Or(t.recordRemoval(entry, path), t.attachEntry(entry, numbered)); err != nil || !entry.IsDirectory() {
-			return err
-		}
-		return cmp.Or(t.propagateChanges(), t.clearAllMarksWithin(path))
+		return cmp.Or(t.recordRemoval(entry, path), t.attachEntry(entry, numbered))
 	}
 }
 
 // renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload.
-func (s *fileSaver) renameEntry(oldPath, newPath string, displacement pb.Displacement) error {
+func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) error {
 	if err := ValidatePath(oldPath); err != nil {
 		return err
 	} else if !exnode.IsWithin(oldPath, s.upload.Root) || exnode.IsWithin(newPath, oldPath) || exnode.IsWithin(oldPath, newPath) {
@@ -94,11 +91,11 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, displacement pb.Displac
 		return err
 	}
 	renamed := source
-	if existing := destination.existing; existing != nil && displacement == pb.Displacement_DISPLACEMENT_MERGE && existing.IsDirectory() && source.IsDirectory() {
-		mover := treeMover{transaction: s.transaction, displaceFile: func(file Entry) error { return s.displaceEntry(file, false) }, inherit: s.inheritAccess}
+	if existing := destination.existing; existing != nil && mergesDirectory && existing.IsDirectory() && source.IsDirectory() {
+		mover := treeMover{transaction: s.transaction, displaceFile: s.displaceEntry, inherit: s.inheritAccess}
 		return cmp.Or(s.reviewMarks(source.parent), mover.moveEntry(source, newPath), s.applyAccessTombstones(newPath))
 	} else if existing != nil {
-		if err := s.displaceEntry(*existing, displacement == pb.Displacement_DISPLACEMENT_BACKUP); err != nil {
+		if err := s.displaceEntry(*existing); err != nil {
 			return err
 		} else if err := s.writeAccessTombstones(*existing); err != nil {
 			return err
@@ -149,13 +146,13 @@ func (s *fileSaver) inheritAccess(existing, source Entry) Entry {
 }
 
 // displaceEntry takes an entry out of the way of a rename. It writes nothing if it is rejected.
-func (s *fileSaver) displaceEntry(entry Entry, requiresBackup bool) error {
+func (s *fileSaver) displaceEntry(entry Entry) error {
 	if err := cmp.Or(s.checkDetachable(entry), s.reviewMarks(entry.parent)); err != nil {
 		return err
 	}
 	if isPreserved, err := s.mayHoldOnlyCopy(entry); err != nil {
 		return err
-	} else if isPreserved || requiresBackup {
+	} else if isPreserved {
 		return s.moveToNumberedName(entry)
 	} else if err := s.access.checkRemoveDescendants(entry); err != nil {
 		return err

@@ -155,5 +155,5 @@ func (t *transaction) consumeReservation(upload Upload) error {
 func (t *transaction) recordHeartbeat(upload Upload, remainingBytes int64) {
 	upload.RemainingBytes = remainingBytes
 	upload.LastHeartbeat, upload.RootRemoved, upload.IsRepeated = t.time, false, false
-	t.setInterrupted(t.withRequest(upload), false)
+	t.setInterrupted(upload, false)
 }

@@ -100,7 +100,7 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 		return err
 	}
 	if len(update.GetRenamedFrom()) > 0 {
-		return s.renameEntry(string(update.GetRenamedFrom()), path, update.GetDisplacement())
+		return s.renameEntry(string(update.GetRenamedFrom()), path, update.GetMergesDirectory())
 	}
 	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)

@@ -56,26 +56,12 @@ func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
 	return visible, nil
 }
 
-// ExpectsMore reports whether an upload has declared that more is to come in the directory at path.
-func (a *Access) ExpectsMore(path string) (bool, error) {
-	directory, _, err := a.GetEntry(path)
-	if !directory.IsDirectory() {
-		return false, ignoreRefusal(err)
-	}
-	marks, err := a.reader.listDirectMarks(directory.Directory)
-	return slices.ContainsFunc(marks, func(mark Mark) bool { return mark.record.GetIsDeclared() && !mark.record.GetIsClosed() }), err
-}
-
 func (r *reader) describeUpload(upload Upload) *pb.UploadInfo {
-	info := &pb.UploadInfo{
+	return &pb.UploadInfo{
 		Id: uint64(upload.ID), Owner: upload.Owner, Root: []byte(upload.Root), State: upload.GetState(), WriterSite: string(upload.WriterSite),
 		RemainingBytes: upload.RemainingBytes, AgeNanos: int64(r.time.Sub(upload.OpenedAt)), IdleNanos: int64(r.time.Sub(upload.LastHeartbeat)),
 		RegisteredBytes: upload.RegisteredBytes,
 	}
-	if !r.predatesFormat(3) {
-		info.LastRequestVersion, info.SourceChecksum = max(upload.Epoch, uint64(upload.LastRequest)), upload.getSourceChecksum()
-	}
-	return info
 }
 
 // describeMark describes an upload from its marks. It finds the root only for one that has ended.
@@ -171,7 +157,7 @@ func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDi
 // clearListedMarks clears an upload's marks at or below path, until rowBudget is used up. Unless the upload is the caller's own, it skips others' directories.
 func (t *transaction) clearListedMarks(upload UploadID, path string, isOwn bool, rowBudget *int) (hasCleared bool, err error) {
 	for directory, err := range t.scanMarkedDirectories(upload) {
-		shouldClear := err == nil && (path == "" || directory.path != "" && exnode.IsWithin(directory.path, path))
+		shouldClear := err == nil && directory.path != "" && exnode.IsWithin(directory.path, path)
 		if shouldClear && !isOwn {
 			var entry Entry
 			entry, _, err = t.GetEntry(directory.path)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"cmp"
-	"hash/crc32"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,7 +45,6 @@ type Upload struct {
 	Selection         []byte // empty if the source is all of one directory
 	OpenedAt          Time
 	LastHeartbeat     Time
-	LastRequest       Revision // zero until the first one after the opening
 	Interrupted       bool
 	RootRemoved       bool // since the last heartbeat; it is dropped instead of becoming interrupted
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
@@ -57,8 +55,6 @@ type Upload struct {
 
 // IsResumable reports whether another client can continue the upload.
 func (u Upload) IsResumable() bool { return len(u.Source) > 0 }
-
-func (u Upload) getSourceChecksum() uint32 { return crc32.ChecksumIEEE(u.Source) }
 
 // GetState says whether the upload is active or interrupted.
 func (u Upload) GetState() pb.UploadState {
@@ -101,7 +97,6 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		RemainingBytes:    record.GetRemainingBytes(),
 		RegisteredBytes:   record.GetRegisteredBytes(),
 		LastHeartbeat:     Time(record.GetHeartbeatTime()),
-		LastRequest:       Revision(record.GetLastRequestRevision()),
 		Interrupted:       record.GetInterrupted(),
 		Kind:              record.GetKind(),
 		IsSelection:       record.GetIsSelection(),
@@ -121,25 +116,24 @@ func (u Upload) encodeToken() *pb.UploadToken {
 
 func (t *transaction) writeUpload(upload Upload) {
 	t.replaceUploadRow(upload.ID, &pb.UploadRecord{
-		Token:               upload.encodeToken(),
-		Owner:               upload.Owner,
-		Root:                []byte(upload.Root),
-		Source:              upload.Source,
-		Policy:              pbconv.EncodePolicy(upload.Policy),
-		RemainingBytes:      upload.RemainingBytes,
-		RegisteredBytes:     upload.RegisteredBytes,
-		HeartbeatTime:       int64(upload.LastHeartbeat),
-		LastRequestRevision: uint64(upload.LastRequest),
-		Interrupted:         upload.Interrupted,
-		Kind:                upload.Kind,
-		IsSelection:         upload.IsSelection,
-		SendsDeclarations:   upload.SendsDeclarations,
-		Selection:           upload.Selection,
-		OpenTime:            int64(upload.OpenedAt),
-		RootRemoved:         upload.RootRemoved,
-		IsRepeated:          upload.IsRepeated,
-		WriterSite:          string(upload.WriterSite),
-		Ancestors:           upload.ancestors,
+		Token:             upload.encodeToken(),
+		Owner:             upload.Owner,
+		Root:              []byte(upload.Root),
+		Source:            upload.Source,
+		Policy:            pbconv.EncodePolicy(upload.Policy),
+		RemainingBytes:    upload.RemainingBytes,
+		RegisteredBytes:   upload.RegisteredBytes,
+		HeartbeatTime:     int64(upload.LastHeartbeat),
+		Interrupted:       upload.Interrupted,
+		Kind:              upload.Kind,
+		IsSelection:       upload.IsSelection,
+		SendsDeclarations: upload.SendsDeclarations,
+		Selection:         upload.Selection,
+		OpenTime:          int64(upload.OpenedAt),
+		RootRemoved:       upload.RootRemoved,
+		IsRepeated:        upload.IsRepeated,
+		WriterSite:        string(upload.WriterSite),
+		Ancestors:         upload.ancestors,
 	})
 }
 
@@ -286,7 +280,7 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	case err != nil:
 		return err
 	case request.GetKeepResumable():
-		t.setInterrupted(t.withRequest(upload), true)
+		t.setInterrupted(upload, true)
 		if upload.IsResumable() {
 			return nil
 		}
@@ -298,14 +292,6 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	default:
 		return t.dropUpload(upload)
 	}
-}
-
-// withRequest returns upload with this command as its client's last request.
-func (t *transaction) withRequest(upload Upload) Upload {
-	if !t.predatesFormat(3) {
-		upload.LastRequest = t.revision
-	}
-	return upload
 }
 
 func (t *transaction) setInterrupted(upload Upload, interrupted bool) {

@@ -18,9 +18,6 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	if response.Uploads, err = access.ListUploads(string(request.GetPath())); err == nil && request.GetIncludeMissing() {
 		response.MissingPaths, err = access.ListMissingPaths(string(request.GetPath()))
 	}
-	if err == nil {
-		response.ExpectsMore, err = access.ExpectsMore(string(request.GetPath()))
-	}
 	return response, err
 }
 

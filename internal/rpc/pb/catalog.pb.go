@@ -3062,28 +3062,27 @@ func (x *ContentRecord) GetAdditions() []*ReplicaAddition {
 }
 
 type UploadRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Token               *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Owner               string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Root                []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Source              []byte                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	Policy              *Policy                `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
-	RemainingBytes      int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	HeartbeatTime       int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
-	Interrupted         bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	WriterSite          string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
-	RootRemoved         bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
-	Kind                UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
-	OpenTime            int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	IsSelection         bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
-	IsRepeated          bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	SendsDeclarations   bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
-	Selection           []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
-	LastRequestRevision uint64                 `protobuf:"varint,18,opt,name=last_request_revision,json=lastRequestRevision,proto3" json:"last_request_revision,omitempty"`
-	RegisteredBytes     int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since open_time, before replication
-	Ancestors           []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                     // the private directories that were above root when one was moved or removed
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Token             *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Owner             string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Root              []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Source            []byte                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Policy            *Policy                `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	RemainingBytes    int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	HeartbeatTime     int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	Interrupted       bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	WriterSite        string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	RootRemoved       bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
+	Kind              UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
+	OpenTime          int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	IsSelection       bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
+	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
+	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
+	RegisteredBytes   int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since open_time, before replication
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                     // the private directories that were above root when one was moved or removed
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -3226,13 +3225,6 @@ func (x *UploadRecord) GetSelection() []byte {
 		return x.Selection
 	}
 	return nil
-}
-
-func (x *UploadRecord) GetLastRequestRevision() uint64 {
-	if x != nil {
-		return x.LastRequestRevision
-	}
-	return 0
 }
 
 func (x *UploadRecord) GetRegisteredBytes() int64 {
@@ -3938,7 +3930,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xd4\x05\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xa0\x05\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3957,8 +3949,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vis_repeated\x18\x0f \x01(\bR\n" +
 	"isRepeated\x12-\n" +
 	"\x12sends_declarations\x18\x10 \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
-	"\tselection\x18\x11 \x01(\fR\tselection\x122\n" +
-	"\x15last_request_revision\x18\x12 \x01(\x04R\x13lastRequestRevision\x12)\n" +
+	"\tselection\x18\x11 \x01(\fR\tselection\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x122\n" +
 	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestorsJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"

@@ -943,11 +943,10 @@ type File struct {
 	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
 	// The last revision that saved this content or directory at path, or moved it there. A change
 	// of attributes, policy or replicas does not count. It is omitted from brief listings.
-	LinkRevision   uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
-	HasSourceMode  bool   `protobuf:"varint,30,opt,name=has_source_mode,json=hasSourceMode,proto3" json:"has_source_mode,omitempty"`   // the mode is that of the uploaded source, so a repeated upload may change it
-	SourceChecksum uint32 `protobuf:"fixed32,31,opt,name=source_checksum,json=sourceChecksum,proto3" json:"source_checksum,omitempty"` // of the source of the last upload that saved the entry; omitted from brief listings
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LinkRevision  uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
+	HasSourceMode bool   `protobuf:"varint,30,opt,name=has_source_mode,json=hasSourceMode,proto3" json:"has_source_mode,omitempty"` // the mode is that of the uploaded source, so a repeated upload may change it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *File) Reset() {
@@ -1090,13 +1089,6 @@ func (x *File) GetHasSourceMode() bool {
 		return x.HasSourceMode
 	}
 	return false
-}
-
-func (x *File) GetSourceChecksum() uint32 {
-	if x != nil {
-		return x.SourceChecksum
-	}
-	return 0
 }
 
 // Tree summarizes a directory's descendants.
@@ -1374,7 +1366,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xd3\x04\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xaa\x04\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1397,8 +1389,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x04tree\x18\r \x01(\v2\x10.depotfs.v1.TreeR\x04tree\x123\n" +
 	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12#\n" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x12&\n" +
-	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x12'\n" +
-	"\x0fsource_checksum\x18\x1f \x01(\aR\x0esourceChecksum\"\xaa\x01\n" +
+	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\"\xaa\x01\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +

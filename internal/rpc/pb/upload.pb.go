@@ -76,60 +76,6 @@ func (UploadKind) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{0}
 }
 
-// Displacement says what a rename does with the entry at its new path.
-type Displacement int32
-
-const (
-	// It goes to the trash, unless it is or holds a file whose source was removed. It then becomes a backup.
-	Displacement_DISPLACEMENT_UNSPECIFIED Displacement = 0
-	// A directory stays, and takes the renamed one's contents and marks. Only files are displaced.
-	// After a rejection, a part of the contents may have moved.
-	Displacement_DISPLACEMENT_MERGE Displacement = 1
-	// It becomes NAME.~VERSION~, and loses its marks, which no upload could clear there.
-	Displacement_DISPLACEMENT_BACKUP Displacement = 2
-)
-
-// Enum value maps for Displacement.
-var (
-	Displacement_name = map[int32]string{
-		0: "DISPLACEMENT_UNSPECIFIED",
-		1: "DISPLACEMENT_MERGE",
-		2: "DISPLACEMENT_BACKUP",
-	}
-	Displacement_value = map[string]int32{
-		"DISPLACEMENT_UNSPECIFIED": 0,
-		"DISPLACEMENT_MERGE":       1,
-		"DISPLACEMENT_BACKUP":      2,
-	}
-)
-
-func (x Displacement) Enum() *Displacement {
-	p := new(Displacement)
-	*p = x
-	return p
-}
-
-func (x Displacement) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Displacement) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_upload_proto_enumTypes[1].Descriptor()
-}
-
-func (Displacement) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_upload_proto_enumTypes[1]
-}
-
-func (x Displacement) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Displacement.Descriptor instead.
-func (Displacement) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{1}
-}
-
 // Expectation says whether more is to come in a directory than has been declared.
 type Expectation int32
 
@@ -168,11 +114,11 @@ func (x Expectation) String() string {
 }
 
 func (Expectation) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_upload_proto_enumTypes[2].Descriptor()
+	return file_depotfs_v1_upload_proto_enumTypes[1].Descriptor()
 }
 
 func (Expectation) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_upload_proto_enumTypes[2]
+	return &file_depotfs_v1_upload_proto_enumTypes[1]
 }
 
 func (x Expectation) Number() protoreflect.EnumNumber {
@@ -181,7 +127,7 @@ func (x Expectation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Expectation.Descriptor instead.
 func (Expectation) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{1}
 }
 
 type DirectoryProgress int32
@@ -221,11 +167,11 @@ func (x DirectoryProgress) String() string {
 }
 
 func (DirectoryProgress) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_upload_proto_enumTypes[3].Descriptor()
+	return file_depotfs_v1_upload_proto_enumTypes[2].Descriptor()
 }
 
 func (DirectoryProgress) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_upload_proto_enumTypes[3]
+	return &file_depotfs_v1_upload_proto_enumTypes[2]
 }
 
 func (x DirectoryProgress) Number() protoreflect.EnumNumber {
@@ -234,7 +180,7 @@ func (x DirectoryProgress) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryProgress.Descriptor instead.
 func (DirectoryProgress) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{2}
 }
 
 // UploadToken names one client's tenure of an upload. Resuming the upload
@@ -767,8 +713,11 @@ type FileUpdate struct {
 	// If set, path is a directory of a tree upload. The update's commit, if any, is applied first.
 	Declaration *Declaration `protobuf:"bytes,12,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	// If set, the update only moves the entry at this path, below the upload's root, to path, with its marks.
-	RenamedFrom  []byte       `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
-	Displacement Displacement `protobuf:"varint,14,opt,name=displacement,proto3,enum=depotfs.v1.Displacement" json:"displacement,omitempty"`
+	// An entry at path goes to the trash, or to NAME.~VERSION~ if it is or holds a file whose source was removed.
+	RenamedFrom []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
+	// A directory at path stays, and takes the renamed one's contents and marks. Only files are displaced.
+	// After a rejection, a part of the contents may have moved.
+	MergesDirectory bool `protobuf:"varint,14,opt,name=merges_directory,json=mergesDirectory,proto3" json:"merges_directory,omitempty"`
 	// 0070 and 0007 for the classes of users that may not search one of the source's directories above the entry.
 	// Below a directory that does not take the source's mode, such as another user's, the entry's own mode excludes them.
 	ClosedBits    uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
@@ -869,11 +818,11 @@ func (x *FileUpdate) GetRenamedFrom() []byte {
 	return nil
 }
 
-func (x *FileUpdate) GetDisplacement() Displacement {
+func (x *FileUpdate) GetMergesDirectory() bool {
 	if x != nil {
-		return x.Displacement
+		return x.MergesDirectory
 	}
-	return Displacement_DISPLACEMENT_UNSPECIFIED
+	return false
 }
 
 func (x *FileUpdate) GetClosedBits() uint32 {
@@ -1574,7 +1523,6 @@ type ListUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`                               // in order of ID
 	MissingPaths  [][]byte               `protobuf:"bytes,2,rep,name=missing_paths,json=missingPaths,proto3" json:"missing_paths,omitempty"` // a few of the declared entries below path that are not saved
-	ExpectsMore   bool                   `protobuf:"varint,3,opt,name=expects_more,json=expectsMore,proto3" json:"expects_more,omitempty"`   // path is a directory that a watch or a partial upload has left open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,28 +1571,19 @@ func (x *ListUploadsResponse) GetMissingPaths() [][]byte {
 	return nil
 }
 
-func (x *ListUploadsResponse) GetExpectsMore() bool {
-	if x != nil {
-		return x.ExpectsMore
-	}
-	return false
-}
-
 type UploadInfo struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Owner              string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Root               []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // for an ended upload, the current path of its topmost mark
-	State              UploadState            `protobuf:"varint,4,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
-	WriterSite         string                 `protobuf:"bytes,5,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
-	RemainingBytes     int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	AgeNanos           int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`                                 // since it was first opened
-	IdleNanos          int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                              // since its last request; zero if it has ended
-	LastRequestVersion uint64                 `protobuf:"varint,9,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"` // the revision of its last request; zero if it has ended
-	SourceChecksum     uint32                 `protobuf:"fixed32,10,opt,name=source_checksum,json=sourceChecksum,proto3" json:"source_checksum,omitempty"`             // as in the files that it saves; zero if it has ended
-	RegisteredBytes    int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"`           // since it was first opened; zero if it has ended
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owner           string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Root            []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // for an ended upload, the current path of its topmost mark
+	State           UploadState            `protobuf:"varint,4,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
+	WriterSite      string                 `protobuf:"bytes,5,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	RemainingBytes  int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	AgeNanos        int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`                       // since it was first opened
+	IdleNanos       int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                    // since its last request; zero if it has ended
+	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was first opened; zero if it has ended
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadInfo) Reset() {
@@ -1729,20 +1668,6 @@ func (x *UploadInfo) GetAgeNanos() int64 {
 func (x *UploadInfo) GetIdleNanos() int64 {
 	if x != nil {
 		return x.IdleNanos
-	}
-	return 0
-}
-
-func (x *UploadInfo) GetLastRequestVersion() uint64 {
-	if x != nil {
-		return x.LastRequestVersion
-	}
-	return 0
-}
-
-func (x *UploadInfo) GetSourceChecksum() uint32 {
-	if x != nil {
-		return x.SourceChecksum
 	}
 	return 0
 }
@@ -2083,7 +2008,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xf2\x03\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xdf\x03\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -2095,8 +2020,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\rH\x00R\vpendingMode\x88\x01\x01\x129\n" +
 	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogress\x129\n" +
 	"\vdeclaration\x18\f \x01(\v2\x17.depotfs.v1.DeclarationR\vdeclaration\x12!\n" +
-	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12<\n" +
-	"\fdisplacement\x18\x0e \x01(\x0e2\x18.depotfs.v1.DisplacementR\fdisplacement\x12\x1f\n" +
+	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12)\n" +
+	"\x10merges_directory\x18\x0e \x01(\bR\x0fmergesDirectory\x12\x1f\n" +
 	"\vclosed_bits\x18\x14 \x01(\rR\n" +
 	"closedBitsB\x0f\n" +
 	"\r_pending_mode\"\xb0\x01\n" +
@@ -2163,11 +2088,10 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x13CloseUploadResponse\"Q\n" +
 	"\x12ListUploadsRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
-	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"\x8f\x01\n" +
+	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\x12!\n" +
-	"\fexpects_more\x18\x03 \x01(\bR\vexpectsMore\"\x81\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xa6\x02\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2179,10 +2103,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x06 \x01(\x03R\x0eremainingBytes\x12\x1b\n" +
 	"\tage_nanos\x18\a \x01(\x03R\bageNanos\x12\x1d\n" +
 	"\n" +
-	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x120\n" +
-	"\x14last_request_version\x18\t \x01(\x04R\x12lastRequestVersion\x12'\n" +
-	"\x0fsource_checksum\x18\n" +
-	" \x01(\aR\x0esourceChecksum\x12)\n" +
+	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
@@ -2209,11 +2130,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"UploadKind\x12\x1b\n" +
 	"\x17UPLOAD_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10UPLOAD_KIND_FILE\x10\x01\x12\x14\n" +
-	"\x10UPLOAD_KIND_TREE\x10\x02*]\n" +
-	"\fDisplacement\x12\x1c\n" +
-	"\x18DISPLACEMENT_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12DISPLACEMENT_MERGE\x10\x01\x12\x17\n" +
-	"\x13DISPLACEMENT_BACKUP\x10\x02*r\n" +
+	"\x10UPLOAD_KIND_TREE\x10\x02*r\n" +
 	"\vExpectation\x12\x1b\n" +
 	"\x17EXPECTATION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10EXPECTATION_OPEN\x10\x01\x12\x16\n" +
@@ -2245,96 +2162,94 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_upload_proto_rawDescData
 }
 
-var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_depotfs_v1_upload_proto_goTypes = []any{
 	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
-	(Displacement)(0),                 // 1: depotfs.v1.Displacement
-	(Expectation)(0),                  // 2: depotfs.v1.Expectation
-	(DirectoryProgress)(0),            // 3: depotfs.v1.DirectoryProgress
-	(*UploadToken)(nil),               // 4: depotfs.v1.UploadToken
-	(*OpenUploadRequest)(nil),         // 5: depotfs.v1.OpenUploadRequest
-	(*OpenUploadResponse)(nil),        // 6: depotfs.v1.OpenUploadResponse
-	(*UpdateUploadRequest)(nil),       // 7: depotfs.v1.UpdateUploadRequest
-	(*UpdateUploadResponse)(nil),      // 8: depotfs.v1.UpdateUploadResponse
-	(*SaveFilesRequest)(nil),          // 9: depotfs.v1.SaveFilesRequest
-	(*UploadCompletion)(nil),          // 10: depotfs.v1.UploadCompletion
-	(*FileUpdate)(nil),                // 11: depotfs.v1.FileUpdate
-	(*Declaration)(nil),               // 12: depotfs.v1.Declaration
-	(*StoredExtent)(nil),              // 13: depotfs.v1.StoredExtent
-	(*StoredReplica)(nil),             // 14: depotfs.v1.StoredReplica
-	(*FileCommit)(nil),                // 15: depotfs.v1.FileCommit
-	(*SaveFilesResponse)(nil),         // 16: depotfs.v1.SaveFilesResponse
-	(*FileResult)(nil),                // 17: depotfs.v1.FileResult
-	(*CloseUploadRequest)(nil),        // 18: depotfs.v1.CloseUploadRequest
-	(*CloseUploadResponse)(nil),       // 19: depotfs.v1.CloseUploadResponse
-	(*ListUploadsRequest)(nil),        // 20: depotfs.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 21: depotfs.v1.ListUploadsResponse
-	(*UploadInfo)(nil),                // 22: depotfs.v1.UploadInfo
-	(*AbortUploadsRequest)(nil),       // 23: depotfs.v1.AbortUploadsRequest
-	(*AbortUploadsResponse)(nil),      // 24: depotfs.v1.AbortUploadsResponse
-	(*ConcatenateRequest)(nil),        // 25: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 26: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 27: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 28: depotfs.v1.Policy
-	(*Settings)(nil),                  // 29: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 30: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 31: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 32: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 33: depotfs.v1.Depot
-	(*Extent)(nil),                    // 34: depotfs.v1.Extent
-	(UploadState)(0),                  // 35: depotfs.v1.UploadState
+	(Expectation)(0),                  // 1: depotfs.v1.Expectation
+	(DirectoryProgress)(0),            // 2: depotfs.v1.DirectoryProgress
+	(*UploadToken)(nil),               // 3: depotfs.v1.UploadToken
+	(*OpenUploadRequest)(nil),         // 4: depotfs.v1.OpenUploadRequest
+	(*OpenUploadResponse)(nil),        // 5: depotfs.v1.OpenUploadResponse
+	(*UpdateUploadRequest)(nil),       // 6: depotfs.v1.UpdateUploadRequest
+	(*UpdateUploadResponse)(nil),      // 7: depotfs.v1.UpdateUploadResponse
+	(*SaveFilesRequest)(nil),          // 8: depotfs.v1.SaveFilesRequest
+	(*UploadCompletion)(nil),          // 9: depotfs.v1.UploadCompletion
+	(*FileUpdate)(nil),                // 10: depotfs.v1.FileUpdate
+	(*Declaration)(nil),               // 11: depotfs.v1.Declaration
+	(*StoredExtent)(nil),              // 12: depotfs.v1.StoredExtent
+	(*StoredReplica)(nil),             // 13: depotfs.v1.StoredReplica
+	(*FileCommit)(nil),                // 14: depotfs.v1.FileCommit
+	(*SaveFilesResponse)(nil),         // 15: depotfs.v1.SaveFilesResponse
+	(*FileResult)(nil),                // 16: depotfs.v1.FileResult
+	(*CloseUploadRequest)(nil),        // 17: depotfs.v1.CloseUploadRequest
+	(*CloseUploadResponse)(nil),       // 18: depotfs.v1.CloseUploadResponse
+	(*ListUploadsRequest)(nil),        // 19: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 20: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 21: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 22: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 23: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 24: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 25: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 26: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 27: depotfs.v1.Policy
+	(*Settings)(nil),                  // 28: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 29: depotfs.v1.DepotInfo
+	(*Attributes)(nil),                // 30: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 31: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 32: depotfs.v1.Depot
+	(*Extent)(nil),                    // 33: depotfs.v1.Extent
+	(UploadState)(0),                  // 34: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	28, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	27, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
-	4,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	28, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	29, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	30, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	4,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	30, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	4,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	11, // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	10, // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	13, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	15, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	3,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	12, // 14: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
-	1,  // 15: depotfs.v1.FileUpdate.displacement:type_name -> depotfs.v1.Displacement
-	2,  // 16: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	14, // 17: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	31, // 18: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	32, // 19: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	17, // 20: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	33, // 21: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 22: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	28, // 23: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	4,  // 24: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	22, // 25: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	35, // 26: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	22, // 27: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	27, // 28: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 29: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	5,  // 30: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	7,  // 31: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 32: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 33: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 34: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	23, // 35: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	25, // 36: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	6,  // 37: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 38: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 39: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 40: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 41: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	24, // 42: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	26, // 43: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
+	27, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	28, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	29, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	3,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	29, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	3,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	10, // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	9,  // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	12, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	14, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	11, // 14: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	1,  // 15: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	13, // 16: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	30, // 17: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	31, // 18: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	16, // 19: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	32, // 20: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	33, // 21: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	27, // 22: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	3,  // 23: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	21, // 24: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	34, // 25: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	21, // 26: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	26, // 27: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	14, // 28: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 29: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 30: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	8,  // 31: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	17, // 32: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	19, // 33: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	22, // 34: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	24, // 35: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 36: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	7,  // 37: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	15, // 38: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	18, // 39: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	20, // 40: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	23, // 41: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	25, // 42: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -2351,7 +2266,7 @@ func file_depotfs_v1_upload_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      3,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,

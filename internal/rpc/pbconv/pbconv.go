@@ -125,20 +125,19 @@ func DecodePolicy(message *pb.Policy) exnode.Policy {
 // DecodeFile converts a message to a file, without its extents.
 func DecodeFile(message *pb.File) exnode.File {
 	return exnode.File{
-		Path:           string(message.GetPath()),
-		Attributes:     DecodeAttributes(message.GetAttributes()),
-		Size:           message.GetSize(),
-		Owner:          message.GetOwner(),
-		Version:        exnode.Version(message.GetVersion()),
-		Content:        exnode.ContentID(message.GetContentId()),
-		Policy:         DecodePolicy(message.GetPolicy()),
-		ExtentCount:    message.GetExtentCount(),
-		Group:          message.GetGroup(),
-		Unreadable:     message.GetUnreadable(),
-		HasSourceMode:  message.GetHasSourceMode(),
-		SourceChecksum: message.GetSourceChecksum(),
-		Tree:           decodeTree(message.GetTree()),
-		Checksums:      DecodeChecksums(message.GetChecksums()),
+		Path:          string(message.GetPath()),
+		Attributes:    DecodeAttributes(message.GetAttributes()),
+		Size:          message.GetSize(),
+		Owner:         message.GetOwner(),
+		Version:       exnode.Version(message.GetVersion()),
+		Content:       exnode.ContentID(message.GetContentId()),
+		Policy:        DecodePolicy(message.GetPolicy()),
+		ExtentCount:   message.GetExtentCount(),
+		Group:         message.GetGroup(),
+		Unreadable:    message.GetUnreadable(),
+		HasSourceMode: message.GetHasSourceMode(),
+		Tree:          decodeTree(message.GetTree()),
+		Checksums:     DecodeChecksums(message.GetChecksums()),
 	}
 }
 

@@ -27,9 +27,8 @@ type comparison struct {
 	prefix *savedPrefix
 	// replacedPolicy, if set, is that of the regular file at the path. isSameContent means that this has the
 	// source's bytes, but that its replicas are too few or in the wrong places.
-	replacedPolicy  *exnode.Policy
-	replacedModTime int64 // in nanoseconds
-	isSameContent   bool
+	replacedPolicy *exnode.Policy
+	isSameContent  bool
 	// isMarked means that the entry is a directory with an unfinished mark of its own.
 	isMarked bool
 }
@@ -68,7 +67,7 @@ func (c comparison) isPermanent() bool {
 // newMismatch returns the comparison of a source with a remote entry that has none of its content.
 func newMismatch(remote *exnode.File) (c comparison) {
 	if remote.Type == exnode.TypeFile {
-		c.replacedPolicy, c.replacedModTime = new(remote.Policy), remote.ModTime.UnixNano()
+		c.replacedPolicy = new(remote.Policy)
 	}
 	return c
 }

@@ -1,14 +1,30 @@
 package upload
 
 import (
+	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
+	"strings"
 
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
-// A leftover is an unfinished remote directory with a temporary name, from an earlier job. This job may continue it, rename it or write it anew.
+// temporaryOutputPattern matches the outputs that no job continues from another source. A job may add to "plots_new" or "data.part".
+var temporaryOutputPattern = regexp.MustCompile(`^[^0-9]*[0-9][^/]*\.te?mp$`)
+
+// leftover is an unfinished remote directory with a temporary name, from an earlier job. This job may continue it, rename it or write it anew.
+type leftover struct {
+	// sharedFile, if set, is a version of a local file that the remote directory has. While that lasts, the source is the same.
+	sharedFile *localsource.Entry
+}
 
 // resolveLeftovers follows a scan, so that no rename falls between the two, and precedes the saving of what that has found.
 func (w *watch) resolveLeftovers() error {
@@ -24,29 +40,85 @@ func (w *watch) resolveLeftovers() error {
 		}
 	}
 	w.hasEarlierRenames = false
-	for _, relativePath := range renamed {
-		delete(w.leftovers, relativePath)
+	for relativePath, state := range w.leftovers {
+		if slices.Contains(renamed, relativePath) {
+			delete(w.leftovers, relativePath)
+		} else if err := w.discardIfRewritten(relativePath, state); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // resolveRenameOverDirectory takes an earlier rename to a path that the catalog has too. Names alone do not prove it: the local
-// directory may be a download of that one, which then supersedes the leftover. A leftover with only other files stays.
+// directory may be a download of that one, which then supersedes the leftover. A leftover with other files stays.
 func (p *pipeline) resolveRenameOverDirectory(rename localsource.Rename) error {
-	entry, lookupErr := p.tree.Lookup(rename.NewPath)
-	c, err := p.compareDirectory(rename.OldPath, rename.NewPath)
-	if err == nil && c.sharesFile {
+	hasOtherFiles, err := p.hasForeignFiles(rename.OldPath, func(relativePath string) bool {
+		return p.hasLocalFile(rename.NewPath + strings.TrimPrefix(relativePath, rename.OldPath))
+	})
+	if err != nil || hasOtherFiles {
+		return err
+	}
+	if shared, err := p.findSharedFile(rename.OldPath, rename.NewPath); err != nil {
+		return err
+	} else if shared != nil {
 		return p.repeatRename(rename)
-	} else if err != nil || lookupErr != nil || !entry.IsDir() || c.staleCount > 0 && !c.hasCommonName() {
+	}
+	if isDiscarded, err := p.discardLeftover(rename.OldPath, rename.NewPath); !isDiscarded {
 		return err
-	} else if isInUse, err := p.hasOtherWriter(c); err != nil || isInUse {
+	}
+	p.vanishedDirectories = append(p.vanishedDirectories, rename.OldPath)
+	return nil
+}
+
+// findSharedFile returns a file below localPath whose version is saved under the same name below leftoverPath, or nil.
+func (p *pipeline) findSharedFile(leftoverPath, localPath string) (*localsource.Entry, error) {
+	for remote, err := range p.reader.List(p.ctx, p.getRemotePath(leftoverPath), listing.Options{Brief: true, Recursive: true}) {
+		if connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		saved, hasIdentity := fingerprint.GetIdentity(remote.SourceFingerprint)
+		if entry, err := p.tree.Lookup(localPath + strings.TrimPrefix(p.getRelativePath(remote.Path), leftoverPath)); hasIdentity && err == nil && entry.GetIdentity() == saved {
+			return entry, nil
+		}
+	}
+	return nil, nil
+}
+
+// discardIfRewritten discards a leftover once its source has files, and none of them is one of the saved ones. With
+// [WatchOptions.ByAge] the saved ones may have been removed.
+func (w *watch) discardIfRewritten(relativePath string, state *leftover) (err error) {
+	if w.options.Watch.ByAge || !temporaryOutputPattern.MatchString(relativePath) || state.sharedFile != nil && state.sharedFile.CheckUnchanged() == nil ||
+		!slices.ContainsFunc(w.listEntriesAt(relativePath), func(entry *localsource.Entry) bool { return !entry.IsDir() }) {
+		return nil
+	} else if state.sharedFile, err = w.findSharedFile(relativePath, relativePath); err != nil || state.sharedFile != nil {
 		return err
+	}
+	delete(w.leftovers, relativePath)
+	isDiscarded, err := w.discardLeftover(relativePath, relativePath)
+	if isDiscarded {
+		delete(w.openOutputs, relativePath)
+		w.undeclared[relativePath] = true
+	}
+	return err
+}
+
+// discardLeftover moves a leftover and its declarations to the trash, unless another host is saving into it. An empty, open directory takes its place.
+func (p *pipeline) discardLeftover(relativePath, localPath string) (isDiscarded bool, _ error) {
+	remotePath := p.getRemotePath(relativePath)
+	entry, lookupErr := p.tree.Lookup(localPath) // it may be renamed during the wait
+	listed, err := p.listSettledUploads(remotePath)
+	if err != nil || lookupErr != nil || !entry.IsDir() || len(listed.GetUploads()) == 0 || slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool {
+		return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && exnode.UploadID(upload.GetId()) != p.session.GetUploadID()
+	}) {
+		return false, err
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	if p.replaceWithEmptyDirectory(rename.OldPath, rename.OldPath+".new", entry, c.chooseDisplacement()) == nil {
-		p.sendNotice("what an earlier job left in " + p.getRemotePath(rename.OldPath) + " is superseded")
-		p.vanishedDirectories = append(p.vanishedDirectories, rename.OldPath)
+	if isDiscarded = p.replaceWithEmptyDirectory(relativePath, relativePath+".new", entry) == nil; isDiscarded {
+		p.sendNotice(fmt.Sprintf("what an earlier job left in %s is superseded, and has gone to the trash", remotePath))
 	}
-	return p.session.Err()
+	return isDiscarded, p.session.Err()
 }

@@ -30,8 +30,6 @@ type pass struct {
 	declarations *declarations
 	tasks        []task // the files and symbolic links that need a commit
 	unchanged    Progress
-	// unchangedSources may be removed only once it is known that their directories stay.
-	unchangedSources []*localsource.Entry
 	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
 	hasLostCopy atomic.Bool
 	// hasVanished means that an entry may have been renamed, as a checkpoint is once it is complete.
@@ -70,10 +68,6 @@ func (p *pipeline) saveTree() error {
 func (p *pass) runStages() (needsRepeat bool, err error) {
 	p.startRemover(p.recordKeptSource)
 	if err = p.planTree(); err == nil {
-		if displaced, err := p.displaceEarlierVersions(p.tasks); err != nil || len(displaced) > 0 {
-			return true, err
-		}
-		p.queueRemoval(p.unchangedSources...)
 		err = p.sendPlan()
 	}
 	if p.waitForStages(); err == nil && p.hasVanished.Load() {
@@ -191,21 +185,21 @@ func (p *pass) recordUnchanged(t task) {
 		}
 	}
 	p.countEntry(source, t.saved.Saved)
-	if !t.IsDir() && p.options.RemoveSource {
-		p.unchangedSources = append(p.unchangedSources, t.Entry)
+	if !t.IsDir() {
+		p.queueRemoval(t.Entry)
 	}
 }
 
-// queueRemoval takes saved sources. Without a watch or a later job the run has ended, so every output is finished.
-func (p *pass) queueRemoval(entries ...*localsource.Entry) {
+// queueRemoval takes a saved source. Without a watch or a later job the run has ended, so every output is finished.
+func (p *pass) queueRemoval(entry *localsource.Entry) {
 	switch {
 	case !p.options.RemoveSource:
 	case p.watch == nil && !p.options.Partial:
-		p.remover.addItems(entries...)
+		p.remover.addItems(entry)
 	default:
 		p.entryMutex.Lock()
 		defer p.entryMutex.Unlock()
-		p.savedSources = append(p.savedSources, entries...)
+		p.savedSources = append(p.savedSources, entry)
 	}
 }
 

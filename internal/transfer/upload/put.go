@@ -40,10 +40,7 @@ type put struct {
 	// formerPaths has, by its new path, the old one of each renamed file that another upload may have declared.
 	formerPaths map[string]string
 	// leftovers has the unfinished remote directories that had a temporary name at the start. A job may write them again.
-	leftovers map[string]bool
-	// recreated has the outputs whose next local directory continues nothing. backups has the path of each one's displaced version.
-	recreated map[string]bool
-	backups   map[string]string
+	leftovers map[string]*leftover
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
 }
@@ -110,11 +107,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if err != nil {
 		return nil, err
 	}
-	state := &put{
-		marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{},
-		leftovers: map[string]bool{}, recreated: map[string]bool{}, backups: map[string]string{},
-	}
-	openTree := localsource.OpenTree
+	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{}, leftovers: map[string]*leftover{}}, localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
 	}
@@ -172,7 +165,6 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 		if err := p.saveTree(); err != nil || p.watch == nil || p.getOutcome() != session.Completed {
 			return err
 		}
-		p.watch.settleRewrites(func(string) bool { return true })
 		return p.watch.checkOtherHosts()
 	})
 }

@@ -28,8 +28,6 @@ func (p *pipeline) repeatRename(rename localsource.Rename) error {
 		return nil
 	}
 	p.vanished.applyRename(rename)
-	delete(p.recreated, rename.OldPath)
-	delete(p.recreated, rename.NewPath)
 	return p.session.Err()
 }
 
@@ -49,11 +47,11 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
 	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
-		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].File)
+		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].Tree)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
 	case !isFile || err == nil && entry.GetIdentity() == saved && (remotes[1].Type != exnode.TypeFile || hasSameReplicas(remote.Policy, remotes[1].Policy)):
-		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), pb.Displacement_DISPLACEMENT_UNSPECIFIED)
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), false)
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:
 		return localsource.ErrChanged
 	}
@@ -86,30 +84,53 @@ func hasSameReplicas(renamed, replaced exnode.Policy) bool {
 		slices.Equal(renamed.PinnedSites, replaced.PinnedSites) && slices.Equal(renamed.ExcludedSites, replaced.ExcludedSites)
 }
 
-// renameSavedDirectory replaces existing, unless that may have another host's part of the same output. Either it or source may be absent.
-func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source, existing exnode.File) (err error) {
-	var c directoryComparison
-	if existing.Type == exnode.TypeDirectory {
-		if c, err = p.compareDirectory(rename.NewPath, rename.NewPath); err != nil {
+// renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
+// files from elsewhere, and is being saved or has changed since source or the start of this Put. source may be absent.
+func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing exnode.Tree) (err error) {
+	isShared, isInUse := false, slices.ContainsFunc(existing.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
+	if isInUse {
+		listed, err := p.listSettledUploads(p.getRemotePath(rename.NewPath))
+		if err != nil {
+			return err
+		}
+		isInUse = slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE })
+	}
+	if isInUse || existing.Version > p.startVersion || source.Type != "" && existing.Version > source.Tree.Version {
+		if isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
+			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
+		}); err != nil {
 			return err
 		}
 	}
-	displacement := pb.Displacement_DISPLACEMENT_UNSPECIFIED
-	isShared, err := p.hasPartOfOtherHost(c, min(p.startVersion, cmp.Or(source.Tree.Version, p.startVersion)))
-	switch {
-	case err != nil:
-		return err
-	case isShared || c.sharesFile && c.foreignVersion != 0: // another host has renamed the part that this one had saved
-		displacement = pb.Displacement_DISPLACEMENT_MERGE
-	case c.foreignVersion != 0 && !c.hasCommonName(): // nothing shows that those files are superseded
-		displacement = pb.Displacement_DISPLACEMENT_BACKUP
-	}
 	if source.Type != "" {
-		return p.renameOverDirectory(rename.OldPath, rename.NewPath, displacement)
-	} else if displacement == pb.Displacement_DISPLACEMENT_MERGE || !c.hasRemains(existing, true) {
-		return connect.NewError(connect.CodeNotFound, nil)
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), isShared)
+	} else if hasStaleFiles, err := p.hasForeignFiles(rename.NewPath, p.hasLocalFile); err != nil || isShared || !hasStaleFiles {
+		return cmp.Or[error](err, connect.NewError(connect.CodeNotFound, nil))
 	}
-	return p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry, displacement)
+	return p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
+}
+
+// replaceWithEmptyDirectory displaces a remote directory as a rename does, by an open one that it creates at temporaryPath with the attributes of entry.
+func (p *pipeline) replaceWithEmptyDirectory(relativePath, temporaryPath string, entry *localsource.Entry) error {
+	attributes, _ := readAttributes(entry) // only a symbolic link can fail
+	empty := &session.Declaration{Path: p.getRemotePath(temporaryPath), Commit: p.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
+	p.session.StartDeclarations([]*session.Declaration{empty})
+	if _, err := empty.Wait(); err != nil {
+		return err
+	}
+	return p.session.Rename(p.ctx, empty.Path, p.getRemotePath(relativePath), false)
+}
+
+// hasForeignFiles reports whether isOwn rejects the relative path of a file below a remote directory.
+func (p *pipeline) hasForeignFiles(directory string, isOwn func(relativePath string) bool) (bool, error) {
+	for remote, err := range p.reader.List(p.ctx, p.getRemotePath(directory), listing.Options{Brief: true, Recursive: true}) {
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			break
+		} else if err != nil || remote.Type != exnode.TypeDirectory && !isOwn(p.getRelativePath(remote.Path)) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // repeatEarlierRenames finds the unfinished directories, and the files in such, whose sources were renamed while no upload was looking.
@@ -176,7 +197,7 @@ func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath s
 				finder.AddGone(relativePath, identity, true)
 			}
 			if p.watch != nil && p.watch.hasEarlierRenames && temporarySuffixPattern.MatchString(path.Base(relativePath)) {
-				p.leftovers[relativePath], p.recreated[relativePath] = true, temporaryOutputPattern.MatchString(relativePath)
+				p.leftovers[relativePath] = &leftover{}
 			}
 			if err := p.addGoneEntries(finder, remote.Path, localsource.IsAbsent(lookupErr)); err != nil {
 				return err

@@ -13,28 +13,23 @@ const (
 	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted, even if an election delays that.
 	maxInterruptionWait = time.Minute
 	uploadPollInterval  = 250 * time.Millisecond
+	// maxRequestDelay covers the interval of heartbeats, and a killed job's request that arrives after the next job has started.
+	maxRequestDelay = 5 * time.Second
 )
-
-func (o *operation) isOtherUpload(upload *pb.UploadInfo) bool {
-	return upload.GetId() != uint64(o.session.GetUploadID())
-}
-
-// isOtherHost reports whether upload has saved the same root during this Put, and so is no earlier job.
-func (p *pipeline) isOtherHost(upload *pb.UploadInfo) bool {
-	return p.isOtherUpload(upload) && string(upload.GetRoot()) == p.root && upload.GetLastRequestVersion() > uint64(p.startVersion)
-}
 
 // listSettledUploads lists the uploads at and below remotePath, once each other one at the root has sent
 // a request or counts as interrupted. One that was killed a moment ago would still be listed as active.
 func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsResponse, error) {
-	firstVersions := map[uint64]uint64{} // of the last request, by upload
+	firstTimes := map[uint64]int64{} // of getLastRequestTime, by upload
 	for deadline := time.Now().Add(maxInterruptionWait); ; {
 		listed, err := o.cluster.Uploads.ListUploads(o.ctx, &pb.ListUploadsRequest{Path: []byte(remotePath), IncludeMissing: true})
 		isUndecided := false
 		for _, upload := range listed.GetUploads() {
 			id := upload.GetId()
-			firstVersions[id] = cmp.Or(firstVersions[id], upload.GetLastRequestVersion())
-			isAlive := !o.isOtherUpload(upload) || upload.GetLastRequestVersion() > firstVersions[id]
+			if _, isKnown := firstTimes[id]; !isKnown {
+				firstTimes[id] = getLastRequestTime(upload)
+			}
+			isAlive := id == uint64(o.session.GetUploadID()) || getLastRequestTime(upload) > firstTimes[id]
 			isUndecided = isUndecided || !isAlive && upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && string(upload.GetRoot()) == o.root
 		}
 		if !isUndecided || time.Now().After(deadline) || wait.Sleep(o.ctx, uploadPollInterval) != nil {
@@ -43,6 +38,11 @@ func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsRespon
 			o.onIdle()
 		}
 	}
+}
+
+// getLastRequestTime returns the catalog's nanoseconds from the first opening of an upload to its last request.
+func getLastRequestTime(upload *pb.UploadInfo) int64 {
+	return upload.GetAgeNanos() - upload.GetIdleNanos()
 }
 
 // reportUnfinished says why a root is still unfinished, if it is, although the operation has saved all that it had.
@@ -63,11 +63,27 @@ func (o *operation) reportUnfinished() error {
 	return nil
 }
 
+// recordEarlierUploads does nothing after the first session.
+func (w *watch) recordEarlierUploads() error {
+	if w.earlierUploads != nil {
+		return nil
+	}
+	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
+	if err == nil {
+		w.earlierUploads = map[uint64]int64{}
+	}
+	for _, upload := range listed.GetUploads() {
+		w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
+	}
+	return err
+}
+
 // checkOtherHosts leaves the run unfinished if another upload of its root has failed during the watch. Only a later job continues that one.
 func (w *watch) checkOtherHosts() error {
 	listed, err := w.listSettledUploads(w.root)
 	for _, upload := range listed.GetUploads() {
-		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && w.isOtherHost(upload) {
+		lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
+		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime+int64(maxRequestDelay)) {
 			w.leavesRootOpen = true
 			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
 		}

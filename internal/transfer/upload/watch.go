@@ -59,6 +59,8 @@ type watch struct {
 	outputs   *outputs.Tracker
 
 	hasScanned bool
+	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
+	earlierUploads map[uint64]int64
 	// hasEarlierRenames means that an unfinished remote entry may have been renamed without a scan seeing it.
 	hasEarlierRenames bool
 	// hasChanged means that an output may have become finished or removable since the last check.
@@ -113,10 +115,15 @@ func (w *watch) followRun(p *pipeline) error {
 		return err
 	}
 	// "echo $? > FILE" creates the file before it writes the status.
-	return cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
+	err = cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
+	w.reportMergedOutputs(func(string) bool { return true })
+	return err
 }
 
 func (w *watch) followUntilEnd() error {
+	if err := w.recordEarlierUploads(); err != nil {
+		return err
+	}
 	// An upload that has been admitted stays when it is interrupted, so that followers do not take the run for complete.
 	if err := w.session.Reserve(w.ctx, 0); err != nil {
 		return err
@@ -232,9 +239,6 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	w.hasChanged = true
 	delete(w.removing, relativePath)
 	if isDirectory {
-		if outputs.FindDirectoryOutput(relativePath) == relativePath {
-			w.recreated[relativePath] = true
-		}
 		if w.marked[relativePath] && relativePath != "" {
 			w.vanishedDirectories = append(w.vanishedDirectories, relativePath)
 		}

@@ -98,16 +98,6 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 	if err != nil {
 		return nil, err
 	}
-	if displaced, err := w.displaceEarlierVersions(tasks); err != nil {
-		return nil, err
-	} else if len(displaced) > 0 {
-		for _, output := range displaced {
-			for _, entry := range w.listEntriesAt(output) {
-				w.scanner.Retry(entry.RelativePath, 0)
-			}
-		}
-		return w.compareAndDeclare(batch)
-	}
 	var waitingPaths []string
 	for relativePath := range w.undeclared {
 		waitingPaths = append(waitingPaths, w.scanner.ListWaiting(relativePath)...)

@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
@@ -126,31 +125,4 @@ func (f *RenameFinder) TakeRenames() (renames []Rename) {
 		takeRename(oldPath)
 	}
 	return renames
-}
-
-// Directory is what the times in a local tree say of its history.
-type Directory struct {
-	*Entry
-	OldestModTime time.Time // of its files
-	// SeemsRenamed means that only the directory's own status has changed since its files were written.
-	SeemsRenamed bool
-}
-
-// InspectDirectory reports false unless the directory at relativePath has files, and all were modified after modTimeNanos.
-func (t *Tree) InspectDirectory(relativePath string, modTimeNanos int64) (directory Directory, isNewer bool) {
-	for entry, err := range t.EntriesAt(relativePath) {
-		switch {
-		case IsAbsent(err):
-		case err != nil || !entry.IsDir() && entry.version.ModificationTime <= modTimeNanos:
-			return directory, false
-		case directory.Entry == nil:
-			directory.Entry, directory.SeemsRenamed = entry, entry.version.ChangeTime > entry.version.ModificationTime
-		case !entry.IsDir():
-			if !isNewer || entry.modTime.Before(directory.OldestModTime) {
-				isNewer, directory.OldestModTime = true, entry.modTime
-			}
-			directory.SeemsRenamed = directory.SeemsRenamed && entry.version.ChangeTime == entry.version.ModificationTime && entry.version.ChangeTime <= directory.version.ChangeTime
-		}
-	}
-	return directory, isNewer
 }

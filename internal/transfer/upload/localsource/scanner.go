@@ -207,8 +207,7 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 		s.options.OnError(status.err)
 		return nil
 	}
-	if status.err != nil || entry.IsDir() != (item.directory != nil) || entry.version.Inode != item.version.Inode ||
-		item.parent != nil && entry.IsDir() && entry.version != item.version && readBirthTime(entry.Path) > item.version.ChangeTime { // its inode number was reused
+	if status.err != nil || entry.IsDir() != (item.directory != nil) || entry.version.Inode != item.version.Inode {
 		s.replaceItem(item, entry)
 		return nil
 	}

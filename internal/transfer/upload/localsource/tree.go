@@ -144,11 +144,6 @@ func (t *Tree) Lookup(relativePath string) (entry *Entry, err error) {
 	return entry, err
 }
 
-// SelectsFile reports whether the patterns would select a file at relativePath.
-func (t *Tree) SelectsFile(relativePath string) bool {
-	return slices.ContainsFunc(t.findSources(relativePath), func(s *source) bool { return s.isSelected(relativePath, false) })
-}
-
 // IsArgument reports whether the entry is one of the paths that the tree was opened with.
 func (e *Entry) IsArgument() bool { return e.RelativePath == e.source.name }
 

@@ -32,15 +32,6 @@ func (v fileVersion) getIdentity() fingerprint.Identity {
 // GetIdentity returns the part of the entry's version that a rename or a new hard link keeps.
 func (e *Entry) GetIdentity() fingerprint.Identity { return e.version.getIdentity() }
 
-// IsSameInode reports whether the entry is a version of the file that had the identity saved, and has no other hard link.
-func (e *Entry) IsSameInode(saved fingerprint.Identity) bool {
-	if e.isHardLinked || e.version.Inode != saved.Inode {
-		return false
-	}
-	birthTime := readBirthTime(e.Path)
-	return e.GetIdentity() == saved || birthTime > 0 && birthTime <= saved.ModificationTime
-}
-
 // Fingerprint identifies this version of the file. See [fingerprint.IsSame].
 func (e *Entry) Fingerprint() []byte {
 	encoded := append(make([]byte, 0, 48), fingerprint.FormatVersion)

@@ -41,14 +41,13 @@ func (t *Tracker) FindOutput(relativePath string) string {
 	if outputPath := FindDirectoryOutput(directory); outputPath != "" && !t.options.ByAge {
 		return outputPath
 	}
-	if t.options.ByAge || HasNumber(name) {
+	if t.options.ByAge || hasNumber(name) {
 		return relativePath
 	}
 	return ""
 }
 
-// HasNumber reports whether fileName has a digit other than that of a file format.
-func HasNumber(fileName string) bool {
+func hasNumber(fileName string) bool {
 	return strings.ContainsAny(fileName, digits) && strings.ContainsAny(formatPattern.ReplaceAllString(fileName, ""), digits)
 }
 

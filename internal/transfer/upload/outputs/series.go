@@ -54,7 +54,7 @@ func (s *series) evaluate(options Options) {
 	switch {
 	case !options.ByAge:
 		s.reportOnce(options, fmt.Sprintf("each until a later one appears, and the newest %d of the finished ones", options.KeepCount))
-	case !HasNumber(path.Base(s.outputs[0].path)):
+	case !hasNumber(path.Base(s.outputs[0].path)):
 		options.KeepCount = 0
 	case options.KeepCount > 0:
 		s.reportOnce(options, fmt.Sprintf("the newest %d", options.KeepCount))

@@ -37,8 +37,8 @@ func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
 }
 
 // Rename moves an entry below the upload's root, with its marks. mergesDirectory is as in [pb.FileUpdate].
-func (s *Session) Rename(ctx context.Context, oldPath, newPath string, displacement pb.Displacement) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath), Displacement: displacement}, 0)
+func (s *Session) Rename(ctx context.Context, oldPath, newPath string, mergesDirectory bool) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath), MergesDirectory: mergesDirectory}, 0)
 	return err
 }
 
