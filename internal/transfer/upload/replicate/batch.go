@@ -174,7 +174,7 @@ func (b *batch) hasPartlyFailed() bool {
 
 // newPart returns a batch of some of the extents of b, which has no hop.
 func (b *batch) newPart(extents []*Extent) *batch {
-	part := &batch{extents: slices.Clone(extents), lastErr: b.lastErr, failedPullCount: b.failedPullCount}
+	part := &batch{extents: slices.Clone(extents), lastErr: b.lastErr, failedPullCount: b.failedPullCount, idleTime: b.idleTime}
 	for _, extent := range extents {
 		part.byteCount += extent.Length
 	}
