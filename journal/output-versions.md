@@ -2,7 +2,12 @@
 
 A watch replaced a saved directory only if it saw the rename. After a missed one, `plt5` had the files of two jobs and read as whole. A step that was rewritten with
 fewer files stayed unfinished for names that nobody would save. A `chmod` inside a replaced directory was lost. Each was reproduced on 31f18ed by a test in
-`test/e2e/watch_rewrites_test.go` or `watch_chain_test.go`.
+ba2d07e or 5c48504.
+
+**Only the change to modes was kept.** ba2d07e and f9f08d5 built the next two sections, and cd9add3 reverts them. They passed their own tests and 48 seeds of the model, but an
+[independent check](promise-check.md) found two commoner wrong answers, 58 and 59: updating one file of an output moved the others to a backup, and subscribers delivered
+unfinished backups. Their five reproductions give the right trees after the revert. The mixed and the stuck rewrites are therefore open again. Another attempt needs
+evidence that does not come from names, such as the source directory's identity in the catalog, and a backup that keeps its unfinished state.
 
 ## Is this a new version?
 
@@ -15,7 +20,7 @@ These options were weighed on such layouts, and only the last was built.
 | The output has siblings in a series | So have `diag1` and `diag2` |
 | A saved file is overwritten | So are `.zarray`, `paraview.pmd` and a log |
 | The directory's ctime is later than its mtime, as after a rename | True of another host's part, and lost if the rename falls in the tick of the last write |
-| A file is overwritten, every local file is newer, and each series starts at its first member again or the ctime shows a rename | Chosen. Ranks and levels restart, while steps go on |
+| A file is overwritten, every local file is newer, and each series starts at its first member again or the ctime shows a rename | Built. Ranks and levels restart, while steps go on. **Wrong guess:** it is also true of an output without a series, and `chmod` changes the ctime too |
 
 It remains an inference, so the earlier version becomes `NAME.~VERSION~`: without `--remove-source` nothing marks an only copy, although the scratch disk may be gone.
 A step with wholly other names cannot be told from an addition, and is left as it was.
@@ -24,7 +29,7 @@ A step with wholly other names cannot be told from an addition, and is left as i
 |---|---|
 | Move the stale files when the output closes | Not built. The overwrite that is the evidence is forgotten by a kill, and dead declarations need another command |
 | Save nothing until the new version is finished | Not built. A kill would lose more than `--min-age` |
-| Displace the directory before the first overwrite | Chosen. It is the command that a rename uses. A slow rewrite of the same names leaves a needless backup, which the watch trashes at the close |
+| Displace the directory before the first overwrite | Built. It is the command that a rename uses. A slow rewrite of the same names leaves a needless backup, which the watch trashes at the close |
 
 Two causes of stuck chains were plain faults: a resumed upload took its own marks for a running host's, and a backup took its marks along.
 

@@ -470,14 +470,14 @@ No run lost a file, returned a wrong byte or let a lease lapse. **The check is n
 
 | # | Finding |
 |---|---|
-| 56 | **Stuck.** `import --timeout 10s` of an export with some extents only on wiped depots ran until it was aborted, after 50 to 240 s, four times on 31f18ed and 39836d7. On 74b3d52 it exited 5 in all five tries, but at a far lower load. The cause is not established |
+| 56 | **Stuck.** `import --timeout 10s` of an export with some extents only on wiped depots ran until it was aborted, after 50 to 240 s, four times on 31f18ed and 39836d7. On 74b3d52 it exited 5 in all five tries, but at a far lower load. 724803e fixes [its cause](import.md) |
 | 57 | **Leak.** A watch sees an output of mode 700 deleted and created again with mode 755. Colleagues can then read the old files |
 | 58 | **Wrong answer, since ba2d07e.** In an open run, saving one changed file of an output with no numbered files moves its other files to a backup. `get` of the output exits 0 with that one file. A `chmod` of a directory that continues a series and overwrites one file has the same effect |
 | 59 | **Wrong answer, since ba2d07e.** The backup of a killed job's half-written output has no mark and matches `plt*`, so a subscriber runs `--exec` on it |
 | 60 | **Wrong answer.** `NAME.tmp` is saved, created again with fewer files, and renamed within `--min-age`. `get` exits 0 with files of both versions |
 | 61 | Two hosts whose parts of one directory end with different names rename it back and forth, so one part is saved under the other's name. Seen on f9f08d5 and 138e07c |
 
-A failed job's half-written single file still reads as whole, as documented.
+cd9add3 [reverts ba2d07e](output-versions.md), after which 58 and 59 no longer reproduce. 57, 60 and 61 are open. A failed job's half-written single file still reads as whole, as documented.
 
 Not covered: the mount, relays, quotas, network file systems, and upgrades of managers on separate machines. The large puts that overlapped a power loss there had all been waiting for
 space, so that run does not show a power loss in the middle of a large transfer. Its cores were not shown to be saturated.
