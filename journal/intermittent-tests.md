@@ -77,4 +77,5 @@ Only the first test below failed, once. The fault run of CI passed 8 of 8 times.
 | `TestManyReadersShareOneMemoryBudget` | 2 of 2 runs of the whole package, 0 of 3 alone | Product. [The heap ballast was resident](process-limits.md#wrong-guesses) in about half of all starts. The first guess was the load of the other tests | No ballast |
 | `TestReadContinuesThroughAnotherCacheWhenOneFails` | 1 of 16 runs of the suite | Product. A cache's condition was read once to choose it and once to rank it. If it failed in between, a replica outranked it, although another cache was healthy | It is read once: 0 of 3,000 |
 | `TestTrashGivesWayOldestFirst` | 2 of 2 runs on one slow machine under the race detector; 0 of 36 with three clusters on each core of another | Probably the product; not reproduced whole. Depots had 1.5 s and a heartbeat to free the space of a purge, and then the next item was purged for the same need | The purge counts until online depots have freed its own allocations, for at most 20 s. Waiting for empty free queues was wrong: one unrelated `rm --purge` a second kept the used space counted, and a `put` into a pool full of trash failed in 3 of 3 runs. The whole wait stays within W/8, which is 1 s in this test, so the test can still fail on a slow machine. [A floor of 10 s](fault-run.md#a-floor-under-the-wait-for-a-purge) made repairs late |
-| `TestCacheIsASourceForAnotherSite` | The same 2 runs | Not established. The replicas served 3 to 4 times the file, as they would if slow requests were replaced | None |
+| `TestCacheIsASourceForAnotherSite` | The same 2 runs | Product. [Requests that only waited for a core were replaced](starved-cores.md) | Timeouts include the scheduling delay |
+| `TestAPI/truncated` | 1 run of CI | Product. If an upload was cancelled during a dispatch, no new hop counted, so `startHops` started them forever. 190 repeats under the race detector missed it; without the detector, a loop of truncated requests hung within a minute or two, and a stack dump showed 8,000 hops | The loop checks the context |

@@ -68,8 +68,9 @@ func (s *Scheduler) closeBatch(b *batch, now time.Time) bool {
 }
 
 // startHops binds the replicas of b one after another, each once it has a source.
+// s.ctx can end at any time, and no new hop counts after that.
 func (s *Scheduler) startHops(b *batch, now time.Time) {
-	for b.blockedErr == nil && !b.isHashing && b.hasLiveExtent() && len(b.listSites()) < s.countRequiredSites(b) {
+	for s.ctx.Err() == nil && b.blockedErr == nil && !b.isHashing && b.hasLiveExtent() && len(b.listSites()) < s.countRequiredSites(b) {
 		if now.Before(b.nextOfferAt) {
 			s.dispatchAt(b.nextOfferAt)
 			return

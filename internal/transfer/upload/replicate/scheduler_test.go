@@ -344,3 +344,19 @@ func TestEveryExtentGetsALongLease(t *testing.T) {
 		})
 	}
 }
+
+func TestCancellationDuringDispatchStartsNoFurtherHop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, callCount := newFakeDepots(3, 1).startScheduler(t), 0
+		scheduler.mutex.Lock()
+		scheduler.config.GetRemainingBytes = func() int64 {
+			scheduler.cancel()
+			callCount++
+			require.Less(t, callCount, 100, "dispatch does not end")
+			return 0
+		}
+		scheduler.mutex.Unlock()
+		_, err := runJob(t, scheduler, newRandomJob(1, 64))
+		require.ErrorIs(t, err, context.Canceled)
+	})
+}
