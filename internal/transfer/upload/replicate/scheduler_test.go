@@ -347,7 +347,8 @@ func TestEveryExtentGetsALongLease(t *testing.T) {
 
 func TestCancellationDuringDispatchStartsNoFurtherHop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler, callCount := newFakeDepots(3, 1).startScheduler(t), 0
+		depots := newFakeDepots(3, 1)
+		scheduler, callCount := depots.startScheduler(t), 0
 		scheduler.mutex.Lock()
 		scheduler.config.GetRemainingBytes = func() int64 {
 			scheduler.cancel()
@@ -356,7 +357,9 @@ func TestCancellationDuringDispatchStartsNoFurtherHop(t *testing.T) {
 			return 0
 		}
 		scheduler.mutex.Unlock()
-		_, err := runJob(t, scheduler, newRandomJob(1, 64))
+		// A copy uses no stream, so the stream limit does not bound its hops.
+		extent := &Extent{Length: 4, Digest: exnode.Digest{1}, Sources: []exnode.Replica{{Depot: depots.candidates[0].Depot}}}
+		_, err := runJob(t, scheduler, &Job{Path: "/copy", Extents: []*Extent{extent}})
 		require.ErrorIs(t, err, context.Canceled)
 	})
 }
