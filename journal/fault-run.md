@@ -204,3 +204,4 @@ Eight of the 25 new seeds drew a full pool. Under such load, 31f18ed had just fa
 | 39836d7 | 3200 to 3203 | None |
 | a3bcde6 | 3204 to 3215 | None |
 | e3790a8 | 3216 to 3224, and 3101, 3110 and 3125 | None |
+| dead001 | 3225 to 3229, all at once | None |
