@@ -189,7 +189,12 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 		}
 	}
 	if t.predatesFormat(3) && command.GetFormat() >= 3 {
-		return t.beginFormat3()
+		if err := t.beginFormat3(); err != nil {
+			return err
+		}
+	}
+	if t.predatesFormat(4) && command.GetFormat() >= 4 {
+		t.format, t.commandFormat = 4, 4 // no row needs a conversion
 	}
 	return nil
 }

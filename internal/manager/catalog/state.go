@@ -14,7 +14,7 @@ import (
 )
 
 // FormatVersion identifies the layout of keys and records, and the effect of commands.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // Revision is the log index of a command. Every exNode that the command
 // changes takes it as its version.
@@ -85,7 +85,7 @@ type state struct {
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
-	format          uint32 // of the rows; beginMigration raises it to 2, and beginFormat3 to 3
+	format          uint32 // of the rows; beginMigration raises it to 2, and the first command of each later format to that format
 	commandFormat   uint32 // that of the last applied command; zero stands for 1
 	isMigrating     bool
 	migrationCursor string // the sort key of the last entry that has been migrated

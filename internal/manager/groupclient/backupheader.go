@@ -12,7 +12,7 @@ import (
 // of the catalog. A backup of version 1 is the snapshot alone, and one of version 2 holds a snapshot of version 2.
 const (
 	backupMagic   = "depotfs catalog backup "
-	backupVersion = 3
+	backupVersion = 4
 )
 
 // ClusterID identifies a cluster by the public key of its certificate authority.
@@ -40,7 +40,7 @@ func ReadBackupHeader(source *bufio.Reader) (cluster ClusterID, err error) {
 	}
 	fields := strings.Fields(string(line[len(backupMagic):]))
 	switch {
-	case len(fields) > 0 && fields[0] != fmt.Sprint(backupVersion) && fields[0] != "2":
+	case len(fields) > 0 && fields[0] != fmt.Sprint(backupVersion) && fields[0] != "3" && fields[0] != "2":
 		return "", fmt.Errorf("backup version is %.20s, expected %d", fields[0], backupVersion)
 	case len(fields) != 3 || fields[1] != "cluster":
 		return "", fmt.Errorf("backup header %.100q is damaged", line)
