@@ -184,6 +184,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.resolver.Gossip.Run,
 		m.renewer.Run,
 		m.runDepotRegistration,
+		m.newAnnouncer(config).Run,
 		m.catalog.RunClock,
 		collector.New(m.catalog, m.depots, logger).Run,
 		m.auditor.Run,

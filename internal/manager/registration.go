@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -42,6 +44,18 @@ func (m *manager) runDepotRegistration(ctx context.Context) {
 		if _, err := m.catalog.Propose(ctx, command); err != nil && ctx.Err() == nil {
 			slog.Warn("registering depots failed", "depot_count", len(records), "error", err)
 		}
+	}
+}
+
+func (m *manager) newAnnouncer(config Config) directory.Announcer {
+	return directory.Announcer{
+		Directory: m.resolver.Directory, Client: config.Dialer.NewClient(identity.RoleDepot), ListManagers: m.listManagerAddresses,
+		ListDepots: func() (depots []exnode.Depot) {
+			for _, depot := range m.prober.ListDepots() {
+				depots = append(depots, depot.Depot)
+			}
+			return depots
+		},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
@@ -53,6 +54,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, ListDepots: m.listDepots, GetMinLease: m.getMinLease, Stopping: stopping,
+		GetEpoch: func() uint64 { return m.node.Status().AppliedIndex / consensus.EpochLength },
 	}, small))
 	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))

@@ -28,6 +28,7 @@ const (
 	authorityFile   = "authority.pem" // managers only
 	membershipFile  = "membership"    // managers only
 	peersFile       = "peers.json"    // depots only
+	epochFile       = "epoch.json"    // depots only
 )
 
 const (

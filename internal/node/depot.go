@@ -66,12 +66,15 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 		n.logger.Warn("cannot record which disk the depot uses", "error", err) // a depot must start on a full disk
 	}
 	server.Handle("GET /metrics", transport.RequireRole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), identity.AllRoles...))
+	managerList := managerListService{directory: n.directory, announcements: make(chan []string)}
+	pattern, handler := pbconnect.NewManagerListServiceHandler(managerList, transport.NewHandlerOptions(directory.MaxManagerListBytes))
+	server.Handle(pattern, transport.RequireRole(handler, identity.RoleManager))
 
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sender.Go(func() { n.newHeartbeatSender(server, known, revocations).Run(ctx) })
+	sender.Go(func() { n.newHeartbeatSender(server, known, revocations, managerList.announcements).Run(ctx) })
 	sender.Go(func() { logExcess(ctx, server, n.logger) })
 	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) { return n.listNodes(ctx) })
 	return server.Serve(ctx, n.listener)
@@ -89,14 +92,14 @@ func (n *runningNode) listNodes(ctx context.Context) (*pb.ListNodesResponse, err
 	return managerclient.NewService(connection.Managers, pbconnect.NewDirectoryServiceClient).ListNodes(ctx, &pb.ListNodesRequest{})
 }
 
-func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revocations *identity.Revocations) directory.Sender {
+func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revocations *identity.Revocations, announcements <-chan []string) directory.Sender {
 	savePeers := func() {
 		if err := n.directory.savePeers(known); err != nil {
 			n.logger.Warn("cannot store the manager list and revocations", "error", err)
 		}
 	}
 	return directory.Sender{
-		Dialer: n.dialer, Secret: server.GetSecret(), Address: n.config.Address, Managers: known.Managers, Logger: n.logger,
+		Dialer: n.dialer, Secret: server.GetSecret(), Address: n.config.Address, Managers: known.Managers, Announcements: announcements, Logger: n.logger,
 		GetStatus: func() directory.Status {
 			status := server.GetStatus()
 			return directory.Status{
@@ -110,6 +113,11 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 		OnManagersChanged: func(addresses []string) {
 			known.Managers = addresses
 			savePeers()
+		},
+		OnEpoch: func(epoch uint64) {
+			if err := n.directory.raiseEpoch(epoch); err != nil {
+				n.logger.Warn("cannot store the catalog's epoch", "error", err)
+			}
 		},
 		OnRevocations: func(names []string) {
 			revocations.Add(names...)

@@ -55,6 +55,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"UploadService":       {identity.RoleManager, usersOnly},
 	"DepotService":        {identity.RoleDepot, identity.AllRoles},
 	"InventoryService":    {identity.RoleDepot, managersOnly},
+	"ManagerListService":  {identity.RoleDepot, managersOnly},
 	"TrackerService":      {identity.RoleDepot, []identity.Role{identity.RoleDepot}},
 }
 

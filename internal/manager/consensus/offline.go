@@ -12,6 +12,9 @@ import (
 // ErrAlreadyMember is returned by Bootstrap on a manager that has belonged to a group.
 var ErrAlreadyMember = errors.New("this manager already belongs to a group")
 
+// EpochLength is the number of log indexes in an epoch.
+const EpochLength = 1 << epochShift
+
 // stoppedNode is the stored state of a manager that is not running.
 type stoppedNode struct {
 	config     Config

@@ -30,7 +30,7 @@ const (
 	maxResponseBytes = 4 << 20
 )
 
-// Sender sends one depot's heartbeats to every manager. All fields are required.
+// Sender sends one depot's heartbeats to every manager. All fields but Announcements and OnEpoch are required.
 type Sender struct {
 	Dialer    transport.Dialer
 	Secret    exnode.DepotSecret
@@ -38,17 +38,20 @@ type Sender struct {
 	GetStatus func() Status
 	// Managers are the addresses to start with. Replies add the others.
 	Managers []string
-	// OnManagersChanged and OnRevocations receive what the replies say. They are
+	// Announcements delivers the lists that an [Announcer] has sent.
+	Announcements <-chan []string
+	// OnManagersChanged, OnRevocations and OnEpoch receive what the replies say. They are
 	// never called concurrently. Revoked names from a lagging manager may be incomplete.
 	OnManagersChanged func(addresses []string)
 	OnRevocations     func(names []string)
+	OnEpoch           func(epoch uint64)
 	Logger            *slog.Logger
 }
 
 // clusterUpdate is one manager's latest ClusterInfo.
 type clusterUpdate struct {
 	manager string
-	cluster *pb.ClusterInfo
+	cluster *pb.ClusterInfo // nil once the manager has stopped answering
 }
 
 // senderSession is the state of one call to Sender.Run.
@@ -62,7 +65,7 @@ type senderSession struct {
 
 	workers sync.WaitGroup
 	cancels map[string]context.CancelFunc // by manager address
-	lists   map[string][]string           // the manager list that each manager last sent
+	lists   map[string][]string           // the manager list that each answering manager last sent
 }
 
 // Run sends heartbeats until ctx ends. It retries an unreachable manager forever.
@@ -84,6 +87,8 @@ func (s Sender) Run(ctx context.Context) {
 		select {
 		case update := <-session.updates:
 			session.applyUpdate(ctx, update)
+		case addresses := <-s.Announcements:
+			session.updateManagers(ctx, addresses...)
 		case <-ctx.Done():
 			return
 		}
@@ -94,19 +99,26 @@ func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 	if names := update.cluster.GetRevokedNames(); len(names) > 0 {
 		s.OnRevocations(names)
 	}
+	if update.cluster != nil && s.OnEpoch != nil {
+		s.OnEpoch(update.cluster.GetEpoch())
+	}
 	s.lists[update.manager] = update.cluster.GetManagerAddresses()
-	managers := mergeManagerLists(s.Managers, s.lists)
+	s.updateManagers(ctx)
+}
+
+func (s *senderSession) updateManagers(ctx context.Context, announced ...string) {
+	managers := mergeManagerLists(s.Managers, s.lists, announced...)
 	if !slices.Equal(managers, s.Managers) {
 		s.setManagers(ctx, managers)
 		s.OnManagersChanged(managers)
 	}
 }
 
-// mergeManagerLists returns, in order, every address that is in current or in
+// mergeManagerLists returns, in order, every address that is in current, announced or
 // one of lists, except those that a majority of current omits. So a stale list
 // from a lagging manager cannot disconnect the depot from the others.
-func mergeManagerLists(current []string, lists map[string][]string) []string {
-	merged := slices.Concat(append(slices.Collect(maps.Values(lists)), current)...)
+func mergeManagerLists(current []string, lists map[string][]string, announced ...string) []string {
+	merged := slices.Concat(append(slices.Collect(maps.Values(lists)), current, announced)...)
 	slices.Sort(merged)
 	return slices.DeleteFunc(slices.Compact(merged), func(address string) bool {
 		omissionCount := 0
@@ -151,6 +163,8 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 		if err != nil {
 			if failureCount == 0 && ctx.Err() == nil {
 				s.Logger.Warn("heartbeat failed", "manager", manager, "error", err)
+				clusterDigest = nil
+				s.sendUpdate(ctx, clusterUpdate{manager: manager}) // its last list must not outvote those of its successors
 			}
 			retryDelay := wait.ComputeBackoff(minRetryDelay, failureCount, maxRetryDelay)
 			_ = wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) // the loop checks ctx
@@ -161,11 +175,15 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 		s.problems.recordReply(s.Logger, manager, response.GetProblem())
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()
-			select {
-			case s.updates <- clusterUpdate{manager, cluster}:
-			case <-ctx.Done():
-			}
+			s.sendUpdate(ctx, clusterUpdate{manager, cluster})
 		}
+	}
+}
+
+func (s *senderSession) sendUpdate(ctx context.Context, update clusterUpdate) {
+	select {
+	case s.updates <- update:
+	case <-ctx.Done():
 	}
 }
 

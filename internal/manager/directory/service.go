@@ -24,6 +24,8 @@ type Service struct {
 	Directory *Directory
 	// ListManagers returns the address of every manager.
 	ListManagers func() []string
+	// GetEpoch, if set, returns the epoch of the catalog.
+	GetEpoch func() uint64
 	// ListDepots returns the depots in the catalog.
 	ListDepots func() []*pb.DepotInfo
 	// GetMinLease returns the lease that an upload needs (T).
@@ -99,8 +101,12 @@ func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time
 
 func (s *Service) describeCluster() *pb.ClusterInfo {
 	managers, revoked := s.ListManagers(), s.Directory.revocations.List()
-	digest := sha256.Sum256(fmt.Append(nil, managers, revoked))
-	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked}
+	var epoch uint64
+	if s.GetEpoch != nil {
+		epoch = s.GetEpoch()
+	}
+	digest := sha256.Sum256(fmt.Append(nil, managers, revoked, epoch))
+	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked, Epoch: epoch}
 }
 
 func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (heartbeat, error) {

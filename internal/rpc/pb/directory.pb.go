@@ -21,6 +21,174 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AnnounceManagersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceManagersRequest) Reset() {
+	*x = AnnounceManagersRequest{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceManagersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceManagersRequest) ProtoMessage() {}
+
+func (x *AnnounceManagersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceManagersRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceManagersRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AnnounceManagersRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type AnnounceManagersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceManagersResponse) Reset() {
+	*x = AnnounceManagersResponse{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceManagersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceManagersResponse) ProtoMessage() {}
+
+func (x *AnnounceManagersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceManagersResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceManagersResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+type ListKnownManagersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKnownManagersRequest) Reset() {
+	*x = ListKnownManagersRequest{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKnownManagersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKnownManagersRequest) ProtoMessage() {}
+
+func (x *ListKnownManagersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKnownManagersRequest.ProtoReflect.Descriptor instead.
+func (*ListKnownManagersRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+type ListKnownManagersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // the highest ClusterInfo.epoch that the depot has received
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKnownManagersResponse) Reset() {
+	*x = ListKnownManagersResponse{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKnownManagersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKnownManagersResponse) ProtoMessage() {}
+
+func (x *ListKnownManagersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKnownManagersResponse.ProtoReflect.Descriptor instead.
+func (*ListKnownManagersResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListKnownManagersResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ListKnownManagersResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +197,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +209,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +222,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 type ListNodesResponse struct {
@@ -66,7 +234,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +246,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +259,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -130,7 +298,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +310,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +323,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatRequest) GetDepotSecret() []byte {
@@ -294,7 +462,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +474,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +487,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
@@ -342,13 +510,14 @@ type ClusterInfo struct {
 	Digest           []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	ManagerAddresses []string               `protobuf:"bytes,2,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
 	RevokedNames     []string               `protobuf:"bytes,3,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the catalog; each restore or recovery raises it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +529,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +542,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterInfo) GetDigest() []byte {
@@ -397,6 +566,13 @@ func (x *ClusterInfo) GetRevokedNames() []string {
 	return nil
 }
 
+func (x *ClusterInfo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ListNodesResponse_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -407,7 +583,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +595,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +608,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1, 0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ListNodesResponse_Node) GetAddress() string {
@@ -454,7 +630,14 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\x12\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"7\n" +
+	"\x17AnnounceManagersRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
+	"\x18AnnounceManagersResponse\"\x1a\n" +
+	"\x18ListKnownManagersRequest\"O\n" +
+	"\x19ListKnownManagersResponse\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x12\n" +
 	"\x10ListNodesRequest\"\x8e\x01\n" +
 	"\x11ListNodesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
@@ -486,14 +669,18 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x0eoutbound_bytes\x18) \x01(\x03R\routboundBytes\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
-	"\aproblem\x18\x14 \x01(\tR\aproblem\"w\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +
 	"\vClusterInfo\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +
-	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames2\xa6\x01\n" +
+	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\xa6\x01\n" +
 	"\x10DirectoryService\x12H\n" +
 	"\tHeartbeat\x12\x1c.depotfs.v1.HeartbeatRequest\x1a\x1d.depotfs.v1.HeartbeatResponse\x12H\n" +
-	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponse2\xd5\x01\n" +
+	"\x12ManagerListService\x12]\n" +
+	"\x10AnnounceManagers\x12#.depotfs.v1.AnnounceManagersRequest\x1a$.depotfs.v1.AnnounceManagersResponse\x12`\n" +
+	"\x11ListKnownManagers\x12$.depotfs.v1.ListKnownManagersRequest\x1a%.depotfs.v1.ListKnownManagersResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_directory_proto_rawDescOnce sync.Once
@@ -507,29 +694,37 @@ func file_depotfs_v1_directory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_directory_proto_rawDescData
 }
 
-var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_depotfs_v1_directory_proto_goTypes = []any{
-	(*ListNodesRequest)(nil),       // 0: depotfs.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 1: depotfs.v1.ListNodesResponse
-	(*HeartbeatRequest)(nil),       // 2: depotfs.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 3: depotfs.v1.HeartbeatResponse
-	(*ClusterInfo)(nil),            // 4: depotfs.v1.ClusterInfo
-	(*ListNodesResponse_Node)(nil), // 5: depotfs.v1.ListNodesResponse.Node
-	(*CacheStatus)(nil),            // 6: depotfs.v1.CacheStatus
+	(*AnnounceManagersRequest)(nil),   // 0: depotfs.v1.AnnounceManagersRequest
+	(*AnnounceManagersResponse)(nil),  // 1: depotfs.v1.AnnounceManagersResponse
+	(*ListKnownManagersRequest)(nil),  // 2: depotfs.v1.ListKnownManagersRequest
+	(*ListKnownManagersResponse)(nil), // 3: depotfs.v1.ListKnownManagersResponse
+	(*ListNodesRequest)(nil),          // 4: depotfs.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 5: depotfs.v1.ListNodesResponse
+	(*HeartbeatRequest)(nil),          // 6: depotfs.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 7: depotfs.v1.HeartbeatResponse
+	(*ClusterInfo)(nil),               // 8: depotfs.v1.ClusterInfo
+	(*ListNodesResponse_Node)(nil),    // 9: depotfs.v1.ListNodesResponse.Node
+	(*CacheStatus)(nil),               // 10: depotfs.v1.CacheStatus
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
-	5, // 0: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
-	6, // 1: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	4, // 2: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	2, // 3: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	0, // 4: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
-	3, // 5: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	1, // 6: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
+	10, // 1: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	8,  // 2: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	6,  // 3: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	4,  // 4: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	0,  // 5: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
+	2,  // 6: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
+	7,  // 7: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	5,  // 8: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	1,  // 9: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
+	3,  // 10: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -544,9 +739,9 @@ func file_depotfs_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_directory_proto_rawDesc), len(file_depotfs_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_depotfs_v1_directory_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_directory_proto_depIdxs,

@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// DirectoryServiceName is the fully-qualified name of the DirectoryService service.
 	DirectoryServiceName = "depotfs.v1.DirectoryService"
+	// ManagerListServiceName is the fully-qualified name of the ManagerListService service.
+	ManagerListServiceName = "depotfs.v1.ManagerListService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -39,6 +41,12 @@ const (
 	// DirectoryServiceListNodesProcedure is the fully-qualified name of the DirectoryService's
 	// ListNodes RPC.
 	DirectoryServiceListNodesProcedure = "/depotfs.v1.DirectoryService/ListNodes"
+	// ManagerListServiceAnnounceManagersProcedure is the fully-qualified name of the
+	// ManagerListService's AnnounceManagers RPC.
+	ManagerListServiceAnnounceManagersProcedure = "/depotfs.v1.ManagerListService/AnnounceManagers"
+	// ManagerListServiceListKnownManagersProcedure is the fully-qualified name of the
+	// ManagerListService's ListKnownManagers RPC.
+	ManagerListServiceListKnownManagersProcedure = "/depotfs.v1.ManagerListService/ListKnownManagers"
 )
 
 // DirectoryServiceClient is a client for the depotfs.v1.DirectoryService service.
@@ -151,4 +159,112 @@ func (UnimplementedDirectoryServiceHandler) Heartbeat(context.Context, *pb.Heart
 
 func (UnimplementedDirectoryServiceHandler) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DirectoryService.ListNodes is not implemented"))
+}
+
+// ManagerListServiceClient is a client for the depotfs.v1.ManagerListService service.
+type ManagerListServiceClient interface {
+	// AnnounceManagers names managers that the depot may not know.
+	AnnounceManagers(context.Context, *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error)
+	// ListKnownManagers serves a restore or recovery, whose own record of the group may be old.
+	ListKnownManagers(context.Context, *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error)
+}
+
+// NewManagerListServiceClient constructs a client for the depotfs.v1.ManagerListService service. By
+// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
+// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewManagerListServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) ManagerListServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	managerListServiceMethods := pb.File_depotfs_v1_directory_proto.Services().ByName("ManagerListService").Methods()
+	return &managerListServiceClient{
+		announceManagers: connect.NewClient[pb.AnnounceManagersRequest, pb.AnnounceManagersResponse](
+			httpClient,
+			baseURL+ManagerListServiceAnnounceManagersProcedure,
+			connect.WithSchema(managerListServiceMethods.ByName("AnnounceManagers")),
+			connect.WithClientOptions(opts...),
+		),
+		listKnownManagers: connect.NewClient[pb.ListKnownManagersRequest, pb.ListKnownManagersResponse](
+			httpClient,
+			baseURL+ManagerListServiceListKnownManagersProcedure,
+			connect.WithSchema(managerListServiceMethods.ByName("ListKnownManagers")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// managerListServiceClient implements ManagerListServiceClient.
+type managerListServiceClient struct {
+	announceManagers  *connect.Client[pb.AnnounceManagersRequest, pb.AnnounceManagersResponse]
+	listKnownManagers *connect.Client[pb.ListKnownManagersRequest, pb.ListKnownManagersResponse]
+}
+
+// AnnounceManagers calls depotfs.v1.ManagerListService.AnnounceManagers.
+func (c *managerListServiceClient) AnnounceManagers(ctx context.Context, req *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
+	response, err := c.announceManagers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListKnownManagers calls depotfs.v1.ManagerListService.ListKnownManagers.
+func (c *managerListServiceClient) ListKnownManagers(ctx context.Context, req *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
+	response, err := c.listKnownManagers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ManagerListServiceHandler is an implementation of the depotfs.v1.ManagerListService service.
+type ManagerListServiceHandler interface {
+	// AnnounceManagers names managers that the depot may not know.
+	AnnounceManagers(context.Context, *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error)
+	// ListKnownManagers serves a restore or recovery, whose own record of the group may be old.
+	ListKnownManagers(context.Context, *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error)
+}
+
+// NewManagerListServiceHandler builds an HTTP handler from the service implementation. It returns
+// the path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewManagerListServiceHandler(svc ManagerListServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	managerListServiceMethods := pb.File_depotfs_v1_directory_proto.Services().ByName("ManagerListService").Methods()
+	managerListServiceAnnounceManagersHandler := connect.NewUnaryHandlerSimple(
+		ManagerListServiceAnnounceManagersProcedure,
+		svc.AnnounceManagers,
+		connect.WithSchema(managerListServiceMethods.ByName("AnnounceManagers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	managerListServiceListKnownManagersHandler := connect.NewUnaryHandlerSimple(
+		ManagerListServiceListKnownManagersProcedure,
+		svc.ListKnownManagers,
+		connect.WithSchema(managerListServiceMethods.ByName("ListKnownManagers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/depotfs.v1.ManagerListService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case ManagerListServiceAnnounceManagersProcedure:
+			managerListServiceAnnounceManagersHandler.ServeHTTP(w, r)
+		case ManagerListServiceListKnownManagersProcedure:
+			managerListServiceListKnownManagersHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedManagerListServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedManagerListServiceHandler struct{}
+
+func (UnimplementedManagerListServiceHandler) AnnounceManagers(context.Context, *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.ManagerListService.AnnounceManagers is not implemented"))
+}
+
+func (UnimplementedManagerListServiceHandler) ListKnownManagers(context.Context, *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.ManagerListService.ListKnownManagers is not implemented"))
 }
