@@ -104,7 +104,11 @@ func (s schedule) getDueTime() time.Time {
 func (s schedule) getPeriod() time.Duration { return min(s.maxLease/3, s.repairWindow/4) }
 
 // isOverdue reports whether the managers of all ranks have had their turn, and none has succeeded.
+// An unknown lease, as after a restart of all managers, is due at once, and overdue after one period or T.
 func (s schedule) isOverdue(now time.Time) bool {
+	if since := s.coverage.UnknownSince; !since.IsZero() && min(now.Sub(since), now.Sub(s.firstSeenAt)) > min(s.getPeriod(), s.minLease) {
+		return true
+	}
 	deadline := s.coverage.EarliestDeadline
 	return !deadline.IsZero() && deadline.Sub(now) < s.maxLease-2*s.getPeriod()
 }
