@@ -141,6 +141,7 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 	results = make([]error, len(b.items))
 	for index, item := range b.items {
 		results[index] = classifyWriteError(cmp.Or(item.err, journalErr))
+		s.recordWriteResult(item.getStoredSize(), results[index])
 	}
 	return results, deadline
 }

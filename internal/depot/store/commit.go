@@ -71,6 +71,7 @@ func (s *Store) writeJournal(forceSnapshot bool) (err error) {
 		err = s.journal.Append(frame)
 	}
 	if err != nil {
+		s.recordWriteResult(int64(len(frame)), err)
 		return fmt.Errorf("write journal: %w", err)
 	}
 	s.syncedCount.Store(recordCount)

@@ -39,11 +39,16 @@ func classifyReadError(err error) condition {
 	switch {
 	case errors.Is(err, depoterr.ErrCorrupt):
 		return corrupt
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOMEM):
-		return noKnownDamage // the process is short of a resource
+	case isResourceShortage(err):
+		return noKnownDamage
 	default:
 		return unreadable
 	}
+}
+
+// isResourceShortage reports whether err means that the process is short of descriptors or memory.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // findUnmovedLocked returns the entry of which seen is a copy, or nil if its bytes were freed or replaced since.

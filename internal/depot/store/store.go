@@ -67,6 +67,7 @@ type Store struct {
 	expiries        expiryLog
 
 	reserve, compactionReserve diskReserve
+	writeCheck                 writeCheck
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
@@ -120,6 +121,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		reserve:           diskReserve{directory: directory, fraction: 1, cache: config.Cache},
 		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction, cache: config.Cache},
 		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool), fills: make(map[exnode.AllocationID]*Fill),
+		writeCheck:      writeCheck{requests: make(chan int64, 1)},
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1), wakeFileScan: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
@@ -134,6 +136,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	s.background.Go(func() { s.runCompaction(ctx) })
 	s.background.Go(func() { s.runClockStamps(ctx) })
 	s.background.Go(func() { s.runFileScans(ctx) })
+	s.background.Go(func() { s.runWriteChecks(ctx) })
 	return s, nil
 }
 
@@ -160,7 +163,7 @@ func (s *Store) GetSecret() exnode.DepotSecret { return s.directory.secret }
 // Usage is a snapshot of a store's counters.
 type Usage struct {
 	UsedBytes       int64 // including stores in progress
-	FreeBytes       int64 // also limited by the free space of the disk, less its reserve
+	FreeBytes       int64 // also limited by the free space of the disk, less its reserve; zero while the disk refuses writes
 	AllocationCount int64
 	ExpiredCount    int64 // since Open
 	Damage          Damage
@@ -169,6 +172,9 @@ type Usage struct {
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
 	diskFreeBytes := s.reserve.readUsableBytes() + s.reserve.getCacheSize()
+	if s.writeCheck.fault.Load() != nil {
+		diskFreeBytes = 0
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Usage{
