@@ -99,6 +99,14 @@ func (a *Auditor) RefreshExtents(ctx context.Context, depots *catalog.DepotTable
 	return a.checkExtents(ctx, depots, extents, a.refreshReplicas)
 }
 
+// ProbeExtents is like VerifyExtents, but reads nothing. A depot that has not answered after timeout is reported as unreachable.
+func (a *Auditor) ProbeExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, timeout time.Duration) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, func(ctx context.Context, depot exnode.Depot, checks []*check, _ time.Duration) error {
+		_ = a.probeReplicas(ctx, depot, checks, timeout) // an error would repeat the query
+		return nil
+	})
+}
+
 // check is the question about one replica, and its answer.
 type check struct {
 	extent *catalog.Extent

@@ -19,6 +19,8 @@ type confirmation struct {
 	failed          map[allocation]bool
 	depots          *DepotTable
 	minLease        time.Duration
+	// refused holds the replicas that the command names on draining depots, and that were not listed.
+	refused map[ExtentID][]Replica
 }
 
 type allocation struct {
@@ -31,7 +33,7 @@ type allocation struct {
 func (t *transaction) decodeConfirmation(message *pb.Confirmation) (*confirmation, error) {
 	c := &confirmation{
 		planRevision: Revision(message.GetRevision()), commandRevision: t.revision, depots: t.depots, minLease: t.settings.MinLease,
-		contents: map[exnode.ContentID]bool{}, leases: map[DepotNumber]time.Duration{}, failed: map[allocation]bool{},
+		contents: map[exnode.ContentID]bool{}, leases: map[DepotNumber]time.Duration{}, failed: map[allocation]bool{}, refused: map[ExtentID][]Replica{},
 	}
 	for _, id := range message.GetContents() {
 		c.contents[exnode.ContentID(id)] = true
@@ -103,6 +105,10 @@ func (h *healthCheck) addExtent(extent Extent) {
 	}
 	if exnode.AssessHealth(h.replicas, h.minLease).Satisfies(h.minReplicas) || len(h.deficient) == maxDeficientExtents {
 		return
+	}
+	// A client avoids the depot of an unreachable replica, even if its list of depots predates the drain.
+	for _, refused := range h.refused[extent.ExtentID] {
+		extent.Replicas, h.replicas = append(slices.Clip(extent.Replicas), refused), append(h.replicas, exnode.Replica{State: exnode.StateUnreachable})
 	}
 	for index, stored := range extent.Replicas {
 		h.replicas[index].ReadKey = stored.Key.ReadKey()

@@ -52,3 +52,10 @@ func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
 		return nil
 	})
 }
+
+// refusesNewReplicas reports whether a depot is draining. A drain ends when its depots list
+// no replica, so one that was still in transit must not be listed afterwards.
+func (t *transaction) refusesNewReplicas(number DepotNumber) bool {
+	depot, _ := t.depots.Get(number)
+	return depot.Draining && !t.predatesFormat(4)
+}

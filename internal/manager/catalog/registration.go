@@ -43,6 +43,7 @@ func (t *transaction) deleteRegistrations(epoch uint64) error {
 type registration struct {
 	listed    *Extent // nil if the extent is new
 	updated   Extent
+	refused   []Replica // new replicas on draining depots, which are freed
 	recordKey key
 	record    []byte
 }
@@ -79,7 +80,7 @@ func (t *transaction) prepareRegistrations(epoch uint64, content *Content, exten
 }
 
 // mergeReplicas sets change.updated and change.record. It lists each new
-// replica of extent, unless the depot denied holding it or it was listed before.
+// replica of extent, unless the depot denied holding it or is draining, or it was listed before.
 // One on a silent depot is listed as unknown, so that it is renewed and can
 // count once the depot confirms it.
 func (t *transaction) mergeReplicas(change *registration, extent Extent, confirmed *confirmation) (err error) {
@@ -102,11 +103,16 @@ func (t *transaction) mergeReplicas(change *registration, extent Extent, confirm
 		if state == exnode.StateAbsent || bytes.Contains(earlierRecord, replica.Key[:keyPrefixSize]) {
 			continue
 		}
+		change.record = append(change.record, replica.Key[:keyPrefixSize]...)
+		if t.refusesNewReplicas(replica.Depot) {
+			change.refused = append(change.refused, replica)
+			confirmed.refused[extent.ExtentID] = change.refused
+			continue
+		}
 		if state == exnode.StateVerified {
 			replica.State = state
 		}
 		change.updated.Replicas = append(change.updated.Replicas, replica)
-		change.record = append(change.record, replica.Key[:keyPrefixSize]...)
 	}
 	if count := len(change.updated.Replicas); count > maxReplicas {
 		return reject(connect.CodeInvalidArgument, "extent at offset %d would have %d replicas, the limit is %d", extent.Offset, count, maxReplicas)
@@ -116,6 +122,9 @@ func (t *transaction) mergeReplicas(change *registration, extent Extent, confirm
 
 func (t *transaction) writeRegistration(content *Content, change registration) {
 	t.setRow(change.recordKey, change.record)
+	for _, replica := range change.refused {
+		t.enqueueFree(replica)
+	}
 	if change.listed == nil {
 		t.insertExtent(content, change.updated)
 	} else {

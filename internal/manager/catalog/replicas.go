@@ -148,7 +148,7 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 		isListed := false
 		err = editor.editReplicas(addition.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
 			isListed = extent.FindReplica(replica.Depot, replica.Key) >= 0
-			if isListed || !bytes.Equal(extent.Digest[:], addition.GetDigest()) {
+			if isListed || !bytes.Equal(extent.Digest[:], addition.GetDigest()) || t.refusesNewReplicas(replica.Depot) {
 				return extent.Replicas
 			}
 			isListed = true
@@ -165,6 +165,9 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 }
 
 func (t *transaction) removeReplicas(command *pb.RemoveReplicasCommand) error {
+	if expiry := Time(command.GetExpiryTime()); expiry != 0 && t.time > expiry && !t.predatesFormat(4) {
+		return reject(connect.CodeAborted, "the confirmation of the surviving replicas expired %v ago", t.time.Sub(expiry))
+	}
 	editor := replicaEditor{t: t}
 	defer editor.flush()
 	for _, removal := range command.GetRemovals() {

@@ -134,10 +134,16 @@ func measureBatch(adoptions []adoption) (count int, byteCount int64) {
 
 // chooseTarget prefers the source itself, which costs no wide-area traffic. The reconciler corrects any other placement.
 func (s survey) chooseTarget(source *depotSurvey, byteCount int64) catalog.Depot {
-	if source.freeBytes >= byteCount {
+	getFreeBytes := func(surveyed *depotSurvey) int64 {
+		if surveyed.depot.Draining {
+			return -1 // the catalog lists no new replica there
+		}
+		return surveyed.freeBytes
+	}
+	if getFreeBytes(source) >= byteCount {
 		return source.depot
 	}
-	return slices.MaxFunc(slices.Collect(maps.Values(s.depots)), func(a, b *depotSurvey) int { return cmp.Compare(a.freeBytes, b.freeBytes) }).depot
+	return slices.MaxFunc(slices.Collect(maps.Values(s.depots)), func(a, b *depotSurvey) int { return cmp.Compare(getFreeBytes(a), getFreeBytes(b)) }).depot
 }
 
 // adoptBatch lists the copies that succeed, and returns the first failure.

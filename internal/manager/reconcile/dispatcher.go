@@ -196,7 +196,7 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 				}
 			}
 			for index, item := range batch.items {
-				if item.isDisplaced && !exnode.AssessHealth(survivors[index].Replicas, 0).Satisfies(len(item.survivors.Replicas)) {
+				if item.isDisplaced && !item.hasAllSurvivors(survivors[index]) {
 					d.displacements.abandonDisplacement(item.survivors.ExtentID)
 				}
 				delete(d.hasRemoval, item.survivors.ExtentID)

@@ -47,6 +47,9 @@ func (p plan) needsCopy() bool { return len(p.sources) > 0 && p.missingCount+len
 func (p plan) canCopy() bool   { return p.needsCopy() && !p.isBlocked }
 func (p plan) needsWork() bool { return p.canCopy() || len(p.surplus) > 0 }
 
+// isBelowK reports whether the copy is a repair. A drain's copy is essential too, but its extent is still at k.
+func (p plan) isBelowK() bool { return p.isEssential && p.priority < priorityDisplacement }
+
 // getPriority returns the priority of the work that can start.
 func (p plan) getPriority() priority {
 	if p.isBlocked {

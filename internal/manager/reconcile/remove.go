@@ -17,6 +17,8 @@ const (
 	maxRemovalBytes   = 1 << 30
 	// rereadStallTimeout is how long one depot may delay a batch before it gets a penalty.
 	rereadStallTimeout = 5 * time.Second
+	// removalValidity bounds the time from the last probe of the survivors to the removal.
+	removalValidity = 2 * rereadStallTimeout
 )
 
 // removalClass has its own batches and jobs, so that the removals of one class delay no other.
@@ -45,6 +47,11 @@ type removalItem struct {
 	isDisplaced bool
 }
 
+// hasAllSurvivors reports whether observed shows every survivor as verified.
+func (i removalItem) hasAllSurvivors(observed exnode.Extent) bool {
+	return exnode.AssessHealth(observed.Replicas, 0).Satisfies(len(i.survivors.Replicas))
+}
+
 func (b *removalBatch) isFull() bool {
 	return len(b.items) >= maxRemovalExtents || b.byteCount >= maxRemovalBytes
 }
@@ -61,6 +68,30 @@ func (r *Reconciler) rereadSurvivors(ctx context.Context, batch *removalBatch, d
 	return r.config.Auditor.VerifyUnlessStalled(ctx, depots, extents, rereadStallTimeout)
 }
 
+// confirmSurvivors updates the re-read survivors with a probe and the directory, because a
+// depot may have failed while a slower one was being read. It returns the time at which the result expires.
+func (r *Reconciler) confirmSurvivors(ctx context.Context, batch *removalBatch, survivors []exnode.Extent) catalog.Time {
+	view := r.config.Catalog.OpenLocalView()
+	depots, expiry := view.Depots(), view.Time().Add(removalValidity)
+	view.Close()
+	var indexes []int
+	var extents []catalog.Extent
+	for index, item := range batch.items {
+		if item.hasAllSurvivors(survivors[index]) {
+			indexes, extents = append(indexes, index), append(extents, item.survivors)
+		}
+	}
+	for position, probed := range r.config.Auditor.ProbeExtents(ctx, depots, extents, rereadStallTimeout) {
+		for index, replica := range probed.Replicas {
+			if r.config.Resolver.Directory.Get(replica.Depot.ID).IsOffline() {
+				probed.Replicas[index].State = exnode.StateUnreachable
+			}
+		}
+		survivors[indexes[position]] = probed
+	}
+	return expiry
+}
+
 func findUnreachableDepots(extents []exnode.Extent) map[exnode.DepotID]bool {
 	depots := map[exnode.DepotID]bool{}
 	for _, extent := range extents {
@@ -73,13 +104,15 @@ func findUnreachableDepots(extents []exnode.Extent) map[exnode.DepotID]bool {
 	return depots
 }
 
-// removeSurplus proposes each removal whose re-read survivors are all good. The
+// removeSurplus proposes each removal whose re-read survivors are all still good. The
 // catalog frees the allocations that it delists.
 func (r *Reconciler) removeSurplus(ctx context.Context, batch *removalBatch, survivors []exnode.Extent) error {
-	removal, marks := &pb.RemoveReplicasCommand{}, &pb.MarkReplicasCommand{}
+	ctx, cancel := context.WithTimeout(ctx, removalValidity) // catalog time stands still without a quorum
+	defer cancel()
+	removal, marks := &pb.RemoveReplicasCommand{ExpiryTime: int64(r.confirmSurvivors(ctx, batch, survivors))}, &pb.MarkReplicasCommand{}
 	for index, observed := range survivors {
 		item := batch.items[index]
-		if !exnode.AssessHealth(observed.Replicas, 0).Satisfies(len(item.survivors.Replicas)) {
+		if !item.hasAllSurvivors(observed) {
 			continue
 		}
 		r.removedReplicas.Add(float64(len(item.surplus)))

@@ -80,7 +80,8 @@ func (r *round) acceptTask(next task) bool {
 func (r *round) addCopies(extent *extentState, work plan) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
 	pace := urgency{priority: work.priority, deadline: r.snapshot.getRepairDeadline(extent)}
-	tryCopy := func(sites []exnode.Site) {
+	// A deferred copy that mayWait counts toward the target, so that no other site stands in for it.
+	tryCopy := func(sites []exnode.Site, mayWait bool) {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
 			return // further copies are less urgent than the first copies of other extents
 		}
@@ -93,7 +94,7 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		if next == attemptStarted {
 			usedSites = append(usedSites, site)
 		}
-		if next != attemptImpossible {
+		if next == attemptStarted || next == attemptDeferred && mayWait {
 			work.missingCount--
 		}
 	}
@@ -101,14 +102,14 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		if work.isEssential && slices.Contains(r.snapshot.space.penalizedSites, site) {
 			continue // k does not wait for a pinned site that may be cut off
 		}
-		tryCopy([]exnode.Site{site})
+		tryCopy([]exnode.Site{site}, !work.isBelowK())
 	}
 	for range work.missingCount {
-		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites))
+		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
 	}
 	if result == attemptImpossible && work.isEssential {
 		// Reaching k matters more than an exclusion.
-		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites))
+		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites), true)
 	}
 	return result
 }

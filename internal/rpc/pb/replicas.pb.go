@@ -243,8 +243,10 @@ func (x *AddReplicasCommand) GetValidityNanos() int64 {
 // RemoveReplicasCommand delists replicas. A removal is ignored unless k of its
 // survivors are still listed, verified and at distinct sites.
 type RemoveReplicasCommand struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Removals      []*RemoveReplicasCommand_Removal `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
+	state    protoimpl.MessageState           `protogen:"open.v1"`
+	Removals []*RemoveReplicasCommand_Removal `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
+	// The catalog time after which the proof of the survivors is too old, and the command is rejected. Zero means no limit.
+	ExpiryTime    int64 `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *RemoveReplicasCommand) GetRemovals() []*RemoveReplicasCommand_Removal {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *RemoveReplicasCommand) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
 }
 
 type ChangePolicyCommand struct {
@@ -592,9 +601,11 @@ const file_depotfs_v1_replicas_proto_rawDesc = "" +
 	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x1aZ\n" +
 	"\bAddition\x126\n" +
 	"\areplica\x18\x01 \x01(\v2\x1c.depotfs.v1.ReplicaReferenceR\areplica\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8e\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xaf\x02\n" +
 	"\x15RemoveReplicasCommand\x12E\n" +
-	"\bremovals\x18\x01 \x03(\v2).depotfs.v1.RemoveReplicasCommand.RemovalR\bremovals\x1a\xad\x01\n" +
+	"\bremovals\x18\x01 \x03(\v2).depotfs.v1.RemoveReplicasCommand.RemovalR\bremovals\x12\x1f\n" +
+	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
+	"expiryTime\x1a\xad\x01\n" +
 	"\aRemoval\x123\n" +
 	"\x06extent\x18\x01 \x01(\v2\x1b.depotfs.v1.ExtentReferenceR\x06extent\x12%\n" +
 	"\x0epolicy_version\x18\x02 \x01(\x04R\rpolicyVersion\x12!\n" +

@@ -1,0 +1,41 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// planRound scans, and returns the batches of one round of d without starting them.
+func (f *fixture) planRound(d *dispatcher) *round {
+	for scanner := range scannerCount {
+		result, err := d.queueWork(f.t.Context(), scanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+		require.NoError(f.t, err)
+		d.shortages.publishResult(scanner, result)
+	}
+	return d.planRound(f.Catalog.GetView())
+}
+
+func TestTrimKeepsItsSurplusIfASurvivorFailsAfterItsReread(t *testing.T) {
+	for name, fail := range map[string]func(*fixture){
+		"stopped but still online": func(f *fixture) { f.Depots[1].Stop() },
+		"offline but answering":    func(f *fixture) { f.Resolver.Directory.SetRenewalFailing(f.Depots[1].ID, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4)
+			f.SaveFile("/file", 1, 1, 2, 3)
+			f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
+			f.runRoundsUntilReplicaCount(newDispatcher(f.reconciler), 4)
+			f.changePolicy("/file", &pb.PolicyChange{Trim: true})
+			batch := f.planRound(newDispatcher(f.reconciler)).removals[0]
+			survivors := f.reconciler.rereadSurvivors(t.Context(), batch, f.Catalog.GetView().Depots())
+
+			fail(f)
+
+			require.NoError(t, f.reconciler.removeSurplus(t.Context(), batch, survivors))
+			require.Len(t, f.ListExtents("/file")[0].Replicas, 4)
+		})
+	}
+}
