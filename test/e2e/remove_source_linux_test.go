@@ -142,12 +142,12 @@ func testPlainPutKeepsOnlyCopy(t *testing.T, user harness.User) {
 	saveFiles(map[string]string{"shorter": "first job", "equal": "first job", "longer": "first job", "link": "target of none"}, "--remove-source")
 	require.NoError(t, os.Symlink("equal", source+"/link"))
 	saveFiles(map[string]string{"shorter": "restart", "equal": "first job", "longer": "first job, continued"})
-	// These files still have their sources, so they are replaced as usual.
+	// The source of the second "shorter" was never removed, so it is replaced as usual.
 	saveFiles(map[string]string{"shorter": "second restart", "equal": "edited"})
 
 	saved := downloadFiles(t, user, "/only-copy")
 	require.Equal(t, "second restart", saved["shorter"])
-	require.ElementsMatch(t, []string{"first job", "second restart", "edited", "first job, continued", "target of none"}, slices.Collect(maps.Values(saved)))
+	require.ElementsMatch(t, []string{"first job", "first job", "first job", "second restart", "edited", "first job, continued", "target of none"}, slices.Collect(maps.Values(saved)))
 }
 
 func testRemovedContentIsRepeated(t *testing.T, user harness.User) {

@@ -47,6 +47,16 @@ func IsMarkedForRemoval(fingerprint []byte) bool {
 	return bytes.Equal(flags, []byte{removalFlag})
 }
 
+// InheritRemovalMark returns fingerprint with the removal flag, or marked if fingerprint is malformed or has unknown flags.
+func InheritRemovalMark(fingerprint, marked []byte) []byte {
+	for _, candidate := range [][]byte{fingerprint, MarkForRemoval(bytes.Clone(fingerprint))} {
+		if IsMarkedForRemoval(candidate) {
+			return candidate
+		}
+	}
+	return marked
+}
+
 // Identity is the part of a fingerprint that a rename keeps.
 type Identity struct {
 	Inode                  uint64

@@ -101,7 +101,7 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	content.Version = s.revision
 	s.setRetention(&content, s.upload.Policy.Retention, content)
 	s.writeContent(&content)
-	if _, err := s.updateAttributes(*existing, entry.Attributes); err != nil {
+	if _, err := s.updateAttributes(*existing, s.inheritOnlyCopy(commit, existing).GetAttributes()); err != nil {
 		return err
 	}
 	return s.confirmName(s.upload, destination.ancestor, existing.name)
@@ -134,7 +134,7 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
 		content.Additions, health.minReplicas = fitAdditions(replaced.Additions, content.Policy), content.Policy.MinReplicas
 	}
-	prefix, err := t.checkPrefix(commit, destination.existing, replaced, health)
+	prefix, err := t.checkPrefix(commit, destination.existing, replaced, content.Policy.Retention, health)
 	if err != nil {
 		return err
 	}
@@ -160,8 +160,10 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 		t.takeOverPrefix(content, prefix, *destination.existing, replaced)
 		destination.existing, destination.unlinked = nil, destination.existing
 	}
-	if err := t.preserveOnlyCopy(&destination, commit); err != nil {
-		return err
+	if t.predatesFormat(4) { // publishContent does it otherwise
+		if err := t.preserveOnlyCopy(&destination, commit); err != nil {
+			return err
+		}
 	}
 	if !commit.GetIsSameContent() {
 		replaced = Content{}
@@ -191,8 +193,19 @@ func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
 
 // publishContent makes content the saved file at the result of prepareCommit. unchanged is as in setRetention.
 func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, destination target, unchanged Content) error {
-	entry := Entry{Attributes: chooseAttributes(commit, destination.existing), Content: content.ID, Size: content.Size}
-	if unchanged.ID != 0 && destination.existing != nil {
+	replaced := destination.existing
+	// Another writer may have replaced the content that the client compared.
+	isSameContent := unchanged.ID != 0 && (t.predatesFormat(4) || unchanged.ID == exnode.ContentID(commit.GetSameContentId()))
+	if !isSameContent && !t.predatesFormat(4) {
+		if err := t.preserveOnlyCopy(&destination, commit); err != nil {
+			return err
+		}
+	}
+	if isSameContent || len(commit.GetAttributes().GetSourceFingerprint()) == 0 { // the latter may be a conditional append, which has no source either
+		commit = t.inheritOnlyCopy(commit, destination.existing)
+	}
+	entry := Entry{Attributes: chooseAttributes(commit, replaced), Content: content.ID, Size: content.Size}
+	if isSameContent && destination.existing != nil {
 		entry.LinkRevision = destination.existing.LinkRevision // subscribers have these bytes already
 	}
 	entry, err := t.putEntry(destination, entry)
@@ -215,6 +228,11 @@ func chooseAttributes(commit *pb.FileCommit, replaced *Entry) *pb.Attributes {
 	return attributes
 }
 
+// computeExpiryTime allows for catalog time, which lags by up to one tick and must not shorten retention.
+func (t *transaction) computeExpiryTime(retention time.Duration) Time {
+	return t.time.Add(t.settings.GetTickInterval()).Add(retention)
+}
+
 // setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with
 // the same bytes, whose life is never shortened. The caller must call writeContent afterwards.
 func (t *transaction) setRetention(content *Content, retention time.Duration, unchanged Content) {
@@ -229,8 +247,7 @@ func (t *transaction) setRetention(content *Content, retention time.Duration, un
 	}
 	content.Policy.Retention, content.ExpiresAt = retention, 0
 	if retention > 0 {
-		// Catalog time lags by up to one tick, which must not shorten the retention.
-		content.ExpiresAt = max(t.time.Add(t.settings.GetTickInterval()).Add(retention), unchanged.ExpiresAt)
+		content.ExpiresAt = max(t.computeExpiryTime(retention), unchanged.ExpiresAt)
 		t.setRow(encodeExpiryKey(*content), nil)
 	}
 }

@@ -35,12 +35,13 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err != nil {
 		return nil, err
 	}
-	content := Content{ID: t.allocateContentID(), Path: path, Owner: t.caller.GetName()}
+	content, commit := Content{ID: t.allocateContentID(), Path: path, Owner: t.caller.GetName()}, request.GetCommit()
 	for index, message := range request.GetSources() {
-		source, err := t.unlinkSource(message)
+		sourceEntry, source, err := t.unlinkSource(message)
 		if err != nil {
 			return nil, err
 		}
+		commit = t.inheritOnlyCopy(commit, &sourceEntry)
 		if index == 0 {
 			content.Policy = source.Policy
 			content.Policy.Retention = 0 // that of a source only collects abandoned parts
@@ -62,32 +63,32 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if size := request.GetCommit().GetSize(); size != content.Size {
 		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
 	}
-	if err := cmp.Or(t.publishContent(&content, request.GetCommit(), destination, Content{}), t.propagateChanges()); err != nil {
+	if err := cmp.Or(t.publishContent(&content, commit, destination, Content{}), t.propagateChanges()); err != nil {
 		return nil, err
 	}
 	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.admitChange(t.space, t.charges.space.live)
 }
 
 // unlinkSource deletes the entry and the content record of a source, but not its extents.
-func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Content, error) {
+func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Entry, Content, error) {
 	entry, err := t.access.RequireEntry(string(source.GetPath()))
 	if err != nil {
-		return Content{}, err
+		return Entry{}, Content{}, err
 	}
 	if !t.mayModify(entry.Owner) {
-		return Content{}, t.access.refuse(entry, "concatenate")
+		return Entry{}, Content{}, t.access.refuse(entry, "concatenate")
 	}
 	if !entry.IsFile() || entry.Content != exnode.ContentID(source.GetContentId()) {
-		return Content{}, reject(connect.CodeAborted, "%q no longer has content %d", entry.Path, source.GetContentId())
+		return Entry{}, Content{}, reject(connect.CodeAborted, "%q no longer has content %d", entry.Path, source.GetContentId())
 	}
 	content, err := t.RequireContent(entry.Content)
 	if err != nil {
-		return Content{}, err
+		return Entry{}, Content{}, err
 	}
 	content.Path = entry.Path
 	t.removeRow(entry)
 	t.deleteContent(content)
-	return content, t.recordRemoval(entry, "")
+	return entry, content, t.recordRemoval(entry, "")
 }
 
 // appendExtents moves the extents of source to the end of content.

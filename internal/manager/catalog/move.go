@@ -43,7 +43,9 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 	}
 	mover := treeMover{transaction: t}
 	if !source.IsDirectory() { // only a file that is moved by itself replaces another
-		mover.displaceFile = func(file Entry) error { return cmp.Or(t.access.Check(RightUnlink, file), t.moveToTrash(file, true)) }
+		mover.displaceFile = func(file Entry) error {
+			return cmp.Or(t.access.Check(RightUnlink, file), t.discardOverwrittenFile(file))
+		}
 	}
 	err = mover.moveEntry(source, destinationPath)
 	return &pb.MoveResponse{Entries: totals.CountEntries(), RestrictedEntries: t.restrictedCount}, err

@@ -13,8 +13,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// An only copy is a saved file whose source has been removed. A receipt makes it one. An upload that
-// would replace it moves it to NAME.~VERSION~ in the same command, so no race between clients can lose it.
+// An only copy is a saved file whose source has been removed. A receipt makes it one. A command that
+// would replace it moves it to NAME.~VERSION~ atomically, so no race between clients can lose it.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
 const maxSearchedEntries = 1 << 13
@@ -39,12 +39,31 @@ func (s *fileSaver) issueReceipt(file Entry, content Content, sourceFingerprint 
 
 // preserveOnlyCopy makes destination unused if it has an only copy that commit must not replace.
 func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommit) error {
-	if !commit.GetPreservesOnlyCopy() || !isOnlyCopy(destination.existing) {
+	isImplied := !t.predatesFormat(4) && commit.IfVersion == nil // a version condition names the file to replace
+	if !commit.GetPreservesOnlyCopy() && !isImplied || !isOnlyCopy(destination.existing) {
 		return nil
 	}
 	err := t.moveToNumberedName(*destination.existing)
 	destination.existing, destination.unlinked = nil, destination.existing
 	return err
+}
+
+// inheritOnlyCopy returns commit, as that of an only copy if predecessor is one. The committed file has the bytes of predecessor, which may be nil.
+func (t *transaction) inheritOnlyCopy(commit *pb.FileCommit, predecessor *Entry) *pb.FileCommit {
+	if t.predatesFormat(4) || !isOnlyCopy(predecessor) {
+		return commit
+	}
+	commit = proto.CloneOf(commit)
+	commit.Attributes.SourceFingerprint = fingerprint.InheritRemovalMark(commit.GetAttributes().GetSourceFingerprint(), predecessor.Attributes.GetSourceFingerprint())
+	return commit
+}
+
+// discardOverwrittenFile takes a file or symlink out of the way of a move.
+func (t *transaction) discardOverwrittenFile(file Entry) error {
+	if !t.predatesFormat(4) && isOnlyCopy(&file) {
+		return t.moveToNumberedName(file)
+	}
+	return t.moveToTrash(file, true)
 }
 
 // preserveOnlyCopyAt precedes the commit of a directory, which replaces no file.

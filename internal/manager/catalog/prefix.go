@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -22,13 +24,16 @@ func (r *reader) scanPrefix(commit *pb.FileCommit) Scan[Extent] {
 }
 
 // checkPrefix returns the extents that a commit takes over from replaced, if any. They must pass health as new ones do.
-func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replaced Content, health *healthCheck) ([]Extent, error) {
+func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replaced Content, retention time.Duration, health *healthCheck) ([]Extent, error) {
 	if commit.GetPrefixLength() == 0 {
 		return nil, nil
 	}
 	// Someone who may write a file but not read it must not get its bytes this way.
 	if replaced.ID == 0 || replaced.ID != exnode.ContentID(commit.GetPrefixContentId()) || !t.mayModify(existing.Owner) {
 		return nil, reject(connect.CodeFailedPrecondition, "the prefix, content %d, is not the caller's file at this path", commit.GetPrefixContentId())
+	}
+	if !t.predatesFormat(4) && (isOnlyCopy(existing) || t.outlivesRetention(replaced, retention)) {
+		return nil, reject(connect.CodeFailedPrecondition, "the prefix, content %d, has no source or would outlive the new content", replaced.ID)
 	}
 	prefix, hasMore, err := Collect(t.scanPrefix(commit), maxConcatenatedExtents)
 	if err != nil {
@@ -45,6 +50,11 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 		}
 	}
 	return prefix, nil
+}
+
+// outlivesRetention reports whether a saved content expires after one that is committed now with retention.
+func (t *transaction) outlivesRetention(content Content, retention time.Duration) bool {
+	return retention > 0 && (content.ExpiresAt == 0 || content.ExpiresAt > t.computeExpiryTime(retention))
 }
 
 // takeOverPrefix moves prefix to content, and deletes the rest of the replaced file. That does not go

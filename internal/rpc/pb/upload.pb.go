@@ -1050,10 +1050,14 @@ type FileCommit struct {
 	KeepsMode         bool    `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
 	IfOnlyCopyVersion *uint64 `protobuf:"varint,12,opt,name=if_only_copy_version,json=ifOnlyCopyVersion,proto3,oneof" json:"if_only_copy_version,omitempty"` // only in log entries of catalog format 2
 	// If the commit would replace a file whose source was removed, that file is first renamed to NAME.~VERSION~.
+	// From catalog format 4 on, every commit of a file or symlink without if_version implies it.
 	PreservesOnlyCopy bool `protobuf:"varint,13,opt,name=preserves_only_copy,json=preservesOnlyCopy,proto3" json:"preserves_only_copy,omitempty"`
 	// With keep_content_id: change only the source fingerprint, which raises no version. The result is the
 	// receipt on which a client removes its source. It is aborted if the file would expire and the upload has no retention.
-	IsReceipt     bool `protobuf:"varint,14,opt,name=is_receipt,json=isReceipt,proto3" json:"is_receipt,omitempty"`
+	IsReceipt bool `protobuf:"varint,14,opt,name=is_receipt,json=isReceipt,proto3" json:"is_receipt,omitempty"`
+	// The content with which is_same_content was established. Only if the path still has it is the commit no new
+	// arrival for subscribers, and does it take the place of a file whose source was removed.
+	SameContentId uint64 `protobuf:"varint,30,opt,name=same_content_id,json=sameContentId,proto3" json:"same_content_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1188,13 @@ func (x *FileCommit) GetIsReceipt() bool {
 		return x.IsReceipt
 	}
 	return false
+}
+
+func (x *FileCommit) GetSameContentId() uint64 {
+	if x != nil {
+		return x.SameContentId
+	}
+	return 0
 }
 
 type SaveFilesResponse struct {
@@ -2037,7 +2048,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xf9\x04\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xa1\x05\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -2059,7 +2070,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x14if_only_copy_version\x18\f \x01(\x04H\x01R\x11ifOnlyCopyVersion\x88\x01\x01\x12.\n" +
 	"\x13preserves_only_copy\x18\r \x01(\bR\x11preservesOnlyCopy\x12\x1d\n" +
 	"\n" +
-	"is_receipt\x18\x0e \x01(\bR\tisReceiptB\r\n" +
+	"is_receipt\x18\x0e \x01(\bR\tisReceipt\x12&\n" +
+	"\x0fsame_content_id\x18\x1e \x01(\x04R\rsameContentIdB\r\n" +
 	"\v_if_versionB\x17\n" +
 	"\x15_if_only_copy_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +

@@ -87,7 +87,9 @@ func TestMovesModesAndNewReplicasRepeatNoDelivery(t *testing.T) {
 	f.pollOnce()
 	require.NoError(t, f.setMode("/run", 0o775, true))
 	repeated := catalogtest.NewFile("/run/plt10/0000", 1)
-	repeated.Commit.IsSameContent = true
+	compared, err := f.GetView().RequireEntry("/run/plt10/0000")
+	require.NoError(t, err)
+	repeated.Commit.IsSameContent, repeated.Commit.SameContentId = true, uint64(compared.Content)
 	require.NotZero(t, f.SaveFiles(f.writer, f.token, repeated)[0].GetVersion())
 	f.pollOnce()
 	require.Len(t, f.copies, 2)

@@ -25,10 +25,10 @@ type comparison struct {
 	saved *savedEntry
 	// prefix, if set, has the first bytes of the file.
 	prefix *savedPrefix
-	// replacedPolicy, if set, is that of the regular file at the path. isSameContent means that this has the
-	// source's bytes, but that its replicas are too few or in the wrong places.
+	// replacedPolicy, if set, is that of the regular file at the path. sameContent, if set, is its content, which has the
+	// source's bytes, but whose replicas are too few or in the wrong places.
 	replacedPolicy *exnode.Policy
-	isSameContent  bool
+	sameContent    exnode.ContentID
 	// isMarked means that the entry is a directory with an unfinished mark of its own.
 	isMarked bool
 }
@@ -57,11 +57,11 @@ func (p *savedPrefix) getLength() int64 {
 func (c comparison) isUnchanged() bool { return c.saved != nil && !c.saved.needsCommit }
 
 // hasContent reports whether readers find the source's bytes at the destination, even if they must be sent again for more replicas.
-func (c comparison) hasContent() bool { return c.saved != nil || c.isSameContent }
+func (c comparison) hasContent() bool { return c.saved != nil || c.sameContent != 0 }
 
 // isPermanent reports whether the destination has this content without a retention, which no upload then adds.
 func (c comparison) isPermanent() bool {
-	return c.saved != nil && c.saved.isPermanent || c.isSameContent && c.replacedPolicy.Retention == 0
+	return c.saved != nil && c.saved.isPermanent || c.sameContent != 0 && c.replacedPolicy.Retention == 0
 }
 
 // newMismatch returns the comparison of a source with a remote entry that has none of its content.
@@ -144,7 +144,9 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 	}
 	for index, c := range comparisons {
 		if isUnsaved[remotes[index].Content] {
-			comparisons[index] = comparison{replacedPolicy: c.replacedPolicy, isSameContent: c.saved != nil}
+			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy}); c.saved != nil {
+				comparisons[index].sameContent = c.saved.Content
+			}
 		}
 	}
 	return nil

@@ -189,9 +189,7 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 
 func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
 	message := o.options.newCommit(source.attributes, source.size)
-	message.IsSameContent = source.isSameContent
-	// A version condition says that the caller means to replace the file.
-	message.PreservesOnlyCopy = source.preservesOnlyCopy && o.options.IfVersion == nil && !source.isSameContent
+	message.IsSameContent, message.SameContentId = source.sameContent != 0, uint64(source.sameContent)
 	if source.saved != nil {
 		message.KeepContentId = uint64(source.saved.Content)
 	} else if source.prefix.getLength() > 0 {

@@ -142,7 +142,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, file *os.File, re
 		return nil, err
 	}
 	source := &sourceFile{
-		path: p.getRemotePath(entry.RelativePath), comparison: comparisons[0], preservesOnlyCopy: true,
+		path: p.getRemotePath(entry.RelativePath), comparison: comparisons[0],
 		size: taken.size, data: taken.data, extents: taken.listExtents, skippedBytes: prefix.getLength(),
 	}
 	if source.checksums, err = computeMD5(p.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree

@@ -19,7 +19,7 @@ type sourceFile struct {
 	comparison
 	// parent, if set, is the declaration for which the commit waits.
 	parent *session.Declaration
-	// preservesOnlyCopy keeps a remote file whose source was removed, under a numbered name.
+	// preservesOnlyCopy lets a directory displace a remote file whose source was removed, to a numbered name.
 	preservesOnlyCopy bool
 	// sent, if set, collects the digests of extents.
 	sent *sentExtents
