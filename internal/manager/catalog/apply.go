@@ -151,9 +151,12 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if err := t.beginCommand(command); err != nil {
 		return nil, err
 	}
-	if result, err = t.executeCommand(command); err == nil {
-		err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
-	}
+	result, err = t.executeWithinBudget(func() (result *pb.CommandResult, err error) {
+		if result, err = t.executeCommand(command); err == nil {
+			err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
+		}
+		return result, err
+	})
 	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}

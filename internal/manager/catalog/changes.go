@@ -81,6 +81,7 @@ func (v *View) ListChanges(after Revision) ([]Change, bool) {
 }
 
 func (t *transaction) recordChange(change Change) {
+	t.budget.chargeWork(0, changeBytes+len(change.Path))
 	change.Revision = t.revision
 	t.changes = append(t.changes, change)
 }

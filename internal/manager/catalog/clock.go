@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -62,5 +63,8 @@ func (t *transaction) advanceTime(command *pb.AdvanceTimeCommand) error {
 	previous := t.time
 	t.time = max(t.time, Time(command.GetTime()))
 	t.expireResults(previous)
-	return cmp.Or(t.expireTokens(previous), t.expireUploads())
+	if err := cmp.Or(t.expireTokens(previous), t.expireUploads()); !errors.Is(err, errBatchFull) {
+		return err
+	}
+	return nil
 }

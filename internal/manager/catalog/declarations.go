@@ -142,7 +142,7 @@ func (t *transaction) confirmName(upload Upload, directory Entry, name string) e
 	if t.predatesFormat(3) {
 		return nil
 	}
-	return t.visitMarks(directory.Directory, func(id markID, record *pb.MarkRecord) error {
+	return t.visitMarksWithName(directory, name, func(id markID, record *pb.MarkRecord) error {
 		switch {
 		case string(record.GetFileName()) == name && name != "" && upload.isTree() && upload.SendsDeclarations:
 			t.recordChange(Change{Kind: UploadChanged, Path: directory.Path})
@@ -204,7 +204,10 @@ func (t *transaction) supersedeUpload(id UploadID) error {
 	if isOpen && err == nil {
 		err = t.abortUpload(upload)
 	}
-	return cmp.Or(err, t.closeAllDirectories(id))
+	if err != nil {
+		return err
+	}
+	return t.closeAllDirectories(id)
 }
 
 func (t *transaction) closeAllDirectories(upload UploadID) error {

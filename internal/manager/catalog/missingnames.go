@@ -61,7 +61,13 @@ func (t *transaction) visitMarks(id DirectoryID, visit func(markID, *pb.MarkReco
 	if err != nil {
 		return err
 	}
-	for _, upload := range slices.Clone(directory.directMarks) {
+	return t.visitMarksOf(slices.Clone(directory.directMarks), id, visit)
+}
+
+// visitMarksOf is visitMarks for some of the uploads that have marked the directory.
+func (t *transaction) visitMarksOf(uploads []UploadID, id DirectoryID, visit func(markID, *pb.MarkRecord) error) error {
+	t.budget.chargeWork(len(uploads)/marksPerCountedRow, 0)
+	for _, upload := range uploads {
 		record, err := t.editMark(markID{upload, id})
 		if err == nil {
 			err = visit(markID{upload, id}, record)
@@ -130,6 +136,8 @@ func (t *transaction) deleteMissingNames(id markID) error {
 	delete(t.editedMarks, id)
 	if err != nil || record.GetMissingCount() == 0 {
 		return err
+	} else if record.GetMissingCount() >= minMissingRange {
+		return t.deleteMissingRange(id, record)
 	}
 	for name, err := range t.scanMissingNames(id) {
 		if err != nil {

@@ -226,6 +226,12 @@ func (t *transaction) deleteChildren(parent Entry, budget *int) (isEmpty bool, e
 		if *budget == 0 {
 			return false, nil
 		}
+		if child.IsDirectory() {
+			err = t.clearDirectMarks(child.Directory, func(Mark) bool { return !t.isBatchFull() })
+		}
+		if err != nil || t.isBatchFull() {
+			return false, err
+		}
 		*budget--
 		t.writeChildTombstone(child)
 		if err := t.deleteEntry(child); err != nil {

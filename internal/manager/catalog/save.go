@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
@@ -61,6 +62,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
+	t.markIndexes.updates = command.GetFiles()
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
@@ -71,6 +73,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 		} else if err != nil {
 			result.ErrorCode, result.ErrorMessage = encodeRejection(err)
 		}
+		t.budget.chargeWork(0, decodedSizeFactor*proto.Size(result))
 		results[index] = result
 	}
 	if err := cmp.Or(t.propagateChanges(), t.consumeReservation(upload)); err != nil {

@@ -21,6 +21,7 @@ type transaction struct {
 	caller   *pb.Caller
 	space    *pb.ClusterSpace // the proposer's estimate, if the command can take depot space
 	writeErr error            // the first failed write, which commit returns
+	budget   workBudget
 
 	ownsDepots        bool    // the depot table is already a private copy
 	access            *Access // of the caller
@@ -30,6 +31,7 @@ type transaction struct {
 	restrictedCount   int64            // of the moved or restored entries whose mode became stricter
 	formerDirectories map[string]Entry // caches findFormerDirectory
 	treeChanges       map[DirectoryID]*treeChange
+	markIndexes       markIndexes
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool
 
@@ -117,6 +119,8 @@ func (t *transaction) setRow(rowKey key, value []byte) {
 
 // setNewRow is setRow without a lookup. rowKey must not exist, or the digest will not match the rows.
 func (t *transaction) setNewRow(rowKey key, value []byte) {
+	t.budget.chargeWork(1, len(rowKey)+len(value))
+	t.markIndexes.recordWrite(rowKey)
 	if t.tracksDigest(rowKey) {
 		t.digest.AddRow(rowKey, value)
 	}
@@ -132,6 +136,7 @@ func (t *transaction) setMessage(rowKey key, message proto.Message) {
 
 func (t *transaction) deleteRow(rowKey key) {
 	if t.removeFromDigest(rowKey) {
+		t.budget.chargeWork(1, len(rowKey))
 		t.rows.RecordDeletion(rowKey)
 		t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 	}
@@ -139,6 +144,7 @@ func (t *transaction) deleteRow(rowKey key) {
 
 // deleteKnownRow is deleteRow without a lookup. The row must exist with value, or the digest will not match the rows.
 func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
+	t.budget.chargeWork(1, len(rowKey))
 	if t.tracksDigest(rowKey) {
 		t.digest.RemoveRow(rowKey, value)
 	}
@@ -150,9 +156,11 @@ func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
 func (t *transaction) mayModify(owner string) bool { return t.NewAccess(t.caller).IsOwner(owner) }
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
+// Its scan is outside the budget: it takes no memory, and visits a row only once in its lifetime.
 func (t *transaction) deleteRange(keys rowstore.Range) {
 	if t.tracksDigest(keys.Start) {
-		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(keys, func(rowKey, value []byte) bool {
+		unmetered := rowstore.Reader{Source: t.batch}
+		t.writeErr = cmp.Or(t.writeErr, unmetered.VisitRows(keys, func(rowKey, value []byte) bool {
 			t.digest.RemoveRow(rowKey, value)
 			return true
 		}))

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -306,6 +307,8 @@ func (t *transaction) discardPendingFiles(upload Upload) error {
 	for content, err := range t.ScanPending(upload.ID, "") {
 		if err != nil {
 			return err
+		} else if t.caller == nil && t.isBatchFull() {
+			return errBatchFull
 		}
 		t.discardContent(content)
 	}
@@ -325,7 +328,12 @@ func (t *transaction) dropUpload(upload Upload) error {
 // abortUpload drops an upload without its client, which may have died with allocations in flight.
 func (t *transaction) abortUpload(upload Upload) error {
 	t.enqueueOrphans(upload.Epoch)
-	return t.dropUpload(upload)
+	err := t.dropUpload(upload)
+	if errors.Is(err, errBatchFull) { // the epoch ends now, because its unlisted allocations will be freed
+		err, upload.Epoch = cmp.Or(t.deleteRegistrations(upload.Epoch), err), uint64(t.revision)
+		t.writeUpload(upload)
+	}
+	return err
 }
 
 func (t *transaction) expireUploads() error {
@@ -343,7 +351,7 @@ func (t *transaction) expireUploads() error {
 		case silence > interruptTimeout && !upload.Interrupted:
 			t.setInterrupted(upload, true)
 		}
-		if err != nil {
+		if err != nil || t.isBatchFull() {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
 	return func(yield func(Entry, error) bool) {
 		var walkErr error
 		err := r.rows.WithIterator(rowstore.WithPrefix(newKey(tableEntry)), func(iterator *pebble.Iterator) error {
-			_, walkErr = treeWalker{Walk: walk, iterator: iterator, yield: yield}.visitDirectory(root)
+			_, walkErr = treeWalker{Walk: walk, rows: &r.rows, iterator: iterator, yield: yield}.visitDirectory(root)
 			return nil
 		})
 		if err == nil {
@@ -40,6 +40,7 @@ func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
 // treeWalker visits a tree depth first, with one iterator for all of its directories.
 type treeWalker struct {
 	Walk
+	rows     *rowstore.Reader
 	iterator *pebble.Iterator
 	yield    func(Entry, error) bool
 }
@@ -56,7 +57,10 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 	keyPrefix := encodeEntryKey(directory.Directory, "")
 	isValid := w.seekChild(directory, max(prefix, w.Start))
 	for isValid && bytes.HasPrefix(w.iterator.Key(), keyPrefix) {
-		child, err := rowstore.DecodeCurrent(w.iterator, decodeEntry)
+		child, err := rowstore.DecodeCurrent(w.iterator, func(suffix, value []byte) (Entry, error) {
+			w.rows.ReportRead(len(prefix) + len(suffix) + len(value))
+			return decodeEntry(suffix, value)
+		})
 		if err != nil {
 			return false, rowstore.WrapError(err)
 		}

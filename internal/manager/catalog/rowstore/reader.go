@@ -25,8 +25,25 @@ func WrapError(err error) error {
 
 // Reader reads a database, a snapshot of one, or a batch with its own writes.
 type Reader struct {
-	Source     pebble.Reader
+	Source pebble.Reader
+	// OnRead, if set, is called for each lookup, scan and scanned row, with the bytes that it has read.
+	// Prefetching does not change these calls. The user of a Cursor or of WithIterator must call ReportRead.
+	OnRead     func(byteCount int)
 	prefetched prefetched
+}
+
+// ReportRead calls OnRead.
+func (r *Reader) ReportRead(byteCount int) {
+	if r.OnRead != nil {
+		r.OnRead(byteCount)
+	}
+}
+
+func (r *Reader) reportCurrentRow(iterator *pebble.Iterator) {
+	if r.OnRead != nil {
+		value := iterator.LazyValue()
+		r.OnRead(len(iterator.Key()) + value.Len())
+	}
 }
 
 // Decoder converts a row to a value. It receives the key without its table
@@ -35,32 +52,33 @@ type Decoder[T any] func(suffix, value []byte) (T, error)
 
 // Get looks up one row.
 func Get[T any](r *Reader, rowKey []byte, decode Decoder[T]) (row T, found bool, err error) {
-	if value, isKnown := r.prefetched.findValue(rowKey); value != nil {
-		row, err = decode(rowKey[1:], value)
-		return row, err == nil, WrapError(err)
-	} else if isKnown {
+	value, isKnown := r.prefetched.findValue(rowKey)
+	if found = value != nil; !isKnown {
+		stored, closer, err := r.Source.Get(rowKey)
+		if value, found = stored, err == nil; found {
+			defer closer.Close()
+		} else if !errors.Is(err, pebble.ErrNotFound) {
+			return row, false, WrapError(err)
+		}
+	}
+	if r.ReportRead(len(rowKey) + len(value)); !found {
 		return row, false, nil
 	}
-	value, closer, err := r.Source.Get(rowKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return row, false, nil
-	}
-	if err == nil {
-		defer closer.Close()
-		row, err = decode(rowKey[1:], value)
-	}
+	row, err = decode(rowKey[1:], value)
 	return row, err == nil, WrapError(err)
 }
 
 // ScanRange iterates over the rows in a range. It does not see writes made after it starts.
 func ScanRange[T any](r *Reader, keys Range, decode Decoder[T]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
+		r.ReportRead(0)
 		err := r.WithIterator(keys, func(iterator *pebble.Iterator) error {
 			first, next := iterator.First, iterator.Next
 			if keys.descending {
 				first, next = iterator.Last, iterator.Prev
 			}
 			for valid := first(); valid; valid = next() {
+				r.reportCurrentRow(iterator)
 				row, err := DecodeCurrent(iterator, decode)
 				if err != nil || !yield(row, nil) {
 					return err
@@ -97,8 +115,10 @@ func (r *Reader) WithIterator(keys Range, use func(*pebble.Iterator) error) erro
 
 // VisitRows calls visit with each row in a range, until it returns false. visit must not retain its arguments.
 func (r *Reader) VisitRows(keys Range, visit func(rowKey, value []byte) bool) error {
+	r.ReportRead(0)
 	return r.WithIterator(keys, func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
+			r.reportCurrentRow(iterator)
 			if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
 				return err
 			}

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Every manager applies a committed command, and again after a restart. So a user's command is rejected once its
+// work, summed over all of its items, exceeds a limit. The limits and the way of counting are part of the command format.
+var (
+	// maxCommandRows bounds the time of a command: the rows that it reads and writes.
+	maxCommandRows = 1 << 22
+	// maxCommandBytes bounds its memory: the rows that it writes, its changes and its results.
+	maxCommandBytes = 256 << 20
+)
+
+const (
+	// bytesPerCountedRow is the size for which a row that is read counts once more.
+	bytesPerCountedRow = 256
+	// changeBytes is the memory of a Change without its paths.
+	changeBytes = 128
+	// decodedSizeFactor is the memory of a decoded result, as a multiple of its encoded size.
+	decodedSizeFactor = 8
+	// marksPerCountedRow is the number of decoded marks whose visit takes as long as a lookup.
+	marksPerCountedRow = 16
+	// batchDivisor gives the part of the limits after which one of the managers' own commands leaves the rest to the next.
+	batchDivisor = 8
+	// minMissingRange is the number of missing names from which a mark's are deleted as one range.
+	minMissingRange = 1 << 14
+)
+
+// workBudget counts the work of one command.
+type workBudget struct {
+	rowCount, byteCount int
+	isEnforced          bool
+}
+
+// budgetExhausted is the panic that unwinds a command to executeWithinBudget. An error
+// would not stop it, because writes return none and SaveFiles continues after that of one file.
+type budgetExhausted struct{}
+
+// chargeWork does not return if an enforced budget is exhausted.
+func (b *workBudget) chargeWork(rowCount, byteCount int) {
+	b.rowCount, b.byteCount = b.rowCount+rowCount, b.byteCount+byteCount
+	if b.isEnforced && b.exceedsFraction(1) {
+		panic(budgetExhausted{})
+	}
+}
+
+func (b *workBudget) chargeRead(byteCount int) { b.chargeWork(1+byteCount/bytesPerCountedRow, 0) }
+
+func (b *workBudget) exceedsFraction(divisor int) bool {
+	return b.rowCount > maxCommandRows/divisor || b.byteCount > maxCommandBytes/divisor
+}
+
+// errBatchFull means that a tick has discarded only some pending files of an expired upload. The next tick continues.
+var errBatchFull = errors.New("the command's batch is full")
+
+// isBatchFull reports whether a command that is repeated until its work is done must stop here. One that has only read must not.
+func (t *transaction) isBatchFull() bool {
+	return !t.predatesFormat(4) && t.budget.byteCount > 0 && t.budget.exceedsFraction(batchDivisor)
+}
+
+// executeWithinBudget calls execute, and rejects a user's command as soon as it exceeds a limit.
+// The managers' own commands check isBatchFull instead, because a rejected one would be repeated forever.
+func (t *transaction) executeWithinBudget(execute func() (*pb.CommandResult, error)) (result *pb.CommandResult, err error) {
+	t.budget, t.rows.OnRead = workBudget{isEnforced: t.caller != nil && !t.predatesFormat(4)}, t.budget.chargeRead
+	defer func() {
+		t.budget.isEnforced = false
+		switch cause := recover(); cause {
+		case nil:
+		case budgetExhausted{}:
+			result, err = nil, reject(connect.CodeFailedPrecondition,
+				"the request would read or write more than %d rows of the catalog, or write more than %d MiB; split it, or apply it to smaller trees", maxCommandRows, maxCommandBytes>>20)
+		default:
+			panic(cause)
+		}
+	}()
+	return execute()
+}
+
+// deleteMissingRange deletes all missing names of a mark in constant memory.
+func (t *transaction) deleteMissingRange(id markID, record *pb.MarkRecord) error {
+	keys, unmetered := rowstore.WithPrefix(id.encodeMissingKey("")), rowstore.Reader{Source: t.batch}
+	err := unmetered.VisitRows(keys, func(rowKey, _ []byte) bool {
+		t.countMissingName(record, len(rowKey)-len(keys.Start), -1)
+		return true
+	})
+	t.deleteRange(keys)
+	return err
+}
