@@ -169,7 +169,12 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 }
 
 func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit int) error {
-	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) { return l.shouldDescend(page, response, directory) }}
+	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) {
+		if err := l.addUnfinishedAncestor(page, response, directory); err != nil {
+			return false, err
+		}
+		return l.shouldDescend(page, response, directory)
+	}}
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}

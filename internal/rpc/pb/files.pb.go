@@ -424,8 +424,10 @@ type ListResponse struct {
 	NextStartAfter []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page; a filtered page can have it and no files
 	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	NextSortKey    []byte                 `protobuf:"bytes,7,opt,name=next_sort_key,json=nextSortKey,proto3" json:"next_sort_key,omitempty"` // that of the entry which followed next_start_after at revision
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With continues_revision: the directories above start_after that themselves have a mark, which they may have got since they were listed.
+	UnfinishedAncestors []*File `protobuf:"bytes,20,rep,name=unfinished_ancestors,json=unfinishedAncestors,proto3" json:"unfinished_ancestors,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
@@ -496,6 +498,13 @@ func (x *ListResponse) GetRevision() uint64 {
 func (x *ListResponse) GetNextSortKey() []byte {
 	if x != nil {
 		return x.NextSortKey
+	}
+	return nil
+}
+
+func (x *ListResponse) GetUnfinishedAncestors() []*File {
+	if x != nil {
+		return x.UnfinishedAncestors
 	}
 	return nil
 }
@@ -2638,14 +2647,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
 	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
-	"\fallows_moves\x18\x0f \x01(\bR\vallowsMovesJ\x04\b\x0e\x10\x0f\"\xf7\x01\n" +
+	"\fallows_moves\x18\x0f \x01(\bR\vallowsMovesJ\x04\b\x0e\x10\x0f\"\xbc\x02\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x03 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\"\n" +
-	"\rnext_sort_key\x18\a \x01(\fR\vnextSortKeyJ\x04\b\x06\x10\a\"\x89\x01\n" +
+	"\rnext_sort_key\x18\a \x01(\fR\vnextSortKey\x12C\n" +
+	"\x14unfinished_ancestors\x18\x14 \x03(\v2\x10.depotfs.v1.FileR\x13unfinishedAncestorsJ\x04\b\x06\x10\a\"\x89\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
@@ -2918,61 +2928,62 @@ var file_depotfs_v1_files_proto_depIdxs = []int32{
 	37, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
 	37, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
 	38, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	39, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	38, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	38, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 12: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
-	38, // 13: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
-	40, // 14: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	12, // 15: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
-	13, // 16: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
-	13, // 17: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	41, // 18: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	42, // 19: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	23, // 20: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	35, // 21: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	37, // 22: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	27, // 23: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	36, // 24: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
-	43, // 25: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
-	0,  // 26: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 27: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 28: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 29: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
-	6,  // 30: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 31: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 32: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
-	14, // 33: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	16, // 34: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	18, // 35: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	20, // 36: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	22, // 37: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	25, // 38: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	28, // 39: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	30, // 40: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	32, // 41: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 42: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 43: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 44: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 45: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 46: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 47: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 48: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
-	15, // 49: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	17, // 50: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	19, // 51: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	21, // 52: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	24, // 53: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	26, // 54: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	29, // 55: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	31, // 56: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	33, // 57: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	37, // 8: depotfs.v1.ListResponse.unfinished_ancestors:type_name -> depotfs.v1.File
+	39, // 9: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	38, // 10: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 11: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	38, // 12: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 13: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
+	38, // 14: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
+	40, // 15: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	12, // 16: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
+	13, // 17: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
+	13, // 18: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
+	41, // 19: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	42, // 20: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	23, // 21: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	35, // 22: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	37, // 23: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	27, // 24: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	36, // 25: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	43, // 26: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 27: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 28: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 29: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 30: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 31: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 32: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 33: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
+	14, // 34: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	16, // 35: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	18, // 36: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	20, // 37: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	22, // 38: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	25, // 39: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	28, // 40: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	30, // 41: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	32, // 42: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 43: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 44: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 45: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 46: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 47: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 48: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 49: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
+	15, // 50: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	17, // 51: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	19, // 52: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	21, // 53: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	24, // 54: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	26, // 55: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	29, // 56: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	31, // 57: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	33, // 58: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	43, // [43:59] is the sub-list for method output_type
+	27, // [27:43] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }

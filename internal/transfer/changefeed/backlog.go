@@ -54,6 +54,9 @@ type Delivery struct {
 	revision exnode.Version // of the feed at the start
 }
 
+// IsRepeated reports whether the unit has no content that an earlier delivery lacked.
+func (d Delivery) IsRepeated() bool { return max(d.LinkRevision, d.Tree.Version) <= d.After }
+
 // admitEntries admits the entries of a scan, or of a poll if scan is nil. It returns them
 // without those that it leaves to another scan. The caller holds the mutex.
 func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (admitted []entry) {
@@ -274,6 +277,12 @@ func (f *Feed) IsInBacklog(unit string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.backlog[unit] != nil
+}
+
+func (f *Feed) isBeingDelivered(unit string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.backlog[unit] != nil && f.backlog[unit].isRunning
 }
 
 // IsIdle reports whether the consumer has no delivery running.

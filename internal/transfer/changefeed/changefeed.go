@@ -45,7 +45,7 @@ type Consumer interface {
 	AddDirectory(context.Context, listing.Entry)
 	// StartDelivery must lead to one call of [Feed.FinishDelivery]. A path has one delivery at a time.
 	StartDelivery(context.Context, Delivery)
-	// Prefetch offers a saved file of a directory unit, or the new extents of a pending file.
+	// Prefetch offers a saved file of a directory unit, or the new extents of a pending file. No delivery of such a directory is running.
 	Prefetch(ctx context.Context, entry listing.Entry, isPending bool)
 	// WaitForDeliveries returns once every delivery has been finished.
 	WaitForDeliveries()
@@ -220,6 +220,7 @@ func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) 
 		f.startDelivery(ctx, e)
 	case !e.isPending && f.isDelivered(e, unit): // no delivery would take over what is prefetched
 		f.consumer.DiscardUnit(unit)
+	case unit != e.Path && f.isBeingDelivered(unit): // a prefetch would overwrite files that the delivery has verified
 	case allowsPrefetch && len(e.FirstExtents) > 0:
 		f.consumer.Prefetch(ctx, e.Entry, e.isPending)
 	}

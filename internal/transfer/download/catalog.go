@@ -39,7 +39,7 @@ func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.Mainten
 // listTree yields root and the entries below it that the patterns of options may select.
 func (c *catalog) listTree(ctx context.Context, root string, options listing.Options, includeExtents bool) iter.Seq2[exnode.ExNode, error] {
 	options.Recursive, options.IncludeRoot, options.Prefetch, options.FailOnMove, options.ResolveSymlinks = true, true, true, true, true
-	options.IncludeExtents, options.Brief = includeExtents, !includeExtents
+	options.IncludeExtents, options.Brief, options.RequiresTarget = includeExtents, !includeExtents, true
 	entries := c.List(ctx, root, options)
 	return func(yield func(exnode.ExNode, error) bool) {
 		entries(func(entry listing.Entry, err error) bool { return yield(c.newExNode(ctx, entry), err) })

@@ -86,13 +86,16 @@ func (e *Engine) Checksum(ctx context.Context, root string, options ChecksumOpti
 func (r *checksumRun) queueTree(ctx context.Context, root string) error {
 	var unfinished exnode.UnfinishedError
 	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true, ResolveSymlinks: true}
+	options.OnUnfinished = func(directory exnode.File) {
+		if !r.options.Partial {
+			unfinished.AddDirectory(directory)
+		}
+	}
 	for entry, err := range r.engine.catalog.List(ctx, root, options) {
 		if err != nil {
 			return err
 		}
-		if !r.options.Partial {
-			unfinished.AddDirectory(entry.File)
-		}
+		options.OnUnfinished(entry.File)
 		switch {
 		case entry.Unreadable:
 			r.results.addError(listing.NewUnreadableError(entry.File))

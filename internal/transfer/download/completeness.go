@@ -13,24 +13,29 @@ import (
 // addTree downloads the entries of a listing or of a portable exNode. It delivers all that it can, and then
 // fails if something that the filter selects is unreadable, or is unfinished without Options.Partial.
 func (e *Engine) addTree(ctx context.Context, t *treeDownload, nodes iter.Seq2[exnode.ExNode, error]) error {
-	var unfinished exnode.UnfinishedError
 	for node, err := range nodes {
 		if err = errors.Join(err, ctx.Err()); err == nil && !node.Unreadable {
 			err = t.openDestination(node.File)
 		}
-		if len(node.Tree.Unfinished) > 0 && !t.options.Partial && t.requiresFile(node.File) {
-			unfinished.AddDirectory(node.File)
-		}
+		t.recordMarks(node.File)
 		switch {
 		case err != nil:
-			return errors.Join(err, listing.WrapUnfinished(unfinished))
+			return errors.Join(err, listing.WrapUnfinished(t.unfinished))
 		case !node.Unreadable:
 			t.addEntry(ctx, node)
 		case t.requiresFile(node.File):
 			t.results.addError(listing.NewUnreadableError(node.File))
 		}
 	}
-	return errors.Join(e.restartSuperseded(ctx, t), listing.WrapUnfinished(unfinished))
+	err := e.restartSuperseded(ctx, t)
+	return errors.Join(err, listing.WrapUnfinished(t.unfinished))
+}
+
+// recordMarks makes the download fail if file is an unfinished directory that it requires.
+func (t *treeDownload) recordMarks(file exnode.File) {
+	if len(file.Tree.Unfinished) > 0 && !t.options.Partial && t.requiresFile(file) {
+		t.unfinished.AddDirectory(file)
+	}
 }
 
 // getLocalMode keeps a shared, sticky directory, such as an implicitly created parent, from being writable by every user of the reader's machine.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// StateDirectoryName is the directory, in a subscription's own, that holds its state (docs/formats.md).
-	StateDirectoryName = ".depotfs-subscription"
+	StateDirectoryName = destination.StateDirectoryName
 	// cleanupInterval is long because a cleanup reads a whole directory.
 	cleanupInterval = 10 * time.Minute
 )

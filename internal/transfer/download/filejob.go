@@ -221,7 +221,9 @@ func (j *fileJob) publishFile() error {
 		defer j.partial.Close()
 		switch {
 		case j.hasSucceeded():
-			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
+			if j.err = j.transfer.preserveUserFile(j.localName, j.node.Version); j.err == nil {
+				j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
+			}
 		case errors.Is(j.err, fetch.ErrSuperseded) || j.transfer.discardsPartial(j.err):
 			j.transfer.results.addError(j.partial.Remove())
 		default:

@@ -84,6 +84,10 @@ func (f *follower) AddDirectory(ctx context.Context, entry listing.Entry) {
 
 // StartDelivery retries only a content that was freed before it was read. The feed then finds its replacement, or reports its loss.
 func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
+	if delivery.IsRepeated() && f.tree != nil && f.tree.HasUserFile(f.getLocalName(delivery.Path)) {
+		f.feed.FinishDelivery(delivery, nil) // new attributes must not undo the user's changes
+		return
+	}
 	f.deliverFile(ctx, delivery.Entry, func(err error) {
 		if !errors.Is(err, fetch.ErrSuperseded) {
 			f.recordError(delivery.Path, err)

@@ -86,7 +86,9 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 			}
 		})
 
-		return e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, t.GetPatterns(), true))
+		listOptions := t.GetPatterns()
+		listOptions.OnRoot, listOptions.OnUnfinished = func(root listing.Entry) { t.listedRoot = root }, t.recordMarks
+		return e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, listOptions, true))
 	})
 }
 
@@ -99,9 +101,11 @@ func (e *Engine) restartSuperseded(ctx context.Context, t *treeDownload) error {
 			return nil
 		}
 		for _, path := range paths {
-			switch entry, err := e.catalog.Stat(ctx, path, true); {
+			switch entry, err := t.findReplacement(ctx, path); {
 			case connect.CodeOf(err) == connect.CodeNotFound:
 				t.results.addError(fmt.Errorf("a file was removed during the download: %w", err))
+			case connect.CodeOf(err) == connect.CodeAborted:
+				t.results.addError(err)
 			case err != nil:
 				return err
 			case entry.Unreadable:
@@ -131,15 +135,25 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.PortableHeader) (Result, error) {
 	var result Result
 	var unfinished exnode.UnfinishedError
+	isUnfinished := map[string]bool{} // by path
+	var lateErr error
+	options := listing.Options{OnUnfinished: func(directory exnode.File) {
+		if !isUnfinished[directory.Path] { // its record has been written without a mark
+			lateErr = connect.NewError(connect.CodeAborted, fmt.Errorf("an upload to %q began during the export", directory.Path))
+		}
+	}}
 	err := exnode.WritePortable(output, header, func(yield func(exnode.ExNode, error) bool) {
-		e.catalog.listTree(ctx, header.Root, listing.Options{}, true)(func(node exnode.ExNode, err error) bool {
+		e.catalog.listTree(ctx, header.Root, options, true)(func(node exnode.ExNode, err error) bool {
+			if len(node.Tree.GetDirectMarks()) > 0 {
+				isUnfinished[node.Path] = true
+			}
 			if unfinished.AddDirectory(node.File); node.Unreadable { // an export has no way to record that
 				err = listing.NewUnreadableError(node.File)
 			} else if node.Type == exnode.TypeFile {
 				result.Files++
 				result.Bytes += node.Size
 			}
-			return yield(node, err)
+			return yield(node, cmp.Or(err, lateErr))
 		})
 	})
 	return result, cmp.Or(err, listing.WrapUnfinished(unfinished))

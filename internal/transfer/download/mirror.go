@@ -60,7 +60,9 @@ func (m *mirror) prepareDestination(file exnode.File) bool {
 		return false
 	}
 	m.tree.RecheckPath(m.getLocalName(file.Path))
-	m.tree.RecordName(m.getLocalName(file.Path))
+	if m.requiresFile(file) {
+		m.tree.RecordName(m.getLocalName(file.Path))
+	}
 	return true
 }
 
@@ -80,7 +82,11 @@ func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult 
 	case !m.prepareDestination(entry.File):
 		onResult(context.Cause(ctx))
 	case entry.Type == exnode.TypeSymlink:
-		onResult(m.tree.MakeSymlink(m.getLocalName(entry.Path), entry.Attributes))
+		err := m.preserveUserFile(m.getLocalName(entry.Path), entry.Version)
+		if err == nil {
+			err = m.tree.MakeSymlink(m.getLocalName(entry.Path), entry.Attributes)
+		}
+		onResult(err)
 	default:
 		m.startFile(ctx, m.catalog.newExNode(ctx, entry), m.writerSites, onResult)
 	}
@@ -101,7 +107,7 @@ func (m *mirror) MoveCopy(move changefeed.Move) bool {
 		if move.IsDirectory && m.tree.HasEntry(sourceName) {
 			m.consumer.RetireCopy(move.Destination, move.Revision)
 		}
-		if m.tree.RecordName(destinationName); m.tree.MoveEntry(sourceName, destinationName) == nil {
+		if m.tree.RecordName(destinationName); m.moveEntry(sourceName, destinationName, move.Revision) == nil {
 			return true
 		}
 	}

@@ -90,6 +90,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
 			return err
 		}
+		t.childPrefix, t.keepsUserFiles = "", true
 		return f.pollUntilCancelled(ctx)
 	})
 	return err
@@ -257,7 +258,11 @@ func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.De
 		return
 	}
 	if delivery.Type != exnode.TypeDirectory {
-		f.deliverFile(ctx, delivery.Entry, onResult)
+		if f.wasOnlyMoved(delivery) {
+			onResult(nil)
+		} else {
+			f.deliverFile(ctx, delivery.Entry, onResult)
+		}
 		return
 	}
 	prefetched, writerSites := f.prefetched[delivery.Path], f.writerSites
@@ -282,7 +287,7 @@ func (f *outputFollower) reportDelay(delivery changefeed.Delivery, err error) {
 }
 
 func (f *outputFollower) wasOnlyMoved(delivery changefeed.Delivery) bool {
-	return delivery.Type == exnode.TypeDirectory && delivery.Tree.Version <= delivery.After && f.tree.HasEntry(f.getLocalName(delivery.Path))
+	return delivery.IsRepeated() && f.tree.HasEntry(f.getLocalName(delivery.Path))
 }
 
 func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {

@@ -67,6 +67,8 @@ func (f *scriptFixture) runScript(script string) {
 			_, err = f.files.Move(writer, &pb.MoveRequest{Source: []byte(words[1]), Destination: []byte(words[2])})
 		case "chmod":
 			_, err = f.files.ChangeAccess(writer, &pb.ChangeAccessRequest{Path: []byte(words[1]), ModeChanges: []*pb.ModeChange{{ClearBits: 0o002}}})
+		case "hide":
+			_, err = f.files.ChangeAccess(writer, &pb.ChangeAccessRequest{Path: []byte(words[1]), ModeChanges: []*pb.ModeChange{{ClearBits: 0o077}}})
 		case "edit":
 			err = os.WriteFile(f.localRoot+"/"+words[1], []byte("user"), 0o644)
 		}

@@ -24,7 +24,7 @@ func (m *mirror) RetireCopy(remotePath string, version exnode.Version) {
 func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Version) error {
 	m.closePendingWithin(remotePath)
 	name, successorName := m.getLocalName(remotePath), m.getLocalName(successorPath)
-	if remotePath == m.remoteRoot {
+	if remotePath == m.remoteRoot && m.childPrefix == "" {
 		name, successorName = destination.RootName, destination.RootName
 	}
 	if m.tree == nil || !m.tree.HasEntry(name) {

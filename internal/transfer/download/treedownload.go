@@ -18,6 +18,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // plannerCount is how many files are compared with the destination, or split into pieces, at once.
@@ -54,8 +55,17 @@ type treeDownload struct {
 	tree *destination.Tree
 	// rootName is the name of remoteRoot in tree.
 	rootName string
-	jobs     sync.WaitGroup          // counts unfinished files
-	pending  map[string]*pendingFile // by remote path
+	// childPrefix precedes the names of the entries below remoteRoot. If tree is the parent of a file's
+	// destination, it confines the entries of a directory that later gets the path of that file.
+	childPrefix string
+	// keepsUserFiles moves a file that the user has made or changed aside, instead of replacing it. It requires deliveryLog.
+	keepsUserFiles bool
+	// listedRoot is remoteRoot at the start of its listing, under its resolved path.
+	listedRoot listing.Entry
+	unfinished exnode.UnfinishedError
+
+	jobs    sync.WaitGroup          // counts unfinished files
+	pending map[string]*pendingFile // by remote path
 }
 
 // runTransfer calls addEntries, and waits for the files that it adds.
@@ -150,6 +160,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err
 		}
+		t.childPrefix = t.rootName + "/"
 	} else if strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
 		directory += path.Base(t.remoteRoot)
 	}
@@ -190,7 +201,7 @@ func (t *treeDownload) getLocalName(remotePath string) string {
 	if remotePath == t.remoteRoot {
 		return t.rootName
 	}
-	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
+	return t.childPrefix + strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
 }
 
 // countTotals leaves the totals unknown if nodes fails.

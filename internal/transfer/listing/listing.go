@@ -19,6 +19,8 @@ type Entry struct {
 	FirstExtents []exnode.Extent
 	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
 	RangeExtents []exnode.Extent
+	// LinkRevision is as in [pb.File]. It is zero in a brief listing.
+	LinkRevision exnode.Version
 }
 
 // Options selects what List returns.
@@ -52,6 +54,12 @@ type Options struct {
 	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
 	// nothing, a last component that is a symlink is listed itself.
 	ResolveSymlinks bool
+	// RequiresTarget makes such a symlink NotFound instead.
+	RequiresTarget bool
+	// OnRoot, if set, gets the root under its resolved path, before any entry is yielded.
+	OnRoot func(Entry)
+	// OnUnfinished, if set, gets each directory that has been yielded, and is unfinished when a later page lists more of it. It requires FailOnMove.
+	OnUnfinished func(directory exnode.File)
 }
 
 // Reader reads exNodes. Its methods take canonical paths and return Connect errors.
@@ -93,10 +101,22 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 				yield(Entry{}, err)
 				return
 			}
+			page.runCallbacks(options, isFirst)
 			if !page.yieldEntries(yield, isFirst && (options.IncludeRoot || !isDirectoryPage(page.ListResponse))) {
 				return
 			}
 			isFirst = false
+		}
+	}
+}
+
+func (p Page) runCallbacks(options Options, isFirst bool) {
+	if isFirst && options.OnRoot != nil {
+		options.OnRoot(Entry{File: pbconv.DecodeFile(p.GetRoot()), LinkRevision: exnode.Version(p.GetRoot().GetLinkRevision())})
+	}
+	if options.OnUnfinished != nil {
+		for _, directory := range p.GetUnfinishedAncestors() {
+			options.OnUnfinished(pbconv.DecodeFile(directory))
 		}
 	}
 }
@@ -171,7 +191,7 @@ func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, of
 // DecodeEntry converts a file from the response to a request that was sent at sentAt.
 func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Entry, error) {
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
-	return Entry{File: pbconv.DecodeFile(file), FirstExtents: extents}, err
+	return Entry{File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents}, err
 }
 
 // decodeExtents ages each lease from sentAt, so that none is overstated.

@@ -68,14 +68,25 @@ func ReplaceRoot(remotePath, oldRoot, newRoot string) string {
 	}
 }
 
+// withReportedRoot makes OnUnfinished get the directories of actualRoot under reportedRoot.
+func (o Options) withReportedRoot(actualRoot, reportedRoot string) Options {
+	if onUnfinished := o.OnUnfinished; onUnfinished != nil {
+		o.OnUnfinished = func(directory exnode.File) {
+			directory.Path = ReplaceRoot(directory.Path, actualRoot, reportedRoot)
+			onUnfinished(directory)
+		}
+	}
+	return o
+}
+
 // listThroughSymlinks implements [Options.ResolveSymlinks]. A path without symlinks costs no further request.
 func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Options, yield func(Entry, error) bool) {
 	includesRoot := options.IncludeRoot
 	options.ResolveSymlinks, options.IncludeRoot = false, true
 	// listAs yields the entries of actualRoot, and reports whether it did. It yields nothing if the first result is rejected.
 	listAs := func(actualRoot string, isRejected func(Entry, error) bool) bool {
-		isFirst := true
-		for entry, err := range r.List(ctx, actualRoot, options) {
+		isFirst, actualOptions := true, options.withReportedRoot(actualRoot, root)
+		for entry, err := range r.List(ctx, actualRoot, actualOptions) {
 			if isFirst && isRejected(entry, err) {
 				return false
 			}
@@ -101,7 +112,9 @@ func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Op
 			yield(Entry{}, err)
 			return
 		}
-		if listAs(resolved, func(entry Entry, err error) bool { return followsLast && isAbsent(entry, err) }) {
+		if listAs(resolved, func(entry Entry, err error) bool {
+			return followsLast && !options.RequiresTarget && isAbsent(entry, err)
+		}) {
 			return
 		}
 	}

@@ -67,6 +67,9 @@ func openStore(config Config) (*store, progress, error) {
 	if err := cmp.Or(os.MkdirAll(s.localDirectory, fs.ModePerm), os.MkdirAll(s.stateDirectory, 0o700)); err != nil {
 		return nil, progress{}, err
 	}
+	if err := filepath.WalkDir(s.stateDirectory, checkStateEntry); err != nil {
+		return nil, progress{}, fmt.Errorf("%w; to start anew, delete %s", err, s.stateDirectory)
+	}
 	s.lock = flock.New(s.stateDirectory + "/lock")
 	if isLocked, err := s.lock.TryLock(); !isLocked && err == nil { // some network file systems have no locks
 		return nil, progress{}, fmt.Errorf("another subscription is running in %s", s.localDirectory)
@@ -77,6 +80,14 @@ func openStore(config Config) (*store, progress, error) {
 		return nil, progress{}, fmt.Errorf("%w; to start anew, delete %s", err, s.stateDirectory)
 	}
 	return s, stored, nil
+}
+
+// checkStateEntry refuses what a subscription never creates. A write through a symlink could replace any file of the user.
+func checkStateEntry(localPath string, entry fs.DirEntry, err error) error {
+	if err == nil && !entry.IsDir() && !entry.Type().IsRegular() {
+		return fmt.Errorf("%s is not a regular file or a directory", localPath)
+	}
+	return err
 }
 
 func (s *store) close() { _ = s.lock.Close() } // the end of the process releases it too
@@ -102,6 +113,11 @@ func (s *store) readProgress() (progress, error) {
 	}
 	if err := stored.Validate(string(stored.Remote)); err != nil {
 		return progress{}, fmt.Errorf("%s: %w", s.getPositionPath(), err)
+	}
+	for _, name := range stored.Unprocessed {
+		if !filepath.IsLocal(string(name)) {
+			return progress{}, fmt.Errorf("%s: the unprocessed name %q is outside %s", s.getPositionPath(), name, s.localDirectory)
+		}
 	}
 	return stored.progress, nil
 }

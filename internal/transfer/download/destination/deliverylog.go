@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -15,10 +16,14 @@ import (
 const maxDeliveryLogBytes = 64 << 20
 
 // DeliveryLog tells the entries that downloads have written from those that the user has made or changed. It is read only
-// when a directory is replaced. A missing record only keeps an entry, so the log is never synced, and its errors are ignored.
+// when an entry is replaced. A missing record only keeps an entry, so the log is never synced.
 type DeliveryLog struct {
 	file      *os.File // nil if it could not be opened
 	endOffset atomic.Int64
+
+	mutex     sync.Mutex              // guards the fields below
+	index     map[deliveryRecord]bool // the records of file; nil until the first lookup
+	unwritten map[deliveryRecord]bool // the records that file has refused
 }
 
 // deliveryRecord is a digest of the state of a file, or of a name in the root directory.
@@ -35,7 +40,7 @@ func newNameRecord(name string) deliveryRecord {
 
 // OpenDeliveryLog continues the log at localPath. An empty localPath selects a nameless temporary file.
 func OpenDeliveryLog(localPath string) *DeliveryLog {
-	log := &DeliveryLog{}
+	log := &DeliveryLog{unwritten: map[deliveryRecord]bool{}}
 	if localPath == "" {
 		log.file, _ = createNamelessFile()
 	} else {
@@ -51,20 +56,41 @@ func (l *DeliveryLog) Close() { _ = l.file.Close() }
 
 func (l *DeliveryLog) addRecord(record deliveryRecord) {
 	length := int64(len(record))
-	_, _ = l.file.WriteAt(record[:], (l.endOffset.Add(length)-length)%maxDeliveryLogBytes)
+	_, err := l.file.WriteAt(record[:], (l.endOffset.Add(length)-length)%maxDeliveryLogBytes)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case err != nil:
+		l.unwritten[record] = true
+	case int64(len(l.index))*length > 2*maxDeliveryLogBytes:
+		l.index = nil // the file has lost at least half of these records
+	case l.index != nil:
+		l.index[record] = true
+	}
 }
 
-// markRecorded sets the value of each key of isRecorded that the log has.
-func (l *DeliveryLog) markRecorded(isRecorded map[deliveryRecord]bool) {
-	reader := bufio.NewReaderSize(io.NewSectionReader(l.file, 0, maxDeliveryLogBytes), hashBufferSize)
-	for record := new(deliveryRecord); len(isRecorded) > 0; {
+func (l *DeliveryLog) hasRecord(record deliveryRecord) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.index == nil {
+		l.index = l.readRecords()
+	}
+	return l.index[record] || l.unwritten[record]
+}
+
+func (l *DeliveryLog) readRecords() map[deliveryRecord]bool {
+	records, reader := map[deliveryRecord]bool{}, bufio.NewReaderSize(io.NewSectionReader(l.file, 0, maxDeliveryLogBytes), hashBufferSize)
+	for record := new(deliveryRecord); ; records[*record] = true {
 		if _, err := io.ReadFull(reader, record[:]); err != nil {
-			return
-		}
-		if _, isKey := isRecorded[*record]; isKey {
-			isRecorded[*record] = true
+			return records
 		}
 	}
+}
+
+// HasUserFile reports whether name is a file or symlink whose size and modification time no download has given it.
+func (t *Tree) HasUserFile(name string) bool {
+	stat, err := t.statEntry(name)
+	return err == nil && !hasType(stat, unix.S_IFDIR) && !t.options.DeliveryLog.hasRecord(newFileRecord(stat))
 }
 
 // recordFile logs the present state of a file or symlink, if the tree has a log.

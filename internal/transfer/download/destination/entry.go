@@ -14,6 +14,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
+// StateDirectoryName is reserved at any depth, because a subscription trusts what it finds in that directory.
+const StateDirectoryName = ".depotfs-subscription"
+
 // entry is one name in an open directory. Its methods address the name relative
 // to that directory, so each costs one system call and cannot leave the tree.
 type entry struct {
@@ -30,6 +33,9 @@ func (t *Tree) validateName(name string) error {
 	// An upload of an interrupted download contains partial files, which would collide with this download's own.
 	if partialPrefixPattern.MatchString(path.Base(name)) {
 		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)
+	}
+	if foldName(path.Base(name)) == StateDirectoryName {
+		return fmt.Errorf(`name %q is reserved for the state of a subscription; exclude ".depotfs-*"`, name)
 	}
 	return nil
 }

@@ -44,13 +44,8 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 		return formerName, t.MoveEntry(name, formerName)
 	}
 	children, err := os.ReadDir(t.root.Name())
-	isRecorded := map[deliveryRecord]bool{}
 	for _, child := range children {
-		isRecorded[newNameRecord(child.Name())] = false
-	}
-	t.options.DeliveryLog.markRecorded(isRecorded)
-	for _, child := range children {
-		if isRecorded[newNameRecord(child.Name())] {
+		if child.Name() != StateDirectoryName && t.options.DeliveryLog.hasRecord(newNameRecord(child.Name())) {
 			err = cmp.Or(err, t.MoveEntry(child.Name(), path.Join(formerName, child.Name())))
 		}
 	}
@@ -113,24 +108,8 @@ func (e entry) hashContent() (string, error) {
 
 // pruneUnchanged is pruneTree, but keeps each file whose size and modification time no download has given it.
 func (t *Tree) pruneUnchanged(top string, isSelected func(string) bool) error {
-	isRecorded := map[deliveryRecord]bool{}
-	isUnchanged := func(child string) bool {
-		stat, err := t.statEntry(path.Join(top, child))
-		if err != nil || !isSelected(child) {
-			return false
-		} else if hasType(stat, unix.S_IFDIR) {
-			return true
-		}
-		result, isKey := isRecorded[newFileRecord(stat)]
-		if !isKey {
-			isRecorded[newFileRecord(stat)] = false
-		}
-		return result
-	}
-	// The first pass deletes no file. It collects the records to look up.
-	if err := t.pruneTree(top, RootName, isUnchanged); err != nil {
-		return err
-	}
-	t.options.DeliveryLog.markRecorded(isRecorded)
-	return t.pruneTree(top, RootName, isUnchanged)
+	return t.pruneTree(top, RootName, func(child string) bool {
+		name := path.Join(top, child)
+		return t.HasEntry(name) && isSelected(child) && !t.HasUserFile(name)
+	})
 }

@@ -1,0 +1,33 @@
+package listing
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// StatPaths returns an entry for each of paths, in order. That of an absent path has an empty Path.
+// No entry is read at an earlier revision than those that precede it.
+func (r Reader) StatPaths(ctx context.Context, paths []string, includeExtents bool) (entries []Entry, _ error) {
+	for len(entries) < len(paths) {
+		request, sentAt := &pb.StatBatchRequest{IncludeExtents: includeExtents}, time.Now()
+		for _, path := range paths[len(entries):min(len(paths), len(entries)+maxStatBatchPaths)] {
+			request.Paths = append(request.Paths, []byte(path))
+		}
+		response, err := r.Files.StatBatch(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		depots := pbconv.NewDepotTable(response.GetDepots())
+		for _, file := range response.GetFiles() {
+			entry, err := DecodeEntry(file, depots, sentAt)
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
+}
