@@ -110,8 +110,14 @@ func TestWatch(t *testing.T) {
 		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
 		"output leaves a private staging directory":           testOutputLeavesPrivateStagingDirectory,
 		"directory takes the name of a removed file":          testDirectoryTakesNameOfRemovedFile,
-		"model":                  testRunsAgainstModel,
-		"job chain of the guide": testJobChainOfTheGuide,
+		"similar name is no rename":                           testSimilarNameIsNoRename,
+		"name moves no directory of an active upload":         testNameMovesNoDirectoryOfActiveUpload,
+		"moved file joins an existing directory":              testMovedFileJoinsExistingDirectory,
+		"directory is removed after its comparison":           testDirectoryIsRemovedAfterItsComparison,
+		"unmatched include saves the rest":                    testUnmatchedIncludeSavesTheRest,
+		"put follows a link to a directory":                   testPutFollowsLinkToDirectory,
+		"model":                                               testRunsAgainstModel,
+		"job chain of the guide":                              testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
@@ -36,6 +37,8 @@ type declarations struct {
 	marked  map[string]bool
 	byPath  map[string]*declaredDirectory
 	ordered []*declaredDirectory // each after its parent
+	// comparedVersions has the version that each existing remote directory had at its comparison.
+	comparedVersions map[string]exnode.Version
 }
 
 type declaredDirectory struct {
@@ -47,7 +50,7 @@ type declaredDirectory struct {
 }
 
 func newDeclarations(marked map[string]bool) *declarations {
-	return &declarations{marked: marked, byPath: map[string]*declaredDirectory{}}
+	return &declarations{marked: marked, byPath: map[string]*declaredDirectory{}, comparedVersions: map[string]exnode.Version{}}
 }
 
 func (d *declarations) getDirectory(relativePath string) *declaredDirectory {
@@ -95,6 +98,9 @@ func (d *declarations) addDirectory(relativePath string, source *sourceFile, isW
 		d.addWork(relativePath)
 	} else if relativePath != "" && isWalked && d.marked[localsource.GetParent(relativePath)] {
 		d.getDirectory(relativePath).IsComplete = true // an earlier upload may have declared it, and got no further
+	}
+	if source.saved != nil {
+		d.comparedVersions[relativePath] = source.saved.Version
 	}
 	if !source.isUnchanged() {
 		d.getDirectory(relativePath).source = source

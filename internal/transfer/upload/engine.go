@@ -165,6 +165,9 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 	stat.Go(func() { existing, err = e.reader.Stat(ctx, root, false) })
 	resolved, resolveErr := e.reader.ResolvePath(ctx, destination.Path, isTree || destination.IsDirectory)
 	stat.Wait()
+	if resolveErr == nil && existing.Type == exnode.TypeSymlink && !isTree && !destination.IsDirectory {
+		resolved, resolveErr = e.followLinkToDirectory(ctx, root)
+	}
 	switch isDirectory := existing.Type == exnode.TypeDirectory; {
 	case resolveErr != nil:
 		return exnode.File{}, resolveErr
@@ -181,4 +184,19 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 	default:
 		return exnode.File{}, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the directory %q with a file", root))
 	}
+}
+
+// followLinkToDirectory returns the directory to which the symbolic link at linkPath leads, or linkPath if it leads to none.
+func (e *Engine) followLinkToDirectory(ctx context.Context, linkPath string) (string, error) {
+	var target listing.Entry
+	resolved, err := e.reader.ResolvePath(ctx, linkPath, true)
+	if err == nil {
+		target, err = e.reader.Stat(ctx, resolved, false)
+	}
+	if target.Type == exnode.TypeDirectory {
+		return resolved, nil
+	} else if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeFailedPrecondition { // a dangling link, or a loop
+		return linkPath, nil
+	}
+	return linkPath, err
 }

@@ -66,6 +66,9 @@ func (u *treeImport) saveTree() error {
 		return err
 	}
 	waitForDeclarations := u.startDeclarations(d)
+	if err := u.checkComparedDirectories(d); err != nil {
+		return err
+	}
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		if source := u.newSourceFile(remotePath, node); node.Type != exnode.TypeDirectory {
 			source.parent = d.findParent(u.getRelativePath(remotePath))

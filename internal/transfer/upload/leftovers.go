@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -10,9 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
@@ -50,6 +49,20 @@ func (w *watch) resolveLeftovers() error {
 	return nil
 }
 
+// resolveRenameToUnusedPath takes an earlier rename of a directory. Names alone move none that only other uploads are saving into.
+func (p *pipeline) resolveRenameToUnusedPath(rename localsource.Rename) error {
+	shared, _, err := p.findSharedFile(rename.OldPath, rename.NewPath)
+	if err != nil {
+		return err
+	} else if shared == nil {
+		listed, err := p.listSettledUploads(p.getRemotePath(rename.OldPath))
+		if err != nil || slices.ContainsFunc(listed.GetUploads(), p.isOtherActiveUpload) && !slices.ContainsFunc(listed.GetUploads(), p.isOwnUpload) {
+			return err
+		}
+	}
+	return p.repeatRename(rename, false)
+}
+
 // resolveRenameOverDirectory takes an earlier rename to a path that the catalog has too. Names alone do not prove it: the local
 // directory may be a download of that one, which then supersedes the leftover. A leftover with other files stays.
 func (p *pipeline) resolveRenameOverDirectory(rename localsource.Rename) error {
@@ -59,10 +72,12 @@ func (p *pipeline) resolveRenameOverDirectory(rename localsource.Rename) error {
 	if err != nil || hasOtherFiles {
 		return err
 	}
-	if shared, err := p.findSharedFile(rename.OldPath, rename.NewPath); err != nil {
+	if shared, isInodeReused, err := p.findSharedFile(rename.OldPath, rename.NewPath); err != nil || isInodeReused {
 		return err
-	} else if shared != nil {
-		return p.repeatRename(rename)
+	} else if shared != nil { // its files may have been moved one by one, into a directory that stayed
+		return p.repeatRename(rename, !isRenameIntoPlace(rename))
+	} else if !isRenameIntoPlace(rename) {
+		return nil
 	}
 	if isDiscarded, err := p.discardLeftover(rename.OldPath, rename.NewPath); !isDiscarded {
 		return err
@@ -71,20 +86,36 @@ func (p *pipeline) resolveRenameOverDirectory(rename localsource.Rename) error {
 	return nil
 }
 
+// isRenameIntoPlace reports whether a rename gives an entry the final form of its temporary name.
+func isRenameIntoPlace(rename localsource.Rename) bool {
+	oldName := path.Base(rename.OldPath)
+	return temporarySuffixPattern.MatchString(oldName) && getFinalName(oldName) == getFinalName(path.Base(rename.NewPath))
+}
+
 // findSharedFile returns a file below localPath whose version is saved under the same name below leftoverPath, or nil.
-func (p *pipeline) findSharedFile(leftoverPath, localPath string) (*localsource.Entry, error) {
+// isInodeReused means that a local file has the inode number, size and modification time of the saved one, but not its digests.
+func (p *pipeline) findSharedFile(leftoverPath, localPath string) (_ *localsource.Entry, isInodeReused bool, _ error) {
 	for remote, err := range p.reader.List(p.ctx, p.getRemotePath(leftoverPath), listing.Options{Brief: true, Recursive: true}) {
 		if connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		saved, hasIdentity := fingerprint.GetIdentity(remote.SourceFingerprint)
-		if entry, err := p.tree.Lookup(localPath + strings.TrimPrefix(p.getRelativePath(remote.Path), leftoverPath)); hasIdentity && err == nil && entry.GetIdentity() == saved {
-			return entry, nil
+		entry, err := p.tree.Lookup(localPath + strings.TrimPrefix(p.getRelativePath(remote.Path), leftoverPath))
+		if !hasIdentity || err != nil || entry.GetIdentity() != saved {
+			continue
+		}
+		switch err := checkDigests(p.ctx, entry, p.reader.Extents(p.ctx, remote)); {
+		case err == nil:
+			return entry, false, nil
+		case errors.Is(err, errMismatch) && entry.CheckUnchanged() == nil:
+			return nil, true, nil
+		case !errors.Is(err, errMismatch) && connect.CodeOf(err) != connect.CodeNotFound:
+			return nil, false, err
 		}
 	}
-	return nil, nil
+	return nil, false, nil
 }
 
 // discardIfRewritten discards a leftover once its source has files, and none of them is one of the saved ones. With
@@ -93,7 +124,7 @@ func (w *watch) discardIfRewritten(relativePath string, state *leftover) (err er
 	if w.options.Watch.ByAge || !temporaryOutputPattern.MatchString(relativePath) || state.sharedFile != nil && state.sharedFile.CheckUnchanged() == nil ||
 		!slices.ContainsFunc(w.listEntriesAt(relativePath), func(entry *localsource.Entry) bool { return !entry.IsDir() }) {
 		return nil
-	} else if state.sharedFile, err = w.findSharedFile(relativePath, relativePath); err != nil || state.sharedFile != nil {
+	} else if state.sharedFile, _, err = w.findSharedFile(relativePath, relativePath); err != nil || state.sharedFile != nil {
 		return err
 	}
 	delete(w.leftovers, relativePath)
@@ -110,9 +141,7 @@ func (p *pipeline) discardLeftover(relativePath, localPath string) (isDiscarded 
 	remotePath := p.getRemotePath(relativePath)
 	entry, lookupErr := p.tree.Lookup(localPath) // it may be renamed during the wait
 	listed, err := p.listSettledUploads(remotePath)
-	if err != nil || lookupErr != nil || !entry.IsDir() || len(listed.GetUploads()) == 0 || slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool {
-		return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && exnode.UploadID(upload.GetId()) != p.session.GetUploadID()
-	}) {
+	if err != nil || lookupErr != nil || !entry.IsDir() || len(listed.GetUploads()) == 0 || slices.ContainsFunc(listed.GetUploads(), p.isOtherActiveUpload) {
 		return false, err
 	}
 	p.renameLock.Lock()

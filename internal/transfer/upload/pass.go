@@ -144,14 +144,16 @@ func (p *pipeline) walkTree(walkErrs *[]error) iter.Seq[*localsource.Entry] {
 	}
 }
 
-// planTree scans and compares the whole tree. It fails if an include pattern matches nothing.
+// planTree scans and compares the whole tree. It fails if the include patterns match no file.
 func (p *pass) planTree() error {
 	p.addImplicitRoot(p.declarations)
 	var walkErrs []error
+	hasFiles := len(p.removals.files) > 0
 	for t, err := range p.compareEntries(p.walkTree(&walkErrs), p.takeRereadBytes) {
 		if err != nil {
 			return err
 		}
+		hasFiles = hasFiles || !t.IsDir()
 		p.addTask(p.declarations, t, true)
 		if t.isUnchanged() {
 			p.recordUnchanged(t)
@@ -171,6 +173,9 @@ func (p *pass) planTree() error {
 	}
 	if p.options.Partial {
 		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN
+	}
+	if hasFiles {
+		return nil // Put reports the patterns that match nothing, after these files are saved
 	}
 	return p.tree.CheckMatches()
 }
@@ -225,6 +230,9 @@ func (p *pass) sendPlan() error {
 		return err
 	}
 	waitForDeclarations, hasWithdrawals := p.startDeclarations(p.declarations), len(p.vanished)+len(p.vanishedDirectories) > 0
+	if err := p.checkComparedDirectories(p.declarations); err != nil {
+		return err
+	}
 	for index, t := range p.tasks {
 		if err := p.session.Err(); err != nil {
 			return err

@@ -72,6 +72,9 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	for isWaiting := false; ; isWaiting = true {
 		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
 		result, err := p.runSession(e, destination)
+		if err == nil {
+			err = state.tree.CheckMatches()
+		}
 		result.TransferredBytes += earlier.TransferredBytes
 		result.RepeatedBytes += earlier.RepeatedBytes
 		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err) || transport.IsPermanentRefusal(err)) {
@@ -90,6 +93,8 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
 	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted {
 		return false
+	} else if errors.Is(err, errDisplaced) {
+		return true
 	}
 	root, err := p.reader.Stat(ctx, p.root, false)
 	return err == nil && slices.ContainsFunc(root.Tree.GetDirectMarks(), func(mark exnode.UnfinishedMark) bool {
@@ -196,6 +201,8 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	}
 	root, err := getRoot()
 	if p.setRoot(root); err != nil || p.options.DryRun {
+		return err
+	} else if err := p.checkEarlierSessions(); err != nil {
 		return err
 	}
 	return p.openSession(upload)

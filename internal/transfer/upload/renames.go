@@ -19,10 +19,16 @@ import (
 )
 
 // repeatRename makes a local rename a remote one. If the catalog rejects that, the new path is simply saved anew.
-func (p *pipeline) repeatRename(rename localsource.Rename) error {
+// mustMerge keeps the files of a directory at the new path. After an error the caller must repeat the call.
+func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error {
+	if _, isInodeReused, err := p.findSharedFile(rename.OldPath, rename.NewPath); err != nil || isInodeReused {
+		return err
+	}
 	oldPath, newPath := p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath)
-	if err := p.renameSavedEntry(rename); err == nil {
+	if err := p.renameSavedEntry(rename, mustMerge); err == nil {
 		p.sendNotice(fmt.Sprintf("renamed %s to %s", oldPath, newPath))
+	} else if connect.CodeOf(err) == connect.CodeUnavailable {
+		return err
 	} else if connect.CodeOf(err) != connect.CodeNotFound && p.session.Err() == nil {
 		p.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: %v", oldPath, err))
 		return nil
@@ -32,7 +38,7 @@ func (p *pipeline) repeatRename(rename localsource.Rename) error {
 }
 
 // renameSavedEntry never gives the new name to an earlier version of a file, which readers would take for the whole. That goes to the trash.
-func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
+func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath, localsource.GetParent(rename.NewPath)}, false)
@@ -46,6 +52,8 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	remote := remotes[0]
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
+	case remote.Type == exnode.TypeDirectory && mustMerge:
+		return p.session.Rename(p.ctx, remote.Path, p.getRemotePath(rename.NewPath), true)
 	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
 		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].Tree)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
@@ -153,10 +161,10 @@ func (p *pipeline) repeatEarlierRenames() error {
 		case err != nil:
 		case p.hasLocalFile(rename.NewPath):
 			if p.formerPaths[rename.NewPath] = rename.OldPath; !isSameSource(existing[0].File, existing[1].File) {
-				err = p.repeatRename(rename)
+				err = p.repeatRename(rename, false)
 			}
 		case existing[0].Type == "":
-			err = p.repeatRename(rename)
+			err = p.resolveRenameToUnusedPath(rename)
 		case existing[0].Type == exnode.TypeDirectory:
 			err = p.resolveRenameOverDirectory(rename)
 		}
@@ -184,17 +192,19 @@ func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath s
 		}
 		relativePath := p.getRelativePath(remote.Path)
 		identity, hasIdentity := fingerprint.GetIdentity(remote.SourceFingerprint)
+		changeTime := fingerprint.GetChangeTime(remote.SourceFingerprint)
 		switch {
 		case isGone && (hasIdentity || remote.Type == exnode.TypeDirectory):
-			finder.AddGone(relativePath, identity, !hasIdentity)
+			finder.AddGone(relativePath, identity, changeTime, !hasIdentity)
+		case p.tree.IsExcluded(relativePath, remote.Type == exnode.TypeDirectory): // its source may still exist
 		case hasIdentity && !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint):
 			if _, err := p.tree.Lookup(relativePath); localsource.IsAbsent(err) {
-				finder.AddGone(relativePath, identity, false)
+				finder.AddGone(relativePath, identity, changeTime, false)
 			}
 		case len(remote.Tree.Unfinished) > 0:
 			_, lookupErr := p.tree.Lookup(relativePath)
 			if localsource.IsAbsent(lookupErr) {
-				finder.AddGone(relativePath, identity, true)
+				finder.AddGone(relativePath, identity, changeTime, true)
 			}
 			if p.watch != nil && p.watch.hasEarlierRenames && temporarySuffixPattern.MatchString(path.Base(relativePath)) {
 				p.leftovers[relativePath] = &leftover{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -29,7 +30,7 @@ func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsRespon
 			if _, isKnown := firstTimes[id]; !isKnown {
 				firstTimes[id] = getLastRequestTime(upload)
 			}
-			isAlive := id == uint64(o.session.GetUploadID()) || getLastRequestTime(upload) > firstTimes[id]
+			isAlive := o.isOwnUpload(upload) || getLastRequestTime(upload) > firstTimes[id]
 			isUndecided = isUndecided || !isAlive && upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && string(upload.GetRoot()) == o.root
 		}
 		if !isUndecided || time.Now().After(deadline) || wait.Sleep(o.ctx, uploadPollInterval) != nil {
@@ -38,6 +39,14 @@ func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsRespon
 			o.onIdle()
 		}
 	}
+}
+
+func (o *operation) isOwnUpload(upload *pb.UploadInfo) bool {
+	return exnode.UploadID(upload.GetId()) == o.session.GetUploadID()
+}
+
+func (o *operation) isOtherActiveUpload(upload *pb.UploadInfo) bool {
+	return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && !o.isOwnUpload(upload)
 }
 
 // getLastRequestTime returns the catalog's nanoseconds from the first opening of an upload to its last request.

@@ -192,7 +192,7 @@ func (w *watch) collectChanges() {
 
 func (w *watch) repeatRenames() error {
 	for ; len(w.renames) > 0; w.renames = w.renames[1:] {
-		if err := w.repeatRename(w.renames[0]); err != nil {
+		if err := w.repeatRename(w.renames[0], false); err != nil {
 			return err
 		}
 	}

@@ -17,9 +17,9 @@ type Rename struct{ OldPath, NewPath string }
 
 // RenameFinder infers renames from what has left one path and appeared at another. An inode number alone is no evidence,
 // because a filesystem may give it to the next entry at once. It takes either a file with the same size and modification
-// time too and no other hard link, or a name that has only lost a word, as "plt10.temp" has in "plt10"; see isRenamedTo.
+// time too, no other hard link and no later creation, or a name that has only lost a word, as "plt10.temp" has in "plt10"; see isRenamedTo.
 type RenameFinder struct {
-	goneFiles                       map[fingerprint.Identity]string
+	goneFiles                       map[fingerprint.Identity]goneEntry
 	goneByInode                     map[uint64][]goneEntry
 	goneDirectories, newDirectories map[string]uint64 // the inode by the path
 	renames                         map[string]string // the new path by the old
@@ -29,20 +29,22 @@ type RenameFinder struct {
 type goneEntry struct {
 	relativePath string
 	fingerprint.Identity
+	changeTime int64
 }
 
 // NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
 func NewRenameFinder() *RenameFinder {
-	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
+	return &RenameFinder{goneFiles: map[fingerprint.Identity]goneEntry{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
 }
 
 // AddGone records that an entry has left relativePath. Of a directory's identity only the inode counts.
-func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
-	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], goneEntry{relativePath, identity})
+func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identity, changeTime int64, isDirectory bool) {
+	gone := goneEntry{relativePath, identity, changeTime}
+	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], gone)
 	if isDirectory {
 		f.goneDirectories[relativePath] = identity.Inode
 	} else {
-		f.goneFiles[identity] = relativePath
+		f.goneFiles[identity] = gone
 	}
 }
 
@@ -54,7 +56,8 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 	newPath, inode := entry.RelativePath, entry.version.Inode
 	if entry.IsDir() {
 		f.newDirectories[newPath] = inode
-	} else if oldPath, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked {
+	} else if gone, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked && readBirthTime(entry.Path) <= gone.changeTime {
+		oldPath := gone.relativePath
 		for path.Base(oldPath) == path.Base(newPath) && f.mayBeSameDirectory(GetParent(oldPath), GetParent(newPath)) {
 			oldPath, newPath = GetParent(oldPath), GetParent(newPath)
 		}
@@ -89,7 +92,9 @@ func (g goneEntry) isRenamedTo(entry *Entry) bool {
 	prefix, suffix, isContained := strings.Cut(path.Base(g.relativePath), path.Base(entry.RelativePath))
 	if !isContained || GetParent(g.relativePath) != GetParent(entry.RelativePath) || !affixesPattern.MatchString(prefix+"/"+suffix) {
 		return false
-	} else if birthTime := readBirthTime(entry.Path); birthTime > 0 && g.Inode != unknownInode {
+	} else if g.Inode == unknownInode { // the name is the only evidence, and "spectra_new" may be unrelated to "spectra"
+		return prefix == "" && (suffix == ".tmp" || suffix == ".temp")
+	} else if birthTime := readBirthTime(entry.Path); birthTime > 0 {
 		return birthTime <= g.ModificationTime
 	}
 	return temporaryWordPattern.MatchString(prefix + "/" + suffix)

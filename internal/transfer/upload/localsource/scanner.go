@@ -336,7 +336,7 @@ func (s *Scanner) removeItem(item *scanItem) {
 			s.removeItem(child)
 		}
 	}
-	s.renames.AddGone(relativePath, item.version.getIdentity(), item.directory != nil)
+	s.renames.AddGone(relativePath, item.version.getIdentity(), item.version.ChangeTime, item.directory != nil)
 	if item.pending != nil {
 		s.settleItem(item)
 	}

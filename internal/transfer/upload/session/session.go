@@ -28,6 +28,8 @@ const (
 	closeTimeout = 5 * time.Second
 	// minExpirySilence is below the shortest silence after which the catalog drops an upload.
 	minExpirySilence = time.Minute
+	// minExpiryWindows is the same for a resumable upload, in repair windows.
+	minExpiryWindows = 5
 )
 
 // ErrExpired reports that the catalog dropped the upload while its client was suspended or cut off for a long time.
@@ -198,7 +200,11 @@ func (s *Session) Close(outcome Outcome) error {
 // fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent.
 // Otherwise it was aborted, or resumed by another client.
 func (s *Session) fail(err error) {
-	if connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > minExpirySilence {
+	expirySilence := minExpirySilence
+	if len(s.options.Source) > 0 {
+		expirySilence = max(expirySilence, minExpiryWindows*s.repairWindow)
+	}
+	if connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > expirySilence {
 		err = fmt.Errorf("%w: %w", ErrExpired, err)
 	}
 	s.cancel(err)

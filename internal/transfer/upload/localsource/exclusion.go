@@ -1,0 +1,11 @@
+package localsource
+
+import "slices"
+
+// IsExcluded reports whether the patterns leave out an entry at relativePath, which need not exist.
+func (t *Tree) IsExcluded(relativePath string, isDirectory bool) bool {
+	sources := t.findSources(relativePath)
+	return len(sources) > 0 && !slices.ContainsFunc(sources, func(s *source) bool {
+		return s.isSelected(relativePath, isDirectory) || isDirectory && s.mayContainSelected(relativePath)
+	})
+}
