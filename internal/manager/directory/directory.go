@@ -8,6 +8,7 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 	silenceTick          = 250 * time.Millisecond
 
 	reasonRenewalFailing = "no manager can renew its leases"
+	reasonStalledRead    = "a read of its data files does not return; check its disk, and restart it"
 )
 
 type record struct {
@@ -98,11 +100,16 @@ func (d *Directory) getEntry(id exnode.DepotID) Entry {
 
 // ListOnline returns the entries of the online depots, in no particular order.
 func (d *Directory) ListOnline() []Entry {
+	return slices.DeleteFunc(d.ListReported(), func(entry Entry) bool { return !entry.Online })
+}
+
+// ListReported returns the entries of all depots that have sent a heartbeat, in no particular order.
+func (d *Directory) ListReported() []Entry {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	entries := make([]Entry, 0, len(d.records))
 	for _, record := range d.records {
-		if record.Online {
+		if record.heartbeatCount > 0 {
 			entries = append(entries, record.Entry)
 		}
 	}
@@ -132,7 +139,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if age < 0 || age > d.getSilenceTimeout() {
 		return
 	}
-	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
+	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
 			return

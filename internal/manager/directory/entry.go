@@ -24,6 +24,10 @@ type Status struct {
 	Cache *pb.CacheStatus
 	// InboundBytes and OutboundBytes count the traffic with other sites since the depot started.
 	InboundBytes, OutboundBytes int64
+	// DeficitBytes would have to be freed before FreeBytes rises.
+	DeficitBytes int64
+	// HasStalledRead means that a read of its disk does not return. That keeps the depot offline.
+	HasStalledRead bool
 }
 
 // GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.

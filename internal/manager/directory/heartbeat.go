@@ -67,6 +67,8 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	if record.getBlocker() == "" {
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
+	} else if record.HasStalledRead {
+		d.markOffline(beat.depot.ID, reasonStalledRead)
 	}
 	return result, nil
 }

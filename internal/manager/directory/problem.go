@@ -22,6 +22,8 @@ func (r *record) getBlocker() string {
 	switch {
 	case r.isPortClosed:
 		return fmt.Sprintf("no manager can connect to %s; open the port, or correct --address", r.Address)
+	case r.HasStalledRead:
+		return reasonStalledRead
 	case r.renewalFailing:
 		return reasonRenewalFailing
 	default:

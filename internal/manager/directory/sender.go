@@ -208,5 +208,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		Cache:              status.Cache,
 		InboundBytes:       status.InboundBytes,
 		OutboundBytes:      status.OutboundBytes,
+		DeficitBytes:       status.DeficitBytes,
+		HasStalledRead:     status.HasStalledRead,
 	}
 }

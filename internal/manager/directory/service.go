@@ -129,6 +129,8 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		Cache:           request.GetCache(),
 		InboundBytes:    request.GetInboundBytes(),
 		OutboundBytes:   request.GetOutboundBytes(),
+		DeficitBytes:    max(0, request.GetDeficitBytes()),
+		HasStalledRead:  request.GetHasStalledRead(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +57,8 @@ type Renewer struct {
 	// scanSlots limits concurrent index scans. A slot is never held during a
 	// request, so stalled depots cannot use them up.
 	scanSlots *semaphore.Weighted
+	// stallDuration is how long the catalog had been stalled at the last RefreshAll, or zero if it advances.
+	stallDuration atomic.Int64
 
 	mutex  sync.Mutex
 	peers  []string

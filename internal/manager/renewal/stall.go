@@ -8,10 +8,15 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
+// stallLeaseFactor is the lease of RefreshAll as a multiple of the duration of the stall. A lease
+// of 2L/3 from before the stall is therefore extended before it has fallen to about L/2.
+const stallLeaseFactor = 3
+
 // stallDetector tells whether the catalog has stopped, as far as this manager can see. While
 // there is a quorum, the catalog's clock commits an entry more often than the detector is asked.
 type stallDetector struct {
 	lastRevision catalog.Revision
+	advancedAt   time.Time // when lastRevision was first recorded
 	isStalled    bool
 }
 
@@ -19,6 +24,9 @@ type stallDetector struct {
 func (d *stallDetector) recordRevision(revision catalog.Revision) (hasChanged bool) {
 	wasStalled := d.isStalled
 	d.lastRevision, d.isStalled = revision, revision != 0 && revision == d.lastRevision
+	if !d.isStalled {
+		d.advancedAt = time.Now()
+	}
 	return d.isStalled != wasStalled
 }
 
@@ -27,22 +35,41 @@ func (d *stallDetector) recordRevision(revision catalog.Revision) (hasChanged bo
 // The managers that have stopped may hold a commit that this one has never received, and that takes
 // effect when they return. Without this, its replicas would expire while those of the file that it replaces are renewed.
 //
-// The lease is that of an unlisted copy. So garbage expires soon after the outage, and
-// the reconciler does not mistake a copy in flight for one that has been listed.
+// The lease grows with the stall. So garbage expires soon after a short outage, and in
+// a long one the files that this copy of the catalog lacks last about as long as the others.
 func (r *Renewer) renewAllIfStalled(ctx context.Context, workers *sync.WaitGroup, detector *stallDetector) {
 	if detector.recordRevision(r.config.Resolver.Gossip.getLatestRevision()) {
 		r.config.Logger.Info("renewal of unlisted allocations changed", "is_catalog_stalled", detector.isStalled, "revision", detector.lastRevision)
 	}
 	if !detector.isStalled {
+		r.stallDuration.Store(0)
 		return
 	}
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
-	lease := view.Settings().GetUnlistedLease()
-	for _, registered := range view.Depots().List() {
-		depot := applyHeartbeat(registered, r.config.Resolver.Directory.Get(registered.ID))
+	stallDuration := time.Since(detector.advancedAt)
+	r.stallDuration.Store(int64(stallDuration))
+	for _, depot := range r.listKnownDepots(view) {
+		lease := computeStallLease(view.Settings(), depot.MaxLease, stallDuration)
 		workers.Go(func() { r.refreshAll(ctx, depot, lease) })
 	}
+}
+
+func computeStallLease(settings catalog.Settings, maxLease, stallDuration time.Duration) time.Duration {
+	return max(settings.GetUnlistedLease(), min(stallLeaseFactor*stallDuration, maxLease/3*2))
+}
+
+// listKnownDepots returns the depots of view, and those that it lacks or has forgotten but that have sent a heartbeat.
+func (r *Renewer) listKnownDepots(view *catalog.View) (depots []catalog.Depot) {
+	for _, registered := range view.Depots().List() {
+		depots = append(depots, applyHeartbeat(registered, r.config.Resolver.Directory.Get(registered.ID)))
+	}
+	for _, entry := range r.config.Resolver.Directory.ListReported() {
+		if registered, found := view.Depots().GetByID(entry.ID); !found || registered.Forgotten {
+			depots = append(depots, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease})
+		}
+	}
+	return depots
 }
 
 func (r *Renewer) refreshAll(ctx context.Context, depot catalog.Depot, lease time.Duration) {

@@ -290,10 +290,12 @@ type HeartbeatRequest struct {
 	Cache              *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	LinkRate           int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // the most bytes per second that stores from a distance have lately brought; zero if unknown
 	// File bytes from and to other sites since the process started, before compression.
-	InboundBytes  int64 `protobuf:"varint,40,opt,name=inbound_bytes,json=inboundBytes,proto3" json:"inbound_bytes,omitempty"`
-	OutboundBytes int64 `protobuf:"varint,41,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InboundBytes   int64 `protobuf:"varint,40,opt,name=inbound_bytes,json=inboundBytes,proto3" json:"inbound_bytes,omitempty"`
+	OutboundBytes  int64 `protobuf:"varint,41,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"`
+	DeficitBytes   int64 `protobuf:"varint,50,opt,name=deficit_bytes,json=deficitBytes,proto3" json:"deficit_bytes,omitempty"`         // that would have to be freed before free_bytes rises, as when another program has filled the disk
+	HasStalledRead bool  `protobuf:"varint,51,opt,name=has_stalled_read,json=hasStalledRead,proto3" json:"has_stalled_read,omitempty"` // a read of a data file has been blocked for 30 s
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -450,6 +452,20 @@ func (x *HeartbeatRequest) GetOutboundBytes() int64 {
 		return x.OutboundBytes
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetDeficitBytes() int64 {
+	if x != nil {
+		return x.DeficitBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetHasStalledRead() bool {
+	if x != nil {
+		return x.HasStalledRead
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -644,7 +660,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\xb4\x05\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\x83\x06\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -666,7 +682,9 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
 	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\x12#\n" +
 	"\rinbound_bytes\x18( \x01(\x03R\finboundBytes\x12%\n" +
-	"\x0eoutbound_bytes\x18) \x01(\x03R\routboundBytes\"`\n" +
+	"\x0eoutbound_bytes\x18) \x01(\x03R\routboundBytes\x12#\n" +
+	"\rdeficit_bytes\x182 \x01(\x03R\fdeficitBytes\x12(\n" +
+	"\x10has_stalled_read\x183 \x01(\bR\x0ehasStalledRead\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +
