@@ -177,6 +177,8 @@ type Status struct {
 	OutboundBytes   int64
 	Damage          store.Damage
 	Cache           cache.Status
+	DeficitBytes    int64 // see [store.Usage]
+	HasStalledRead  bool
 }
 
 // GetStatus returns the current status. It does not wait for a disk write.
@@ -194,6 +196,8 @@ func (s *Server) GetStatus() Status {
 		InboundBytes:    s.load.inboundBytes.Load(),
 		OutboundBytes:   s.load.outboundBytes.Load(),
 		Damage:          usage.Damage,
+		DeficitBytes:    usage.DeficitBytes,
+		HasStalledRead:  usage.HasStalledRead,
 		Cache:           s.cache.GetStatus(),
 	}
 }

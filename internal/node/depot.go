@@ -106,7 +106,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				Version:       version.Get(),
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers, LinkRate: status.LinkRate,
-				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
+				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt, DeficitBytes: status.DeficitBytes, HasStalledRead: status.HasStalledRead,
 				Cache: n.advertiseCache(status.Cache), InboundBytes: status.InboundBytes, OutboundBytes: status.OutboundBytes,
 			}
 		},

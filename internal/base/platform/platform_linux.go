@@ -3,6 +3,7 @@ package platform
 import (
 	"crypto/sha256"
 	"errors"
+	"io/fs"
 	"os"
 	"sync"
 	"syscall"
@@ -32,14 +33,18 @@ func DropCache(file *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
 }
 
-var readBootID = sync.OnceValue(func() BootID {
-	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+var readBootID = sync.OnceValue(func() BootID { return computeBootID(os.DirFS("/proc")) })
+
+// computeBootID includes the offsets of the time namespace, because uptimes with different offsets cannot be compared.
+func computeBootID(proc fs.FS) BootID {
+	text, err := fs.ReadFile(proc, "sys/kernel/random/boot_id")
 	if err != nil {
 		return BootID{}
 	}
-	hash := sha256.Sum256(text)
+	offsets, _ := fs.ReadFile(proc, "self/timens_offsets") // a kernel without time namespaces has none
+	hash := sha256.Sum256(append(text, offsets...))
 	return BootID(hash[:])
-})
+}
 
 // ReadBootClock returns the current boot and the time since it, which no clock step affects.
 func ReadBootClock() (BootID, time.Duration) {

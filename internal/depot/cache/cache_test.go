@@ -346,19 +346,21 @@ func TestRunDeletesOnlyOldCacheFiles(t *testing.T) {
 	require.Equal(t, []string{"notes.txt"}, names)
 }
 
-func TestExtentIsDeletedOnceItsSourceHasFreedIt(t *testing.T) {
+func TestExtentIsDeletedOnceItsSourceHasFreedIt(t *testing.T) { testPurgedExtentIsDeleted(t, false) }
+
+func TestExtentIsDeletedOnceNoSourceAnswers(t *testing.T) { testPurgedExtentIsDeleted(t, true) }
+
+func testPurgedExtentIsDeleted(t *testing.T, isUnreachable bool) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		isServed := func() bool {
 			return bytes.Equal(buildResponse(0, blockCount), f.serveItems(newItem(0, blockCount)).Bytes())
 		}
 		require.True(t, isServed())
-		time.Sleep(2 * minRevalidationInterval)
-		f.isUnreachable.Store(true)
+		time.Sleep(2*minRevalidationInterval + time.Second)
+		f.isUnreachable.Store(isUnreachable)
 		f.isFreed.Store(true)
-		time.Sleep(2 * minRevalidationInterval)
 		require.True(t, isServed())
 
-		f.isUnreachable.Store(false)
 		time.Sleep(minRevalidationInterval + time.Second)
 		require.False(t, isServed())
 		names, err := os.ReadDir(f.config.Directory)

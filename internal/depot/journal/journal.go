@@ -50,6 +50,8 @@ type Journal struct {
 	// end is the offset of the next frame. It is zero when the active file's
 	// content is uncertain: before the first Rewrite and after any failure.
 	end int64
+	// replayedEnd is the offset after the last replayed frame, until the first Rewrite.
+	replayedEnd int64
 }
 
 // Open opens or durably creates the journal's files. The first write must be a Rewrite.
@@ -99,7 +101,10 @@ func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, er
 	if err != nil {
 		return 0, err
 	}
-	return scanFrames(content[min(headerSize, len(content)):], j.generation, apply)
+	return scanFrames(content[min(headerSize, len(content)):], j.generation, func(payload []byte) error {
+		j.replayedEnd = int64(cap(content) - cap(payload) + len(payload)) // payload is a subslice of content
+		return apply(payload)
+	})
 }
 
 // readGeneration returns the generation of the snapshot that file has committed, or zero if it has none.
@@ -112,15 +117,12 @@ func readGeneration(file, other disk.File) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	isErased := bytes.Equal(header, make([]byte, len(header)))
-	if isErased && parseHeader(headerCopy) == 0 {
-		return 0, nil
+	// A copy proves the commit, whatever is left of file. Without one, an erased header is that of an interrupted rewrite.
+	if generation := parseHeader(headerCopy); generation != 0 || bytes.Equal(header, make([]byte, len(header))) {
+		return generation, nil
 	}
 	content, err := disk.ReadAll(file)
 	generation := parseFrameGeneration(content[min(headerSize, len(content)):])
-	if isErased && generation != parseHeader(headerCopy) {
-		return 0, err // the frames are those of an interrupted rewrite
-	}
 	// The header was written and then damaged. Ignoring the file would undo every change since the previous snapshot.
 	return generation, err
 }
@@ -167,7 +169,7 @@ func (j *Journal) Rewrite(payloads [][]byte) error {
 	}
 	// The rewrite is committed, so a fault of the superseded file must not fail it.
 	_ = writeHeader(j.files[j.active], headerCopyOffset, encodeHeader(j.generation))
-	j.active, j.end = 1-j.active, end
+	j.active, j.end, j.replayedEnd = 1-j.active, end, 0
 	return nil
 }
 
@@ -195,9 +197,9 @@ func writeHeader(file disk.File, offset int64, header []byte) error {
 }
 
 // Resize durably sets the size of both files. It never cuts off a current frame,
-// provided that it shrinks only after a successful write.
+// provided that it shrinks only after a replay or a successful write.
 func (j *Journal) Resize(size int64) error {
-	size = max(size, j.end)
+	size = max(size, j.end, j.replayedEnd)
 	j.size = min(j.size, size)
 	for _, file := range j.files {
 		if err := resizeFile(file, size); err != nil {

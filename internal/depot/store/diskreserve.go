@@ -31,10 +31,11 @@ type diskReserve struct {
 	readAt         time.Time
 }
 
-// readUsableBytes returns the free space beyond the reserve. A disk that cannot be queried has none.
+// readUsableBytes returns the free space beyond the reserve, which is negative
+// if other programs have used the reserve. A disk that cannot be queried has none.
 func (r *diskReserve) readUsableBytes() int64 {
 	freeBytes, totalBytes, _ := r.directory.GetSpace(r.directory.path)
-	return max(0, freeBytes-int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve))))
+	return freeBytes - int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve)))
 }
 
 func (r *diskReserve) getCacheSize() int64 {

@@ -94,7 +94,9 @@ var errMoved = errors.New("allocation was moved or removed while it was being op
 func (r *Reader) openEntry(value *entry) (Content, error) {
 	if value.kind != inSegment || value.number != r.segment {
 		r.Close()
+		finish := r.store.watchRead()
 		file, err := r.store.directory.OpenFile(r.store.directory.getDataPath(value), os.O_RDONLY)
+		finish()
 		if err != nil {
 			return Content{}, r.store.recordOpenError(value, err)
 		}
@@ -144,7 +146,9 @@ func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.fill != nil {
 		return f.readFill(buffer, offset)
 	}
+	finish := f.store.watchRead()
 	count, err := f.file.ReadAt(buffer, int64(f.offset)+offset)
+	finish()
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: its file ends before byte %d", depoterr.ErrCorrupt, offset+int64(len(buffer)))
 	}

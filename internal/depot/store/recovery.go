@@ -44,7 +44,11 @@ func (s *Store) recoverState() (err error) {
 func (s *Store) replayJournal() error {
 	replay := replayer{index: newIndex(), slotLimit: maxAllocations, stamp: clockStamp{machine: s.readMachineTime()}}
 	// Even a journal that is discarded is replayed, so that the next generation supersedes it.
-	damagedCount, err := s.journal.Replay(replay.applyFrame)
+	frameCount := 0
+	damagedCount, err := s.journal.Replay(func(frame []byte) error {
+		frameCount++
+		return replay.applyFrame(frame)
+	})
 	s.clock = startLeaseClock(replay.stamp.extrapolateTime(s.readMachineTime()))
 	switch hasSnapshot := !errors.Is(err, journal.ErrNoSnapshot); {
 	case err != nil && hasSnapshot:
@@ -53,6 +57,8 @@ func (s *Store) replayJournal() error {
 		return nil
 	case !hasSnapshot:
 		return fmt.Errorf("replay journal: %w; empty the directory to start a new depot", err)
+	case frameCount == 0: // every snapshot has a frame, and an empty index would delete all data files
+		return errors.New("replay journal: neither journal file has an intact frame of the latest generation; restore the files, or empty the directory to start a new depot")
 	}
 	if damagedCount > 0 {
 		s.config.Logger.Warn("skipped damaged journal frames", "count", damagedCount)

@@ -15,8 +15,10 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/journal"
 )
@@ -68,6 +71,7 @@ type Store struct {
 
 	reserve, compactionReserve diskReserve
 	writeCheck                 writeCheck
+	stalledReadCount           atomic.Int64
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
@@ -167,13 +171,20 @@ type Usage struct {
 	AllocationCount int64
 	ExpiredCount    int64 // since Open
 	Damage          Damage
+	// DeficitBytes of the allocations would have to be freed before FreeBytes rises.
+	DeficitBytes   int64
+	HasStalledRead bool
 }
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
 	diskFreeBytes := s.reserve.readUsableBytes() + s.reserve.getCacheSize()
-	if s.writeCheck.fault.Load() != nil {
-		diskFreeBytes = 0
+	switch fault := s.writeCheck.fault.Load(); {
+	case fault == nil:
+	case errors.Is(classifyWriteError(*fault), depoterr.ErrNoSpace):
+		diskFreeBytes = min(diskFreeBytes, 0) // a free returns quota and inodes
+	default:
+		diskFreeBytes = -math.MaxInt64
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -183,6 +194,8 @@ func (s *Store) GetUsage() Usage {
 		AllocationCount: int64(len(s.index.slots)),
 		ExpiredCount:    s.expiredCount,
 		Damage:          s.damage.getRecent(),
+		DeficitBytes:    min(max(0, -diskFreeBytes), s.usedBytes),
+		HasStalledRead:  s.stalledReadCount.Load() > 0,
 	}
 }
 
