@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/renewal"
@@ -36,11 +37,15 @@ func readConditions(view *catalog.View, resolver *renewal.Resolver) depotConditi
 		case depot.Draining:
 			conditions[depot.Number] = conditionDraining
 		case entry.IsOffline():
-			leaseAtOutage := resolver.Leases.GetCoverage(depot.ID).EarliestDeadline.Sub(entry.OfflineSince)
-			conditions[depot.Number] = classifyOutage(time.Since(findOutageStart(entry, resolver.Directory.GetHeartbeatInterval())), leaseAtOutage, view.Settings())
+			conditions[depot.Number] = classifyOfflineDepot(entry, depot.ID, view, resolver)
 		}
 	}
 	return conditions
+}
+
+func classifyOfflineDepot(entry directory.Entry, id exnode.DepotID, view *catalog.View, resolver *renewal.Resolver) condition {
+	leaseAtOutage := resolver.Leases.GetCoverage(id).EarliestDeadline.Sub(entry.OfflineSince)
+	return classifyOutage(time.Since(findOutageStart(entry, resolver.Directory.GetHeartbeatInterval())), leaseAtOutage, view.Settings())
 }
 
 // findOutageStart returns when an offline depot's next heartbeat was due, or when it was marked

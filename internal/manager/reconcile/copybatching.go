@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -68,9 +69,10 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 	if preferred := omit(func(depot exnode.Depot) bool { return r.currentPenalties[depot.ID] > 0 }); len(preferred) > 0 {
 		indexes = preferred
 	}
-	return omit(func(depot exnode.Depot) bool {
+	ready := omit(func(depot exnode.Depot) bool {
 		return !r.sources.isReady(depot.ID, r.pacer.now) || !r.pacer.admitsSource(depot.Site, pace)
 	})
+	return ready[:min(len(ready), wire.MaxChainLength)] // a depot refuses more sources
 }
 
 func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {

@@ -93,6 +93,7 @@ func (d *dispatcher) run(ctx context.Context) {
 func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
 	current := newSnapshot(view, d.config.Resolver)
 	current.space.reservedSites, current.space.penalizedSites = d.displacements.getReservedSites(), d.targetPenalties.listPenalized(time.Now())
+	current.overloadedSites = d.shortages.listOverloadedSites()
 	current.silentSites = d.config.ListSilentSites()
 	current.space.penalizedSites = slices.Concat(exnode.SubtractSites(current.space.penalizedSites, current.silentSites), current.silentSites)
 	return current
@@ -145,7 +146,9 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	var countedBytes atomic.Int64
 	recordProgress := func(receivedBytes int64) { link.recordReceived(receivedBytes - countedBytes.Swap(receivedBytes)) }
 	options := depotclient.CallOptions{Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings), OnProgress: recordProgress}
+	d.runningBatches.Store(batch, nil)
 	d.jobs.Go(func() {
+		defer d.runningBatches.Delete(batch)
 		transfer := d.transferBatch(ctx, batch, options)
 		if len(transfer.copied) == len(batch.items) {
 			recordProgress(batch.cost)

@@ -25,6 +25,8 @@ const (
 // plans only the last step of each path, and a later pass finds the step before it possible.
 type displacementPlanner struct {
 	space *spaceMap
+	// overloadedSites are no use as the target of a move, which would wait behind their repairs.
+	overloadedSites []exnode.Site
 	// scanDepot iterates over the extents with a replica on a depot.
 	scanDepot func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState]
 	// running has the extents that earlier passes have displaced. New moves are added to it.
@@ -270,7 +272,7 @@ func (p *displacementPlanner) chooseDisplacement(current *search, extent *extent
 	case len(evictedSites) > 0:
 		return next, nil, false // a later pass may move it
 	}
-	sites := exnode.SubtractSites(p.space.sites, slices.Concat(keptSites, p.space.penalizedSites))
+	sites := exnode.SubtractSites(p.space.sites, slices.Concat(keptSites, p.space.penalizedSites, p.overloadedSites))
 	if !current.isEssential {
 		sites = exnode.SubtractSites(sites, slices.Concat(policy.ExcludedSites, p.space.reservedSites))
 		if slices.Contains(policy.PinnedSites, depot.site) {

@@ -67,7 +67,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 		return err
 	}
 	candidates := newCandidateReader(ctx, current, func() bool { return !isShort && m.shortages.isRepairShort.Load() })
-	planner := displacementPlanner{space: current.space, scanDepot: candidates.scanDepot, running: map[catalog.ExtentID]bool{}}
+	planner := displacementPlanner{space: current.space, overloadedSites: current.overloadedSites, scanDepot: candidates.scanDepot, running: map[catalog.ExtentID]bool{}}
 	for id := range m.entries {
 		planner.running[id] = true
 	}

@@ -35,6 +35,8 @@ type pacer struct {
 	now          time.Time
 	bytesPerSite int64 // the repair backlog, if it were spread evenly
 	sites        map[exnode.Site]*siteLink
+	// samples is replaced by each update. Any goroutine may read it, with getSamples.
+	samples atomic.Pointer[map[exnode.Site]linkSample]
 }
 
 // siteLink is the reconciler's use of one site's link. Running copies change its atomic fields.
@@ -42,6 +44,9 @@ type siteLink struct {
 	queuedCost, newCost atomic.Int64 // not yet received; received since the last update
 	recentCost          float64      // a sum that decays over windowTime
 	busyUntil           time.Time
+	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
+	queuedSince time.Time
+	sampledCost int64
 	// A direction admits a copy while its bucket is full.
 	inbound, outbound *rate.Limiter
 }
@@ -49,6 +54,19 @@ type siteLink struct {
 func (l *siteLink) recordReceived(cost int64) {
 	l.queuedCost.Add(-cost)
 	l.newCost.Add(cost)
+}
+
+func (l *siteLink) updateSample(now time.Time, newCost int64) linkSample {
+	switch {
+	case l.queuedCost.Load() <= 0:
+		l.queuedSince = time.Time{}
+		return linkSample{}
+	case l.queuedSince.IsZero():
+		l.queuedSince, l.sampledCost = now, 0
+	default:
+		l.sampledCost += newCost
+	}
+	return linkSample{cost: l.sampledCost, duration: now.Sub(l.queuedSince)}
 }
 
 func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
@@ -63,15 +81,26 @@ func (p *pacer) getLink(site exnode.Site) *siteLink {
 // update sets the time, the repair backlog, and the count of user transfers at each online site.
 func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exnode.Site]int) {
 	decay := math.Exp(-now.Sub(p.now).Seconds() / windowTime.Seconds())
-	for _, link := range p.sites {
-		link.recentCost = link.recentCost*decay + float64(link.newCost.Swap(0))
+	samples := map[exnode.Site]linkSample{}
+	for site, link := range p.sites {
+		newCost := link.newCost.Swap(0)
+		link.recentCost = link.recentCost*decay + float64(newCost)
+		samples[site] = link.updateSample(now, newCost)
 	}
+	p.samples.Store(&samples)
 	p.now, p.bytesPerSite = now, backlogBytes/int64(max(len(userTransfers), 1))
 	for site, transferCount := range userTransfers {
 		if transferCount > 0 {
 			p.getLink(site).busyUntil = now.Add(busyHoldTime)
 		}
 	}
+}
+
+func (p *pacer) getSamples() map[exnode.Site]linkSample {
+	if samples := p.samples.Load(); samples != nil {
+		return *samples
+	}
+	return nil
 }
 
 func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }

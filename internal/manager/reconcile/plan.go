@@ -75,6 +75,11 @@ func planExtent(extent *extentState) plan {
 		}
 	}
 
+	result.survivors = extent.chooseSurvivors(result.sources)
+	if len(result.sources) == 0 {
+		result.sources = extent.listUnreadableReplicas()
+	}
+
 	health := exnode.AssessHealth(extent.resolved, 0)
 	result.heldSites = listDistinctSites(keptSites, awaitedSites)
 	result.lastingSites = listDistinctSites(extent.listVerifiedLastingSites(), awaitedSites)
@@ -88,7 +93,6 @@ func planExtent(extent *extentState) plan {
 		result.missingCount = 0 // a move is useful only to its own target, which is pinned
 	}
 	result.missingPins = exnode.SubtractSites(policy.PinnedSites, result.heldSites)
-	result.survivors = extent.chooseSurvivors(result.sources)
 	result.surplus = extent.listSurplus(result.survivors)
 
 	switch {
@@ -99,7 +103,7 @@ func planExtent(extent *extentState) plan {
 	case health.Satisfies(policy.MinReplicas):
 		result.priority = priorityPolicy
 	default:
-		result.priority = priority(min(len(health.Sites), int(priorityDisplacement-1)))
+		result.priority = max(priorityLastReplica, priority(min(len(health.Sites), int(priorityDisplacement-1))))
 	}
 	return result
 }
@@ -108,6 +112,17 @@ func listDistinctSites(lists ...[]exnode.Site) []exnode.Site {
 	sites := slices.Concat(lists...)
 	slices.Sort(sites)
 	return slices.Compact(sites)
+}
+
+// listUnreadableReplicas returns the reachable replicas whose last read failed. The error may have
+// been transient, and the target of a copy verifies every block, so they are the sources of last resort.
+func (e *extentState) listUnreadableReplicas() (indexes []int) {
+	for index, replica := range e.resolved {
+		if replica.State == exnode.StateUnknown && e.Replicas[index].State == exnode.StateUnknown {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // listVerifiedLastingSites returns the sites with a verified replica that is not being drained.

@@ -20,8 +20,8 @@ import (
 // space, the leader frees every unlisted allocation whose tag proves that it cannot be listed later:
 //
 //   - An upload's allocation, if its epoch has ended. Only a command with that epoch can list it.
-//   - A copy whose lease is longer than the one that it was made with. A copy is extended only after
-//     it was listed, and a delisted key is never listed again.
+//   - A copy whose lease is longer than the one that it was made with. A delisted key is never
+//     listed again. Renewal may also extend a copy before it is listed, so the copies of running batches stay.
 //
 // Allocations without such a tag may belong to a direct user of the depot, and stay.
 
@@ -84,6 +84,7 @@ func (r *Reconciler) reclaimUnlisted(ctx context.Context, depot catalog.Depot) e
 	if err != nil {
 		return err
 	}
+	ids = r.subtractRunningCopies(depot.ID, ids)
 	// The view is linearizable and follows the listing, so it has the command that listed each extended copy.
 	view, err := r.config.Catalog.OpenView(ctx)
 	if err != nil {
@@ -99,6 +100,19 @@ func (r *Reconciler) reclaimUnlisted(ctx context.Context, depot catalog.Depot) e
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	return r.config.Depots.FreeAllocations(ctx, depot.Depot, ids)
+}
+
+// subtractRunningCopies removes from ids the copies to depot that a batch may still list.
+func (r *Reconciler) subtractRunningCopies(depot exnode.DepotID, ids []exnode.AllocationID) []exnode.AllocationID {
+	isRunning := map[exnode.AllocationID]bool{}
+	for key := range r.runningBatches.Range {
+		if batch := key.(*copyBatch); batch.target.ID == depot {
+			for _, item := range batch.items {
+				isRunning[item.targetKey.AllocationID()] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id exnode.AllocationID) bool { return isRunning[id] })
 }
 
 // listAllocations returns the IDs of the allocations on depot for which isSelected is true.

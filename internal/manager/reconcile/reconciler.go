@@ -49,6 +49,8 @@ type Config struct {
 // Reconciler is one manager's reconciler.
 type Reconciler struct {
 	config Config
+	// runningBatches is the set of each *copyBatch, from before its transfer until after its proposal.
+	runningBatches sync.Map
 
 	queueLength       atomic.Int64
 	copiedBytes       prometheus.Counter

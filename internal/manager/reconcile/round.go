@@ -107,11 +107,17 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	for range work.missingCount {
 		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
 	}
-	if result == attemptImpossible && work.isEssential {
+	if result == attemptImpossible && work.isEssential || len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
 		// Reaching k matters more than an exclusion.
 		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites), true)
 	}
 	return result
+}
+
+// waitsForOverloadedSites reports whether an extent below k has space only at sites that are overloaded or excluded.
+func (r *round) waitsForOverloadedSites(extent *extentState, work plan) bool {
+	avoided := slices.Concat(r.snapshot.overloadedSites, extent.content.Policy.ExcludedSites)
+	return work.isBelowK() && !r.snapshot.space.hasSpace(exnode.SubtractSites(work.targetSites, avoided), extent.Length)
 }
 
 // chooseRereadSurvivors returns the k survivors that are most likely to answer. The catalog

@@ -32,6 +32,8 @@ type snapshot struct {
 	space      *spaceMap
 	// silentSites count as if a request to each of their depots had just failed. Only the leader sets them.
 	silentSites []exnode.Site
+	// overloadedSites are those of the last scans; see [linkBudget]. Only the leader sets them.
+	overloadedSites []exnode.Site
 }
 
 func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -43,8 +44,11 @@ type scanResult struct {
 	foundWork        bool // that can start
 	hasEssentialWork bool // that can start, or that waits for space
 	hasBlockedWork   bool
-	shortages        []shortage
-	repairBytes      int64
+	// hasSavedExtentBelowK leaves out pending files, whose uploads replace missing replicas themselves.
+	hasSavedExtentBelowK bool
+	shortages            []shortage
+	overloadedSites      []exnode.Site
+	repairBytes          int64
 }
 
 // runScanner repeats a scan whenever its result may have changed, until ctx ends.
@@ -80,11 +84,15 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
 	var tasks []task
 	var settled []*pb.ExtentReference
-	shortages := shortageSet{}
+	shortages, budget := shortageSet{}, newLinkBudget(d.pacer.getSamples(), view.Settings().RepairWindow)
 	err := scanFuncs[scanner](current, func(extent *extentState) error {
 		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
 		result.recordPlan(work, extent.Length)
+		result.hasSavedExtentBelowK = result.hasSavedExtentBelowK || work.isBelowK() && !extent.content.IsPending()
 		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
+			if work.isBelowK() {
+				work.targetSites = budget.selectSites(current.space, work.targetSites, extent.Length)
+			}
 			shortages.addCopies(current.space, work, extent)
 		}
 		if work.needsWork() {
@@ -99,7 +107,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		return ctx.Err()
 	})
 	submit(tasks, result.repairBytes, true)
-	result.shortages = shortages.listShortages(current.space)
+	result.shortages, result.overloadedSites = shortages.listShortages(current.space), budget.overloadedSites
 	if err == nil && len(settled) > 0 {
 		result.foundWork = true
 		err = d.reassessExtents(ctx, settled)

@@ -103,6 +103,15 @@ func (t *shortageTable) publishResult(scanner int, result scanResult) {
 	t.isRepairShort.Store(slices.ContainsFunc(t.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
 }
 
+func (t *shortageTable) listOverloadedSites() (sites []exnode.Site) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, result := range t.results {
+		sites = append(sites, result.overloadedSites...)
+	}
+	return sites
+}
+
 // readResults omits the shortages of a scan that preceded the return of one of sites. The replicas
 // there may have ended them, and its free space would attract needless moves. Another scan follows.
 func (t *shortageTable) readResults(sites []exnode.Site) (results []scanResult, hasEssentialWork bool, version int) {

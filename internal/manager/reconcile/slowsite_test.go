@@ -2,7 +2,12 @@ package reconcile
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -22,4 +27,60 @@ func TestRepairDoesNotWaitForTheLinkOfAPinnedSite(t *testing.T) {
 		f.runRoundToCompletion(d)
 		return f.Catalog.GetView().GetDepotUsage(4).Replicas == 4
 	})
+}
+
+// newDispatcherWithBusyLink returns a dispatcher whose window at site-04 has been full for a minute, in which the site received receivedBytes.
+func (f *fixture) newDispatcherWithBusyLink(receivedBytes int64) *dispatcher {
+	d := newDispatcher(f.reconciler)
+	link := d.pacer.getLink("site-04")
+	link.queuedCost.Add(1 << 40)
+	d.pacer.update(time.Now().Add(-time.Minute), 0, nil)
+	link.recordReceived(receivedBytes)
+	d.pacer.update(time.Now(), 0, nil)
+	return d
+}
+
+// markReplicas records a state for the replicas of /file on depot.
+func (f *fixture) markReplicas(depot catalog.DepotNumber, state pb.ReplicaState) {
+	command := &pb.MarkReplicasCommand{}
+	for _, extent := range f.ListExtents("/file") {
+		key := extent.Replicas[(&extentState{Extent: extent}).findReplicaOn(depot)].Key
+		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{Replica: extent.EncodeReplicaReference(depot, key), State: state})
+	}
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
+}
+
+func TestTrashIsPurgedIfTheFreeSpaceCannotBeReachedInTime(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SetRepairWindow(2 * time.Minute)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.addTrash("/at-slow-site", 4)
+	f.addTrash("/at-fast-site", 5)
+	f.fillDepot(5, 0)
+	f.SendHeartbeat(5)
+	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.StopDepot(1)
+	listTrashAfterPass := func(extentsPerMinute int64) []string {
+		d := f.newDispatcherWithBusyLink(extentsPerMinute * audittest.ExtentLength)
+		f.planRound(d)
+		return f.runPurger(&trashPurger{Reconciler: f.reconciler}, d.shortages.results[unsettledScanner])
+	}
+
+	require.Len(t, listTrashAfterPass(40), 2)
+	require.Equal(t, []string{"/at-slow-site"}, listTrashAfterPass(2))
+}
+
+func TestRepairUsesAnExcludedSiteIfTheOthersAreTooSlow(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SetRepairWindow(2 * time.Minute)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.changePolicy("/file", &pb.PolicyChange{Trim: true, Sites: []string{"site-05"}})
+	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.StopDepot(1)
+
+	require.Empty(t, f.planRound(f.newDispatcherWithBusyLink(40*audittest.ExtentLength)).copies)
+
+	copies := f.planRound(f.newDispatcherWithBusyLink(2 * audittest.ExtentLength)).copies
+	require.Len(t, copies, 1)
+	require.EqualValues(t, "site-05", copies[0].target.Site)
 }

@@ -60,7 +60,7 @@ type Delay struct{ ExtentCount, ByteCount int64 }
 // getDelayReason takes the plan of an extent below k.
 func getDelayReason(work plan) (reason DelayReason, isDelayed bool) {
 	switch {
-	case len(work.sources) == 0:
+	case len(work.survivors) == 0:
 		return DelayNoSource, true
 	case !work.isEssential:
 		return DelayAwaitingDepot, true

@@ -47,7 +47,9 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	}
 	var needs []spaceNeed
 	for _, result := range results {
-		needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
+		if result.hasSavedExtentBelowK || !slices.ContainsFunc(current.listAwaitedSpace(), isRestarting) {
+			needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
+		}
 	}
 	uploadNeeds, err := current.listUploadNeeds(p.sumPendingBytes(current.space))
 	if err != nil {
@@ -163,7 +165,11 @@ func listCopyNeeds(shortages []shortage, pending siteBytes) (needs []spaceNeed) 
 // listUploadNeeds returns the needs of the open uploads. Some may be met already.
 func (s *snapshot) listUploadNeeds(pending siteBytes) (needs []spaceNeed, _ error) {
 	pool, err := s.view.ReadPoolWithTrash(s.resolver.EstimateSpace(s.view))
-	s.creditBytesInFlight(pool)
+	isBlocked := hasBlockedUpload(pool)
+	if !isBlocked { // unlisted bytes may also be orphans
+		s.creditBytesInFlight(pool)
+	}
+	pool.Sites = s.addAwaitedSpace(pool.Sites, isBlocked)
 	for _, site := range pool.Sites {
 		if pinnedBytes := pool.Reserved.Pins[site.Site]; pinnedBytes > 0 {
 			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending, true))
@@ -178,16 +184,20 @@ func (s *snapshot) listUploadNeeds(pending siteBytes) (needs []spaceNeed, _ erro
 	}}), err
 }
 
-// creditBytesInFlight counts as free what uploads have stored but not registered, since their reservations still
-// include it. Unlisted bytes may also be orphans, so it credits nothing once too few sites can take an extent.
-func (s *snapshot) creditBytesInFlight(pool admission.Pool) {
+// hasBlockedUpload reports whether too few sites can take an extent of some open upload.
+func hasBlockedUpload(pool admission.Pool) bool {
 	isFull := func(site admission.SiteSpace) bool { return site.FreeBytes < site.SlackBytes || site.FreeBytes == 0 }
 	openSiteCount := len(slices.DeleteFunc(slices.Clone(pool.Sites), isFull))
 	for class := range pool.Reserved.Classes {
 		if openSiteCount < class.MinReplicas {
-			return
+			return true
 		}
 	}
+	return false
+}
+
+// creditBytesInFlight counts as free what uploads have stored but not registered, since their reservations still include it.
+func (s *snapshot) creditBytesInFlight(pool admission.Pool) {
 	for index, site := range pool.Sites {
 		var unlistedBytes int64
 		for _, depot := range s.space.depots[site.Site] {

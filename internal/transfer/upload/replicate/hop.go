@@ -10,6 +10,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -137,6 +138,7 @@ func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
 			if items[index].Sources = s.listSources(b, extent); len(items[index].Sources) == 0 {
 				items[index].Sources = extent.Sources
 			}
+			items[index].Sources = items[index].Sources[:min(len(items[index].Sources), wire.MaxChainLength)] // a depot refuses more
 		}
 	}
 	return items

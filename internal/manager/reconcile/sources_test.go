@@ -1,0 +1,34 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestLastReplicaIsCopiedAfterATransientReadError(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.StopDepot(2)
+	f.StopDepot(3)
+	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_UNKNOWN)
+	require.EqualValues(t, 1, f.surveyDamage().Delays[DelayNoSource].ExtentCount)
+	require.Len(t, f.planRound(newDispatcher(f.reconciler)).copies, 1)
+
+	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))
+
+	f.requireGoodCopies("/file", 3)
+}
+
+func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
+	current, extent := &round{dispatcher: newDispatcher(nil)}, &extentState{resolved: make([]exnode.Replica, wire.MaxChainLength+1)}
+	var indexes []int
+	for index := range extent.resolved {
+		indexes = append(indexes, index)
+	}
+	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}), wire.MaxChainLength)
+}
