@@ -46,7 +46,7 @@ func testCrashedOutputNeedsItsSource(t *testing.T, user harness.User) {
 	runPut(user, next.source, next.remotePath)
 	next.requireExitCodes(expected)
 	require.NoError(t, os.Mkdir(next.source+"/chk2", 0o755))
-	next.endWatch(next.startWatch())
+	next.endUnfinishedWatch(next.startWatch())
 	next.requireExitCodes(expected)
 
 	crashed.endWatch(crashed.startWatch())
@@ -61,7 +61,7 @@ func testDeletionOfCrashedOutputLeavesItUnfinished(t *testing.T, user harness.Us
 	run.waitForScan()
 	require.NoError(t, os.RemoveAll(run.source+"/chk1"))
 	run.waitForScan()
-	run.endWatch(watch)
+	run.endUnfinishedWatch(watch)
 	run.runGet("chk1").RequireExitCode(6)
 }
 
@@ -76,13 +76,13 @@ func testSlowlyDeletedOutputStaysUnfinished(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "the declarations are withdrawn", func() bool { return user.Run("stat", run.remotePath+"/marker1").ExitCode == 3 })
 	require.NoError(t, os.RemoveAll(run.source+"/plt1"))
 	run.waitForScan()
-	run.endWatch(watch)
+	run.endUnfinishedWatch(watch)
 	run.runGet("plt1").RequireExitCode(6)
 }
 
 func testRenameReplacesOutputOfEarlierJob(t *testing.T, user harness.User) {
 	first, second := newWatchedRun(t, user, "/rewritten"), newWatchedRun(t, user, "/rewritten")
-	for _, name := range []string{"chk5/stale", "chk5/new", "plt5/stale"} {
+	for _, name := range []string{"chk5/stale", "chk5/new", "plt5/stale", "plt5/new"} {
 		first.writeFile(name, "first job")
 	}
 	runPut(user, first.source, first.remotePath)
@@ -178,7 +178,7 @@ func testRemovalOfAbandonedOutputFinishesRun(t *testing.T, user harness.User) {
 	watch := killed.startWatch()
 	killed.writeAndWait("chk1/half")
 	killCommand(t, watch)
-	next.endWatch(next.startWatch())
+	next.endUnfinishedWatch(next.startWatch())
 	user.MustRun("rm", "-r", "/abandoned/chk1")
 	next.runGet("").RequireExitCode(0)
 }
@@ -300,8 +300,11 @@ func testMergedOutputIsReported(t *testing.T, user harness.User) {
 	runPut(user, first.source, first.remotePath)
 	watch := second.startWatch()
 	second.writeAndWait("plt1/new")
-	require.NoError(t, os.WriteFile(second.untilFile, nil, 0o644))
-	require.Contains(t, watch.Wait().RequireExitCode(0).Stderr, "/merged-output/plt1 keeps earlier files")
+	require.Contains(t, second.endUnfinishedWatch(watch), `["/merged-output/plt1/stale"]`)
+	second.runGet("plt1").RequireExitCode(6)
+	user.MustRun("rm", "/merged-output/plt1/stale")
+	user.MustRun("uploads", "abort", "/merged-output")
+	second.runGet("").RequireExitCode(0)
 }
 
 func testFailureOfOneHostOutlastsTheOther(t *testing.T, user harness.User) {
@@ -367,7 +370,7 @@ func testLeftoverDoesNotReplaceCheckpoint(t *testing.T, user harness.User) {
 func testRenameReplacesHalfOutputOfDeadJob(t *testing.T, user harness.User) {
 	dead, next := newWatchedRun(t, user, "/dead-half"), newWatchedRun(t, user, "/dead-half")
 	watch := dead.startWatch()
-	dead.writeAndWait("plt1/stale")
+	dead.writeAndWait("plt1/stale", "plt1/new")
 	killCommand(t, watch)
 	watch = next.startWatch()
 	next.writeAndWait("plt1.temp/new")
@@ -380,14 +383,14 @@ func testRenameReplacesHalfOutputOfDeadJob(t *testing.T, user harness.User) {
 // The first version goes to the trash. The second is an only copy, and gets a numbered name.
 func testFollowerKeepsThreeVersionsApart(t *testing.T, user harness.User) {
 	run, destination := newWatchedRun(t, user, "/three-versions"), t.TempDir()
-	run.writeFile("plt1/first", "first")
+	run.writeVersion("plt1", "Header first", "first")
 	runPut(user, run.source, run.remotePath, "--partial")
 	follower := user.Command("get", "--follow", "--timeout", "1h", run.remotePath, destination).Start()
 	waitForFile(t, destination+"/plt1/first")
 	for _, name := range []string{"second", "third"} {
 		run = newWatchedRun(t, user, run.remotePath)
 		watch := run.startWatch("--remove-source", "--keep-last", "0")
-		run.writeAndWait("plt1.temp/" + name)
+		run.writeAndWait("plt1.temp/Header", "plt1.temp/"+name)
 		waitForFile(t, destination+"/plt1.temp/"+name)
 		run.renameEntry("plt1.temp", "plt1")
 		run.waitUntilRemoved("plt1/" + name)

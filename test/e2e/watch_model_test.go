@@ -232,10 +232,12 @@ func (m *runModel) rewriteOutputInNextJob() {
 	delete(m.deleted, rewrittenOutput)
 	m.waitForScans()
 	name := fmt.Sprint("/data", m.random.Uint32())
+	m.writeFile(rewrittenOutput+".temp/Header", name) // without a common name, the earlier version may be another host's part
+	m.waitUntilSaved(rewrittenOutput+".temp/Header", []byte(name))
 	m.writeFile(rewrittenOutput+".temp"+name, name)
 	m.waitUntilSaved(rewrittenOutput+".temp"+name, []byte(name))
 	m.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
-	m.written[rewrittenOutput+name] = name
+	m.written[rewrittenOutput+name], m.written[rewrittenOutput+"/Header"] = name, name
 	m.waitUntilSaved(rewrittenOutput+name, []byte(name))
 	harness.WaitUntil(m.t, rewrittenOutput+" is finished", func() bool { return m.runGet(rewrittenOutput).ExitCode == 0 })
 	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))
@@ -349,10 +351,17 @@ func (m *runModel) checkOutput(output string, expected map[string]string) {
 }
 
 func (m *runModel) finishRun() {
-	m.startJob()
+	if m.startJob(); len(m.hosts) > 1 {
+		m.hosts[1].waitForScan() // a watch fails for the unfinished part of a host that has not started
+	}
 	m.completeOutput()
 	for index, host := range m.hosts {
-		if host.endWatch(m.watches[index]); m.flags != nil {
+		require.NoError(m.t, os.WriteFile(host.untilFile, nil, 0o644))
+		result, expectedExitCode := m.watches[index].Wait(), 0
+		if index == len(m.hosts)-1 && m.runGet("").ExitCode != 0 {
+			expectedExitCode = 6
+		}
+		if result.RequireExitCode(expectedExitCode); m.flags != nil {
 			host.requireLocalNames()
 		}
 	}

@@ -163,7 +163,7 @@ func testEmptyScratchLeavesOutputUnfinished(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/empty-scratch")
 	run.killPartway("plt1", run.startWatch)
 	require.NoError(t, os.RemoveAll(run.source+"/plt1"))
-	run.endWatch(run.startWatch())
+	run.endUnfinishedWatch(run.startWatch())
 	run.runGet("plt1").RequireExitCode(6)
 	run.runGet("").RequireExitCode(6)
 	user.MustRun("rm", "-r", run.remotePath+"/plt1")
@@ -245,7 +245,7 @@ func testKilledJobIsContinuedElsewhere(t *testing.T, user harness.User) {
 	killCommand(t, watch)
 	first.writeFile("chk1/undeclared", "written after the kill")
 	require.NoError(t, os.Mkdir(second.source+"/chk1", 0o755))
-	second.endWatch(second.startWatch("--exclude", "*.tmp"))
+	second.endUnfinishedWatch(second.startWatch("--exclude", "*.tmp"))
 	second.runGet("chk1").RequireExitCode(6)
 	second.runGet("chk2").RequireExitCode(0)
 
@@ -285,7 +285,7 @@ func testDeletedOutputStaysUnfinished(t *testing.T, user harness.User) {
 	for _, name := range []string{"deleted1", "emptied1/saved", "emptied1/unsaved", "finished1/unsaved", "temporary1/unsaved", "whole1"} {
 		require.NoError(t, os.RemoveAll(run.source+"/"+name))
 	}
-	run.endWatch(watch)
+	run.endUnfinishedWatch(watch)
 	for output, expected := range map[string]int{"deleted1": 6, "emptied1": 6, "finished1": 6, "temporary1": 0, "whole1": 0, "": 6} {
 		run.runGet(output).RequireExitCode(expected)
 	}

@@ -107,8 +107,8 @@ func (o *operation) run(saveFiles func() error) (Result, error) {
 	if outcome == session.Completed && o.leavesRootOpen {
 		outcome = session.Dropped
 	}
-	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed && o.wasUnfinished {
-		_ = o.reportUnfinished() // the files are saved, and readers see the marks in any case
+	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed {
+		fatalErr = o.reportUnfinished()
 	}
 	o.reportModes()
 	o.totals.TransferredBytes, o.totals.RepeatedBytes = o.session.GetSentBytes()

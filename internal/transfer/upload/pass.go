@@ -107,6 +107,9 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 		}
 		return
 	}
+	if p.watch != nil {
+		p.watch.recordComparedDirectory(t)
+	}
 	source, _ := p.newSourceFile(t) // only a symbolic link can fail
 	d.addDirectory(t.RelativePath, source, isWalked)
 }
@@ -150,6 +153,9 @@ func (p *pass) planTree() error {
 	var walkErrs []error
 	hasFiles := len(p.removals.files) > 0
 	for t, err := range p.compareEntries(p.walkTree(&walkErrs), p.takeRereadBytes) {
+		if err == nil && p.watch != nil {
+			err = p.watch.checkRewrite(t)
+		}
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,8 @@ type put struct {
 	formerPaths map[string]string
 	// leftovers has the unfinished remote directories that had a temporary name at the start. A job may write them again.
 	leftovers map[string]*leftover
+	// unaccounted has the relative paths of the remote files that this Put has declared as such; see unaccounted.go.
+	unaccounted map[string]bool
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
 }
@@ -91,7 +93,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 
 // hasEndedBelowRoot reports whether err is the end of the upload by a removal, move or abort that has left its root, with its mark.
 func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
-	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted {
+	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted || errors.Is(err, errStillUnfinished) {
 		return false
 	} else if errors.Is(err, errDisplaced) {
 		return true
@@ -112,7 +114,11 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if err != nil {
 		return nil, err
 	}
-	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{}, leftovers: map[string]*leftover{}}, localsource.OpenTree
+	state := &put{
+		marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{},
+		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{},
+	}
+	openTree := localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
 	}
@@ -158,7 +164,7 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 		return p.reportPlan()
 	}
 	p.leavesRootOpen, p.startVersion = p.options.Partial, cmp.Or(p.startVersion, p.session.GetOpenVersion())
-	return p.run(func() error {
+	result, err := p.run(func() error {
 		if err := p.resumePendingFiles(); err != nil {
 			return err
 		}
@@ -172,6 +178,12 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 		}
 		return p.watch.checkOtherHosts()
 	})
+	if description := p.describeUnaccounted(func(string) bool { return true }); description != "" && errors.Is(err, errStillUnfinished) {
+		err = fmt.Errorf("%s\n%w", description, err)
+	} else if err == nil && p.watch != nil && p.leavesRootOpen {
+		p.watch.reportUnaccounted(func(string) bool { return true })
+	}
+	return result, err
 }
 
 // openRoot sets the root, and opens the session unless this is a dry run. Most roots are new and have no symbolic

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -34,6 +33,8 @@ func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error
 		return nil
 	}
 	p.vanished.applyRename(rename)
+	delete(p.unaccounted, rename.OldPath)
+	renameDescendants(p.unaccounted, rename)
 	return p.session.Err()
 }
 
@@ -46,16 +47,17 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) e
 	if err == nil && remotes[0].Type != "" && (remotes[2].Type == "" || output != "" && !exnode.IsWithin(rename.OldPath, output)) {
 		err = p.openAncestors(rename.NewPath)
 	}
+	if err == nil && p.watch != nil && remotes[0].Type != "" && (remotes[1].Type != "" || !exnode.IsWithin(rename.OldPath, output)) {
+		err = p.watch.prepareOutputWrite(rename.NewPath, remotes[1].Type != "")
+	}
 	if err != nil {
 		return err
 	}
 	remote := remotes[0]
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
-	case remote.Type == exnode.TypeDirectory && mustMerge:
-		return p.session.Rename(p.ctx, remote.Path, p.getRemotePath(rename.NewPath), true)
 	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
-		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].Tree)
+		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].File, mustMerge)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
 	case !isFile || err == nil && entry.GetIdentity() == saved && (remotes[1].Type != exnode.TypeFile || hasSameReplicas(remote.Policy, remotes[1].Policy)):
@@ -90,32 +92,6 @@ func (p *pipeline) openAncestors(relativePath string) error {
 func hasSameReplicas(renamed, replaced exnode.Policy) bool {
 	return renamed.MinReplicas == replaced.MinReplicas && renamed.TargetReplicas == replaced.TargetReplicas &&
 		slices.Equal(renamed.PinnedSites, replaced.PinnedSites) && slices.Equal(renamed.ExcludedSites, replaced.ExcludedSites)
-}
-
-// renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
-// files from elsewhere, and is being saved or has changed since source or the start of this Put. source may be absent.
-func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing exnode.Tree) (err error) {
-	isShared, isInUse := false, slices.ContainsFunc(existing.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
-	if isInUse {
-		listed, err := p.listSettledUploads(p.getRemotePath(rename.NewPath))
-		if err != nil {
-			return err
-		}
-		isInUse = slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE })
-	}
-	if isInUse || existing.Version > p.startVersion || source.Type != "" && existing.Version > source.Tree.Version {
-		if isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
-			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
-		}); err != nil {
-			return err
-		}
-	}
-	if source.Type != "" {
-		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), isShared)
-	} else if hasStaleFiles, err := p.hasForeignFiles(rename.NewPath, p.hasLocalFile); err != nil || isShared || !hasStaleFiles {
-		return cmp.Or[error](err, connect.NewError(connect.CodeNotFound, nil))
-	}
-	return p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
 }
 
 // replaceWithEmptyDirectory displaces a remote directory as a rename does, by an open one that it creates at temporaryPath with the attributes of entry.

@@ -2,8 +2,12 @@ package upload
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -14,9 +18,9 @@ const (
 	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted, even if an election delays that.
 	maxInterruptionWait = time.Minute
 	uploadPollInterval  = 250 * time.Millisecond
-	// maxRequestDelay covers the interval of heartbeats, and a killed job's request that arrives after the next job has started.
-	maxRequestDelay = 5 * time.Second
 )
+
+var errStillUnfinished = errors.New("is still unfinished")
 
 // listSettledUploads lists the uploads at and below remotePath, once each other one at the root has sent
 // a request or counts as interrupted. One that was killed a moment ago would still be listed as active.
@@ -54,8 +58,21 @@ func getLastRequestTime(upload *pb.UploadInfo) int64 {
 	return upload.GetAgeNanos() - upload.GetIdleNanos()
 }
 
-// reportUnfinished says why a root is still unfinished, if it is, although the operation has saved all that it had.
+// reportUnfinished follows the completion of the upload. A watch answers for its whole run, and so fails if that is still unfinished.
 func (o *operation) reportUnfinished() error {
+	if o.options.Watch != nil {
+		return o.checkFinished()
+	} else if !o.wasUnfinished {
+		return nil
+	}
+	if err := o.checkFinished(); errors.Is(err, errStillUnfinished) { // after another error, readers see the marks in any case
+		o.sendNotice(errors.Unwrap(err).Error())
+	}
+	return nil
+}
+
+// checkFinished fails with errStillUnfinished if the root has marks, although the operation has saved all that it had.
+func (o *operation) checkFinished() error {
 	if root, err := o.reader.Stat(o.ctx, o.root, false); err != nil || len(root.Tree.Unfinished) == 0 {
 		return err
 	}
@@ -63,13 +80,15 @@ func (o *operation) reportUnfinished() error {
 	root, err := o.reader.Stat(o.ctx, o.root, false)
 	if err = cmp.Or(listErr, err); err != nil || len(root.Tree.Unfinished) == 0 {
 		return err
+	} else if index := slices.IndexFunc(listed.GetUploads(), o.isOtherActiveUpload); index >= 0 && o.options.Watch != nil {
+		o.sendNotice(fmt.Sprintf("%s %v: upload %d by %s is running", o.root, errStillUnfinished, listed.GetUploads()[index].GetId(), listed.GetUploads()[index].GetOwner()))
+		return nil
 	}
 	reason := fmt.Sprintf("more is to come from %s", root.Tree.Unfinished[0])
 	if missing := listed.GetMissingPaths(); len(missing) > 0 {
-		reason = fmt.Sprintf("entries that another upload has declared are missing, such as %q", missing)
+		reason = fmt.Sprintf("entries that an upload has declared are missing, such as %q", missing)
 	}
-	o.sendNotice(fmt.Sprintf("%s is still unfinished: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, reason, o.root))
-	return nil
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("%s %w: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, errStillUnfinished, reason, o.root))
 }
 
 // recordEarlierUploads does nothing after the first session.
@@ -92,7 +111,7 @@ func (w *watch) checkOtherHosts() error {
 	listed, err := w.listSettledUploads(w.root)
 	for _, upload := range listed.GetUploads() {
 		lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
-		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime+int64(maxRequestDelay)) {
+		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime) {
 			w.leavesRootOpen = true
 			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
 		}

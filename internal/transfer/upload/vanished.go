@@ -39,10 +39,37 @@ type openOutput struct {
 	// hasLostFile means that a file has vanished unsaved. That was a temporary one only if the others stay.
 	hasLostFile bool
 	// isInherited means that an earlier job has left the output unfinished.
-	isInherited bool
-	// wasFinished means that the catalog had a finished output of this name.
-	wasFinished    bool
+	isInherited    bool
 	lastDeletionAt time.Time
+	// These are the last times at which a scan has found a file written, an unsaved one deleted, and a saved one deleted.
+	lastWriteAt, lastLossAt, lastSavedDeletionAt time.Time
+	// retainedPaths has the vanished files whose siblings names stay until the next write.
+	retainedPaths []string
+}
+
+// isBeingDeleted reports whether both unsaved and saved files have vanished since the last write, so that the former may not have been temporary.
+func (o *openOutput) isBeingDeleted() bool {
+	return o != nil && o.lastLossAt.After(o.lastWriteAt) && o.lastSavedDeletionAt.After(o.lastWriteAt)
+}
+
+// recordDeletion takes a file of an output whose name is not temporary.
+func (o *openOutput) recordDeletion(noticedAt time.Time, isUnsaved bool) {
+	lastAt := &o.lastSavedDeletionAt
+	if isUnsaved {
+		o.hasLostFile, lastAt = true, &o.lastLossAt
+	}
+	if noticedAt.After(*lastAt) {
+		*lastAt = noticedAt
+	}
+}
+
+// recordOutputWrite takes an output that has a new or changed file, and so is not being deleted.
+func (p *put) recordOutputWrite(directory string) {
+	output := p.getOpenOutput(directory)
+	for _, relativePath := range output.retainedPaths {
+		p.vanished[relativePath] = vanishedFile{isRenamed: true}
+	}
+	output.lastWriteAt, output.retainedPaths = time.Now(), nil
 }
 
 func (p *put) getOpenOutput(directory string) *openOutput {
@@ -58,10 +85,15 @@ func (v vanishedFiles) applyRename(rename localsource.Rename) {
 		v[rename.OldPath] = vanishedFile{isRenamed: true}
 		return
 	}
-	for relativePath, entry := range v {
+	renameDescendants(v, rename)
+}
+
+// renameDescendants moves the values below the old path of a directory to its new one.
+func renameDescendants[Value any](byRelativePath map[string]Value, rename localsource.Rename) {
+	for relativePath, value := range byRelativePath {
 		if name, isBelow := strings.CutPrefix(relativePath, rename.OldPath+"/"); isBelow {
-			delete(v, relativePath)
-			v[rename.NewPath+"/"+name] = entry
+			delete(byRelativePath, relativePath)
+			byRelativePath[rename.NewPath+"/"+name] = value
 		}
 	}
 }
@@ -84,10 +116,7 @@ func (p *pipeline) withdrawVanished(cutoff time.Time) error {
 			p.sendNotice(fmt.Sprintf("%s is incomplete: its source was deleted before all of it was saved", p.getRemotePath(directory)))
 			continue
 		}
-		for _, relativePath := range relativePaths {
-			directoryPath, name := path.Split(relativePath)
-			d.withdrawFile(relativePath, p.hasLocalFile(directoryPath+getFinalName(name)))
-		}
+		p.withdrawFiles(d, p.openOutputs[directory], relativePaths)
 	}
 	for _, relativePath := range p.vanishedDirectories {
 		d.getDirectory(relativePath)
@@ -106,6 +135,17 @@ func (p *pipeline) withdrawVanished(cutoff time.Time) error {
 	return nil
 }
 
+// withdrawFiles takes the vanished files of one directory. output is nil if that is deleted.
+func (p *pipeline) withdrawFiles(d *declarations, output *openOutput, relativePaths []string) {
+	if output.isBeingDeleted() {
+		output.retainedPaths = append(output.retainedPaths, relativePaths...)
+	}
+	for _, relativePath := range relativePaths {
+		directoryPath, name := path.Split(relativePath)
+		d.withdrawFile(relativePath, output.isBeingDeleted() || p.unaccounted[relativePath] || p.hasLocalFile(directoryPath+getFinalName(name)))
+	}
+}
+
 // isPartlySaved reports whether the catalog has a part of directory, but lacks one of its files that was not temporary.
 func (p *pipeline) isPartlySaved(directory string, vanishedPaths []string) (bool, error) {
 	isDeleted, isFinished := p.isSourceDeleted(directory), p.watch != nil && p.watch.outputs.IsFinished(directory)
@@ -120,9 +160,10 @@ func (p *pipeline) isPartlySaved(directory string, vanishedPaths []string) (bool
 		for index, relativePath := range page {
 			entry := p.vanished[relativePath]
 			saved, hasIdentity := fingerprint.GetIdentity(remotes[index].SourceFingerprint)
-			if !entry.isRenamed && (remotes[index].Type == "" || hasIdentity && saved != entry.identity) {
-				isPartial = isPartial || isDeleted || isFinished && entry.wasFinished
-				output.hasLostFile = output.hasLostFile || isOutput && !temporarySuffixPattern.MatchString(path.Base(relativePath))
+			isUnsaved := !entry.isRenamed && (remotes[index].Type == "" || hasIdentity && saved != entry.identity)
+			isPartial = isPartial || isUnsaved && (isDeleted || isFinished && entry.wasFinished)
+			if isOutput && !entry.isRenamed && !temporarySuffixPattern.MatchString(path.Base(relativePath)) {
+				output.recordDeletion(entry.noticedAt, isUnsaved)
 			}
 		}
 	}

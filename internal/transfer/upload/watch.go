@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +70,7 @@ type watch struct {
 	finished map[string]bool
 	// formerFiles has every path in a subdirectory that a file has left.
 	formerFiles map[string]bool
+	rewrites    map[string]rewriteState // by output
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
 	removing map[string]bool
 	// These are the changes that the catalog has not been told of.
@@ -88,7 +90,7 @@ type watch struct {
 }
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
-	w := &watch{untilFile: untilFile(options.Watch.UntilFile), formerFiles: map[string]bool{}, undeclared: map[string]bool{}}
+	w := &watch{untilFile: untilFile(options.Watch.UntilFile), formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
@@ -115,9 +117,7 @@ func (w *watch) followRun(p *pipeline) error {
 		return err
 	}
 	// "echo $? > FILE" creates the file before it writes the status.
-	err = cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
-	w.reportMergedOutputs(func(string) bool { return true })
-	return err
+	return cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
 }
 
 func (w *watch) followUntilEnd() error {
@@ -222,6 +222,7 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 	directoryOutput := outputs.FindDirectoryOutput(localsource.GetParent(entry.RelativePath))
 	if directoryOutput != "" && w.marked[directoryOutput] {
 		w.undeclared[entry.RelativePath] = true
+		w.recordOutputWrite(directoryOutput)
 	}
 	if directoryOutput == "" && !w.options.RemoveSource {
 		return // nothing depends on whether the file is finished
@@ -248,6 +249,9 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	parentPath := localsource.GetParent(relativePath)
 	if parentPath != "" {
 		w.formerFiles[relativePath] = true
+	}
+	if output := outputs.FindDirectoryOutput(parentPath); output != "" && !temporarySuffixPattern.MatchString(path.Base(relativePath)) {
+		w.rewrites[output] = rewriteState{wasFinished: w.rewrites[output].wasFinished, hasDeletion: true}
 	}
 	if directory := cmp.Or(outputs.FindDirectoryOutput(parentPath), parentPath); w.marked[directory] {
 		w.vanished[relativePath] = vanishedFile{identity: identity, wasFinished: w.finished[directory], noticedAt: time.Now()}

@@ -119,19 +119,17 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 
 // compareBatch compares entries, and adds them to d.
 func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
-	wasFinished := map[string]bool{} // by output
 	for t, err := range w.compareEntries(slices.Values(entries), w.takeRereadBytes) {
+		if err == nil {
+			err = w.checkRewrite(t)
+		}
 		if err != nil {
 			return nil, err
 		}
 		output := outputs.FindDirectoryOutput(t.RelativePath)
-		if output == t.RelativePath && t.IsDir() {
-			wasFinished[output] = t.saved != nil && !t.isMarked
-		}
 		if output != "" && !w.marked[output] && (!t.hasContent() || t.isMarked) {
 			w.undeclared[output] = true
-			state := w.getOpenOutput(output)
-			state.isInherited, state.wasFinished = t.isMarked && w.outputs.IsInherited(output), wasFinished[output]
+			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
 		}
 		w.addTask(d, t, false)
 		tasks = append(tasks, t)

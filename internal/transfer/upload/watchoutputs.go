@@ -103,7 +103,7 @@ func (w *watch) closeFinishedDirectories() error {
 	if err := w.startDeclarations(d)(w.recordDirectory); err != nil {
 		return err
 	}
-	w.reportMergedOutputs(func(output string) bool { return isWhole[output] })
+	w.reportUnaccounted(func(output string) bool { return isWhole[output] })
 	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
 	maps.DeleteFunc(w.openOutputs, func(directory string, _ *openOutput) bool { return isWhole[directory] })
 	return nil
@@ -124,18 +124,6 @@ func (w *watch) listClosableEntries(directory string) []*localsource.Entry {
 		}
 	}
 	return nil
-}
-
-// reportMergedOutputs names the selected outputs that were written into an earlier one, and keep some of its files.
-func (w *watch) reportMergedOutputs(isSelected func(output string) bool) {
-	for output, state := range w.openOutputs {
-		if state.wasFinished && isSelected(output) && !w.options.Watch.ByAge {
-			if hasOthers, err := w.hasForeignFiles(output, w.hasLocalFile); hasOthers && err == nil {
-				w.sendNotice(w.getRemotePath(output) + " keeps earlier files that its source lacks, because it was not seen to be renamed into place")
-			}
-			state.wasFinished = false
-		}
-	}
 }
 
 // mayBeInDeletion reports whether a file has vanished from an output so recently that the others may follow.

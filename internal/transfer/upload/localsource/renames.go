@@ -29,7 +29,7 @@ type RenameFinder struct {
 type goneEntry struct {
 	relativePath string
 	fingerprint.Identity
-	changeTime int64
+	changeTime int64 // zero if it is unknown
 }
 
 // NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
@@ -56,7 +56,7 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 	newPath, inode := entry.RelativePath, entry.version.Inode
 	if entry.IsDir() {
 		f.newDirectories[newPath] = inode
-	} else if gone, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked && readBirthTime(entry.Path) <= gone.changeTime {
+	} else if gone, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked && (gone.changeTime == 0 || readBirthTime(entry.Path) <= gone.changeTime) {
 		oldPath := gone.relativePath
 		for path.Base(oldPath) == path.Base(newPath) && f.mayBeSameDirectory(GetParent(oldPath), GetParent(newPath)) {
 			oldPath, newPath = GetParent(oldPath), GetParent(newPath)

@@ -1,0 +1,96 @@
+package upload
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+)
+
+// This file decides whether a renamed directory replaces the remote one at its new path, or is merged into it.
+
+// renameSavedDirectory takes the remote entries at the old and the new path, of which one may be absent.
+func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source, existing exnode.File, mustMerge bool) (err error) {
+	var existingFiles map[string]listing.Entry
+	if existing.Type == exnode.TypeDirectory {
+		if existingFiles, err = p.listRemoteFiles(rename.NewPath); err != nil {
+			return err
+		} else if mustMerge, err = p.prepareMerge(rename, source, existing, existingFiles, mustMerge); err != nil {
+			return err
+		}
+	}
+	switch {
+	case source.Type != "":
+		if err = p.declareUnrenamedFiles(rename, source); err == nil {
+			err = p.session.Rename(p.ctx, source.Path, p.getRemotePath(rename.NewPath), mustMerge)
+		}
+	case mustMerge || !containsPath(existingFiles, func(relativePath string) bool { return !p.hasLocalFile(relativePath) }):
+		err = connect.NewError(connect.CodeNotFound, nil)
+	default:
+		err = p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
+	}
+	if err == nil && !mustMerge {
+		maps.DeleteFunc(p.unaccounted, func(relativePath string, _ bool) bool { return exnode.IsWithin(relativePath, rename.NewPath) })
+	}
+	return err
+}
+
+// isRenameOfOutput reports whether the files of a renamed directory belong to one version.
+func isRenameOfOutput(rename localsource.Rename) bool {
+	return outputs.FindDirectoryOutput(rename.NewPath) != "" || isRenameIntoPlace(rename)
+}
+
+// declareUnrenamedFiles declares the files that a remote rename moves, although the local one did not. An active upload has declared its own.
+func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnode.File) error {
+	if !isRenameOfOutput(rename) {
+		return nil
+	}
+	isShared := slices.ContainsFunc(source.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool {
+		return mark.State == exnode.UploadActive && mark.Upload != p.session.GetUploadID()
+	})
+	files, err := p.listRemoteFiles(rename.OldPath)
+	return cmp.Or(err, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
+		return p.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):]) || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
+			isShared && p.isFromOtherHost(relativePath, remote, p.startVersion)
+	}))
+}
+
+// prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's
+// part if it has no name in common with this source, or has other files too and is being saved, or gained one since source or this Put began.
+func (p *pipeline) prepareMerge(rename localsource.Rename, source, existing exnode.File, files map[string]listing.Entry, mustMerge bool) (bool, error) {
+	isInUse, err := p.isBeingSaved(existing)
+	if err != nil {
+		return false, err
+	}
+	version := min(p.startVersion, cmp.Or(source.Tree.Version, p.startVersion))
+	isOwn := func(relativePath string) bool { return p.isFormerFile(relativePath) || p.hasLocalFile(relativePath) }
+	isOtherPart := func(relativePath string) bool {
+		return !isOwn(relativePath) && (isInUse || p.isFromOtherHost(relativePath, files[relativePath], version))
+	}
+	isEmpty := len(files) == 0 && len(existing.Tree.Unfinished) == 0
+	if !mustMerge && !containsPath(files, isOtherPart) && (isEmpty || containsPath(files, isOwn)) {
+		return false, nil
+	} else if mustMerge && !isRenameOfOutput(rename) {
+		return true, nil
+	}
+	return true, p.declareUnaccounted(files, func(relativePath string, _ listing.Entry) bool {
+		return p.hasLocalFile(relativePath) || isOtherPart(relativePath)
+	})
+}
+
+// isBeingSaved reports whether a running upload, which may be this one, has a mark in directory.
+func (p *pipeline) isBeingSaved(directory exnode.File) (bool, error) {
+	if !slices.ContainsFunc(directory.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive }) {
+		return false, nil
+	}
+	listed, err := p.listSettledUploads(directory.Path)
+	return slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE }), err
+}

@@ -1,0 +1,150 @@
+package upload
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// A remote file is unaccounted for if its output is written again by a source that lacks it. It may be stale, still valid, or
+// another host's part, and no upload can tell. So it stays, and its output is unfinished until an upload finds a source that has it.
+
+// maxReportedUnaccounted bounds the paths in one message.
+const maxReportedUnaccounted = 10
+
+// numberedNamePattern matches the names under which the catalog keeps the earlier versions of only copies.
+var numberedNamePattern = regexp.MustCompile(`\.~[0-9]+~$`)
+
+// rewriteState says which write to an output may begin another version of it.
+type rewriteState struct {
+	// wasFinished means that the catalog had the output without a mark at its last comparison, so any write may.
+	wasFinished bool
+	// isChecked means that the unaccounted files are declared, and none was deleted since. Otherwise an overwrite may.
+	isChecked bool
+	// hasDeletion means that a file was deleted since the last write. If no saved file is left, any write may.
+	hasDeletion bool
+}
+
+// listRemoteFiles returns the regular files and symbolic links below a remote directory, which may be absent.
+func (p *pipeline) listRemoteFiles(directory string) (map[string]listing.Entry, error) {
+	byRelativePath := map[string]listing.Entry{}
+	for remote, err := range p.reader.List(p.ctx, p.getRemotePath(directory), listing.Options{Recursive: true}) {
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if remote.Type != exnode.TypeDirectory {
+			byRelativePath[p.getRelativePath(remote.Path)] = remote
+		}
+	}
+	return byRelativePath, nil
+}
+
+// declareUnaccounted declares the siblings name of each of files that isAccounted rejects, unless that is temporary, an earlier version or excluded.
+func (p *pipeline) declareUnaccounted(files map[string]listing.Entry, isAccounted func(relativePath string, remote listing.Entry) bool) error {
+	if p.watch != nil && p.options.Watch.ByAge { // each file is an output of its own
+		return nil
+	}
+	d := newDeclarations(map[string]bool{})
+	for relativePath, remote := range files {
+		if name := path.Base(relativePath); !isAccounted(relativePath, remote) && !temporarySuffixPattern.MatchString(name) &&
+			!numberedNamePattern.MatchString(name) && !p.tree.IsExcluded(relativePath, false) {
+			parent := d.getDirectory(localsource.GetParent(relativePath))
+			parent.Names, p.unaccounted[relativePath] = append(parent.Names, getSiblingsName(name)), true
+		}
+	}
+	return p.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // the write meets the same rejection
+}
+
+// checkRewrite takes each result of the compare stage before it is declared.
+func (w *watch) checkRewrite(t task) error {
+	if t.IsDir() {
+		return nil
+	} else if delete(w.unaccounted, t.RelativePath); t.hasContent() {
+		return nil
+	}
+	return w.prepareOutputWrite(t.RelativePath, t.replacedPolicy != nil && t.prefix == nil)
+}
+
+// recordComparedDirectory takes a result of the compare stage before those of its contents.
+func (w *watch) recordComparedDirectory(t task) {
+	if outputs.FindDirectoryOutput(t.RelativePath) == t.RelativePath {
+		state := w.rewrites[t.RelativePath]
+		state.wasFinished = t.saved != nil && (state.wasFinished || !t.isMarked)
+		w.rewrites[t.RelativePath] = state
+	}
+}
+
+// prepareOutputWrite declares the unaccounted files of the output above relativePath, if this write may begin another version of it.
+func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error {
+	output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath))
+	state := w.rewrites[output]
+	isRewrite := state.wasFinished || isOverwrite && !state.isChecked
+	if output == "" || w.options.Watch.ByAge || !isRewrite && !state.hasDeletion {
+		return nil
+	}
+	files, err := w.listRemoteFiles(output)
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return nil // the commit reports it
+	}
+	if isRewrite = isRewrite || !containsPath(files, w.hasSource); err == nil && isRewrite {
+		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
+			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion)
+		})
+	}
+	if err == nil {
+		w.rewrites[output] = rewriteState{isChecked: state.isChecked || isRewrite}
+	}
+	return err
+}
+
+func containsPath(files map[string]listing.Entry, isMatch func(relativePath string) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(files)), isMatch)
+}
+
+// hasSource reports whether a file is at relativePath, or has left it by a rename that has yet to be repeated.
+func (w *watch) hasSource(relativePath string) bool {
+	return w.hasLocalFile(relativePath) || slices.ContainsFunc(w.renames, func(rename localsource.Rename) bool { return exnode.IsWithin(relativePath, rename.OldPath) })
+}
+
+// isFormerFile reports whether a watch has seen a local file leave relativePath.
+func (p *put) isFormerFile(relativePath string) bool {
+	return p.watch != nil && p.watch.formerFiles[relativePath]
+}
+
+// isFromOtherHost reports whether another source has saved or renamed a remote file, which has no local one, after version.
+func (p *put) isFromOtherHost(relativePath string, remote listing.Entry, version exnode.Version) bool {
+	return remote.LinkRevision > version && !p.isFormerFile(relativePath)
+}
+
+// describeUnaccounted names the unaccounted files that isSelected accepts. It returns "" if there is none.
+func (p *pipeline) describeUnaccounted(isSelected func(relativePath string) bool) string {
+	var remotePaths []string
+	for _, relativePath := range slices.Sorted(maps.Keys(p.unaccounted)) {
+		if len(remotePaths) < maxReportedUnaccounted && isSelected(relativePath) {
+			remotePaths = append(remotePaths, p.getRemotePath(relativePath))
+		}
+	}
+	if len(remotePaths) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("an output was written again without some of its saved files, such as %q; put a source that has them, or remove the stale ones with \"depotfs rm\"", remotePaths)
+}
+
+// reportUnaccounted names the unaccounted files of the selected outputs.
+func (w *watch) reportUnaccounted(isSelected func(output string) bool) {
+	if description := w.describeUnaccounted(func(relativePath string) bool { return isSelected(outputs.FindDirectoryOutput(relativePath)) }); description != "" && w.markReported(description) {
+		w.sendNotice(description + ` and accept the unfinished output with "depotfs uploads abort"`)
+	}
+}
