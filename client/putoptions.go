@@ -24,8 +24,7 @@ type PutOptions struct {
 	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
 	// It is implied for a stream without GetAttributes.
 	KeepMode bool
-	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
-	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
+	// VerifyAll has no effect: Put and Import always have every file that they would skip re-read on its depots.
 	VerifyAll bool
 	// Checksum makes Put compare the content of every file, whatever its times say.
 	Checksum bool
@@ -36,6 +35,7 @@ type PutOptions struct {
 	Watch *WatchOptions
 	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. A watch removes
 	// only finished outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or is known to have a writer.
+	// Where it cannot detect writers, as on a shared file system, it removes a file only as part of a finished output, or once Watch.UntilFile reports success.
 	RemoveSource bool
 	// Partial makes Put leave the destination directory unfinished, for a later Put to continue and finish.
 	// It makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
@@ -70,7 +70,7 @@ type WatchOptions struct {
 func (o PutOptions) toInternal() upload.Options {
 	options := upload.Options{
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
-		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, VerifyAll: o.VerifyAll, OnNotice: o.OnNotice,
+		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
 		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
 	}
@@ -94,7 +94,7 @@ type PutStreamOptions struct {
 	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
 	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
 	FailsFollowers bool
-	// SkipMD5 skips computing the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
+	// SkipMD5 skips computing the MD5 that is stored with a stream, for a caller that keeps its own.
 	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.

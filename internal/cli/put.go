@@ -48,7 +48,10 @@ If --until-file holds a nonzero exit status, the run stays unfinished, and put e
 
 The outermost name with digits is an output, such as plt00010. It is finished when
 the next of its series appears, when it is renamed into place, or when the run
-succeeds. Until then its directory reads as unfinished, and --remove-source keeps it.`,
+succeeds. Until then its directory reads as unfinished, and --remove-source keeps it.
+
+Writers on other hosts, or of another user's file, cannot be seen. To remove such
+files after their run has ended, use --remove-source --watch --until-file .`,
 		Example: `  depotfs put ./run-42 /runs/42
   depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
@@ -86,7 +89,7 @@ succeeds. Until then its directory reads as unfinished, and --remove-source keep
 	command.Flags().BoolVar(&flags.isByAge, "by-age", false, "with --watch, take each file as finished once it has been unchanged for --min-age")
 	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
-	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, even one that they verified recently")
+	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots always re-read a file before it is skipped")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
 	return command
 }

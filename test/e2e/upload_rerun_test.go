@@ -61,12 +61,11 @@ func TestUnregisteredAllocationsAreFreed(t *testing.T) {
 	requireRemoteContent(t, cluster.User, "/file", data)
 }
 
-func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
+func TestPutFindsSilentDamage(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}), t.TempDir()+"/file"
 	data := harness.WriteRandomFile(t, source, 1<<20)
 	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return send() })
-	engine.RereadBytes = 0
 	isSent := func() bool {
 		result, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{ExtentSize: 1 << 20})
 		require.NoError(t, err)
@@ -91,11 +90,9 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 	overwriteWhilePaused(time.Now())
 	require.True(t, isSent())
 
-	// A budget that is smaller than the file still covers its first bytes.
+	// The depots have just written these replicas, and their times show no change.
 	overwriteWhilePaused(time.Now().Add(-time.Hour))
-	engine.RereadBytes = 1
 	require.True(t, isSent())
-	engine.RereadBytes = 0
 
 	// This damage leaves no trace in the file system. A restart makes every replica due, as age does.
 	cluster.Kill(cluster.Depots()...)

@@ -51,6 +51,8 @@ func TestSources(t *testing.T) {
 		"locked file that grows":  f.testLockedFileThatGrows,
 		"full scratch disk":       f.testFullScratch,
 		"reader on another host":  f.testReaderOnAnotherHost,
+		"writer of another user":  f.testWriterOfAnotherUser,
+		"mapping on overlayfs":    f.testMappingOnOverlay,
 		"writer of a shared file": f.testWriterOfSharedFile,
 	} {
 		t.Run(name, test)
@@ -172,7 +174,7 @@ func (f sourceFixture) testWatchAndRemoval(t *testing.T) {
 		watch.Wait().RequireExitCode(0)
 		require.Equal(t, expected, f.readRemoteFile(t, remotePath+"/file"), name)
 
-		removal := f.newUpload(t, directory, remotePath, "--remove-source").Run().RequireExitCode(0)
+		removal := f.newUpload(t, directory, remotePath, "--remove-source", "--watch", "--until-file", ".").Run().RequireExitCode(0)
 		remaining, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		require.Empty(t, remaining, "%s: %s", name, removal.Stderr)
@@ -214,21 +216,61 @@ func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 
 func (f sourceFixture) testUnseenWriterWithoutWatch(t *testing.T) {
 	backing := makeDirectory(t, 0o777)
-	scratch := mountFileSystem(t, "bindfs", backing)
+	f.checkPausedWriter(t, backing, mountFileSystem(t, "bindfs", backing), firstUser, "/unseen")
+}
+
+func (f sourceFixture) testWriterOfAnotherUser(t *testing.T) {
+	directory := makeDirectory(t, 0o777)
+	f.checkPausedWriter(t, directory, directory, 0, "/other-user")
+}
+
+// checkPausedWriter writes a file of ownerID in backing, which put sees as scratch. The pause began an hour ago, and outlasts put.
+func (f sourceFixture) checkPausedWriter(t *testing.T, backing, scratch string, ownerID int, remotePath string) {
 	writer, err := os.Create(backing + "/log")
 	require.NoError(t, err)
 	defer writer.Close()
 	_, err = writer.WriteString("step 1\n")
-	require.NoError(t, errors.Join(err, writer.Chown(firstUser, firstUser)))
-	put := f.newUpload(t, scratch, "/unseen", "--remove-source").Start()
-	harness.WaitUntil(t, "the log is saved", func() bool { return f.cluster.Run("stat", "/unseen/log").ExitCode == 0 })
-	time.Sleep(2 * time.Second) // the writer pauses for longer than a removal takes
+	require.NoError(t, errors.Join(err, writer.Chown(ownerID, ownerID), os.Chtimes(writer.Name(), time.Time{}, time.Now().Add(-time.Hour))))
+	notices := f.newUpload(t, scratch, remotePath, "--remove-source").Run().RequireExitCode(0).Stderr
 	_, err = writer.WriteString("step 2\n")
-	require.NoError(t, err)
-	require.Contains(t, put.Wait().RequireExitCode(0).Stderr, "kept "+scratch+"/log")
+	require.NoError(t, errors.Join(err, writer.Close()))
 	content, err := os.ReadFile(backing + "/log")
 	require.NoError(t, err)
 	require.Equal(t, "step 1\nstep 2\n", string(content))
+	require.Contains(t, notices, scratch+"/log")
+	require.Contains(t, notices, "--watch --until-file .")
+
+	waitForSize(t, scratch+"/log", len(content))
+	f.upload(t, scratch, remotePath, "--remove-source", "--watch", "--until-file", ".")
+	require.Equal(t, string(content), f.readRemoteFile(t, remotePath+"/log"))
+	require.NoFileExists(t, backing+"/log")
+}
+
+// waitForSize waits until a mount's cached status of path has expired.
+func waitForSize(t *testing.T, path string, size int) {
+	harness.WaitUntil(t, "the mount shows the new size", func() bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() == int64(size)
+	})
+}
+
+// overlayfs grants a lease on a mapped file, and a write through the mapping changes no time.
+func (f sourceFixture) testMappingOnOverlay(t *testing.T) {
+	layers := mountFileSystem(t, "mount", "-t", "tmpfs", "tmpfs")
+	runProgram(t, "mkdir", "-m", "777", layers+"/lower", layers+"/upper", layers+"/work")
+	scratch := mountFileSystem(t, "mount", "-t", "overlay", "-o", fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers), "overlay")
+	file, err := os.Create(scratch + "/field")
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(1))
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	owner := f.cluster.ForTest(t)
+	mapping[0] = 'a'
+	require.Contains(t, owner.MustRun("put", scratch, "/overlay", "--remove-source").Stderr, "kept "+file.Name())
+	mapping[0] = 'b'
+	require.NoError(t, syscall.Munmap(mapping))
+	owner.MustRun("put", scratch, "/overlay")
+	require.Equal(t, "b", f.readRemoteFile(t, "/overlay/field"))
 }
 
 func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
@@ -241,18 +283,13 @@ func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	content := strings.Repeat("s", 17<<20)
 	_, err = writer.WriteString(content)
 	require.NoError(t, err)
-	watch := f.newUpload(t, scratch, "/locked", "--watch", "--by-age", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
-	harness.WaitUntil(t, "the removal has begun", func() bool {
-		_, err := os.Stat(backing + "/.depotfs-unlinking-series")
-		return err == nil
-	})
-	harness.WaitUntil(t, "the lock has been found, and the file is back", func() bool {
-		_, err := os.Stat(backing + "/series")
-		return err == nil
-	})
+	require.NoError(t, os.WriteFile(untilFile, nil, 0o644)) // only the lock shows that the writer goes on
+	arguments := []string{scratch, "/locked", "--watch", "--until-file", untilFile, "--remove-source"}
+	require.Contains(t, f.newUpload(t, arguments...).Run().RequireExitCode(0).Stderr, "kept "+scratch+"/series: it is still open for writing")
 	_, err = writer.WriteString("step 2")
-	require.NoError(t, errors.Join(err, writer.Close(), os.WriteFile(untilFile, nil, 0o644)))
-	watch.Wait().RequireExitCode(0)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	waitForSize(t, scratch+"/series", len(content+"step 2"))
+	f.upload(t, arguments...)
 	require.Equal(t, content+"step 2", f.readRemoteFile(t, "/locked/series"))
 	require.NotContains(t, f.cluster.ForTest(t).MustRun("ls", "/locked").Stdout, "~")
 }
@@ -282,7 +319,7 @@ func (f sourceFixture) testReaderOnAnotherHost(t *testing.T) {
 	reader, err := os.Open(backing + "/table")
 	require.NoError(t, errors.Join(err, reader.Chown(firstUser, firstUser), os.Chtimes(backing+"/table", time.Time{}, time.Now().Add(-time.Hour))))
 	defer reader.Close()
-	f.upload(t, scratch, "/still-read", "--remove-source")
+	f.upload(t, scratch, "/still-read", "--remove-source", "--watch", "--until-file", ".")
 	actual, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

@@ -33,7 +33,7 @@ func (p *pipeline) compareEntries(entries iter.Seq[*localsource.Entry], chooseRe
 	return mapPages(p.ctx, entries, (*localsource.Entry).Size, func(ctx context.Context, page []*localsource.Entry) (tasks []task, err error) {
 		comparisons := make([]comparison, len(page))
 		if !p.isRootNew {
-			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes, p.options.Checksum || !page[0].HasReliableTimes())
+			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes, !p.trustsTimes(page[0]))
 		}
 		for index, entry := range page {
 			tasks = append(tasks, task{entry, comparisons[index]})
@@ -75,11 +75,18 @@ func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) 
 		return newMismatch(remote), true
 	case attributes.Type != exnode.TypeFile:
 		return p.options.newMatch(attributes, remote), true
-	case remote.Size == entry.Size() && !p.options.Checksum && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) && entry.HasReliableTimes() && entry.IsCurrent():
+	case remote.Size == entry.Size() && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) &&
+		!fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && p.trustsTimes(entry) && entry.IsCurrent():
 		return p.options.newMatch(attributes, remote), true
 	default:
 		return newMismatch(remote), remote.Size > entry.Size()
 	}
+}
+
+// trustsTimes reports whether a matching fingerprint may stand for the bytes of entry. It never justifies a removal.
+func (p *pipeline) trustsTimes(entry *localsource.Entry) bool {
+	_, isRemovalCandidate := p.removals.candidatePaths.Load(entry.RelativePath)
+	return !p.options.Checksum && !isRemovalCandidate && entry.HasReliableTimes()
 }
 
 func (p *pipeline) compareContent(ctx context.Context, entry *localsource.Entry, remote listing.Entry) (c comparison, err error) {

@@ -16,9 +16,6 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// defaultRereadBytes is the initial [Engine.RereadBytes].
-const defaultRereadBytes = 8 << 30
-
 // comparison is what the destination has of one source entry. The zero value stands for an unused path.
 type comparison struct {
 	// saved, if set, has the entry's content already, and at most needs new attributes.
@@ -38,6 +35,7 @@ type savedEntry struct {
 	session.Saved
 	needsCommit bool // to update its attributes or retention, or to check the version condition
 	isPermanent bool
+	isOnlyCopy  bool // a source of it has been removed
 }
 
 // savedPrefix is a saved file with which its source begins. The new version takes over its first length bytes.
@@ -86,6 +84,7 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 		Saved:       session.Saved{Version: remote.Version, Content: remote.Content, HasStricterMode: source.Mode&^mode != 0},
 		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,
 		isPermanent: isPermanent,
+		isOnlyCopy:  fingerprint.IsMarkedForRemoval(remote.SourceFingerprint),
 	}
 	return c
 }
@@ -155,13 +154,8 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 // rereadRule returns how many of the byteCount bytes of contents their depots must re-read, even if they have just verified them.
 type rereadRule func(contents []exnode.ContentID, byteCount int64) int64
 
-// takeRereadBytes is the rereadRule for files that are about to be skipped.
-func (o *operation) takeRereadBytes(_ []exnode.ContentID, byteCount int64) int64 {
-	if o.options.VerifyAll {
-		return byteCount
-	}
-	return min(max(o.rereadBytes.Add(-byteCount)+byteCount, 0), byteCount)
-}
+// rereadAllBytes is the rereadRule for files that are about to be skipped, or to lose their sources. Only a read finds silent damage.
+func rereadAllBytes(_ []exnode.ContentID, byteCount int64) int64 { return byteCount }
 
 // isSatisfiedBy reports whether a saved file has every part of the policy that the options state.
 func (o Options) isSatisfiedBy(actual exnode.Policy) bool {

@@ -39,9 +39,6 @@ type Options struct {
 	RequiredDirectory string
 	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
 	KeepMode bool
-	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
-	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
-	VerifyAll bool
 	// Checksum makes Put compare the content of every file, whatever its times say.
 	Checksum bool
 	// Include and Exclude select what Put saves; see package pattern.
@@ -93,11 +90,6 @@ func (d Destination) getRoot(name string) string {
 
 // Engine runs the uploads of one client. It is safe for concurrent use.
 type Engine struct {
-	// RereadBytes is how much of what an upload skips is re-read on the depots even if they have just
-	// verified it. Without a limit, saving a run output by output would re-read all earlier outputs
-	// each time. It must not change while an upload runs.
-	RereadBytes int64
-
 	cluster session.Cluster
 	reader  listing.Reader
 	cancel  context.CancelFunc
@@ -108,7 +100,7 @@ type Engine struct {
 func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Engine{
-		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
+		cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
 		shared: newSessionPool(ctx, cluster),
 	}
 }

@@ -186,7 +186,7 @@ func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]e
 			comparisons[index].saved.needsCommit = !comparisons[index].isUnchanged() || !maps.Equal(attributes.Metadata, remote.Metadata)
 		}
 	}
-	err = u.confirmWithDepots(ctx, comparisons, remotes, u.takeRereadBytes)
+	err = u.confirmWithDepots(ctx, comparisons, remotes, rereadAllBytes)
 	for index, entry := range page {
 		entry.comparison = comparisons[index]
 	}

@@ -15,10 +15,9 @@ import (
 )
 
 // S3 clients compare files by MD5, and rclone takes two files of one size for equal if it has none. An upload therefore records
-// it. MD5 cannot be computed in parallel, so for a large file it must not set the pace (journal/whole-file-checksums.md).
+// it. MD5 cannot be computed in parallel, so one core may set the pace of a large file (journal/whole-file-checksums.md).
 
-// maxMD5LagBytes is how far the MD5 of a file may trail its upload, or lead it. A file of up to this size thus always gets
-// an MD5, as it does in S3 from every common client; rclone has the highest threshold for a multipart upload.
+// maxMD5LagBytes is how far the upload of a file may trail its MD5.
 const maxMD5LagBytes = 200 << 20
 
 // encodeMD5 returns nil if sum is.
@@ -45,11 +44,8 @@ func hashChunk(ctx context.Context, sum hash.Hash, data io.ReaderAt, offset, siz
 	return offset + int64(len(chunk)), nil
 }
 
-// computeMD5 reads data at once. It returns nil for a file so large that the wait would matter.
+// computeMD5 reads data at once.
 func computeMD5(ctx context.Context, data io.ReaderAt, size int64) (checksums *pb.Checksums, err error) {
-	if size > maxMD5LagBytes {
-		return nil, nil
-	}
 	sum := md5.New()
 	for offset := int64(0); offset < size && err == nil; {
 		offset, err = hashChunk(ctx, sum, data, offset, size)
@@ -57,13 +53,13 @@ func computeMD5(ctx context.Context, data io.ReaderAt, size int64) (checksums *p
 	return encodeMD5(sum), err
 }
 
-// trailingMD5 hashes a file beside its upload, and stays near it so that the page cache serves one of the two reads.
+// trailingMD5 hashes a file beside its upload, and stays near a slower one so that the page cache serves one of the two reads.
 type trailingMD5 struct {
 	uploadedBytes *atomic.Int64
 	advanced      chan struct{}
 
 	done      chan struct{} // closed once the fields below are final
-	checksums *pb.Checksums // nil if the upload was too fast
+	checksums *pb.Checksums
 	err       error
 }
 
@@ -80,17 +76,14 @@ func startTrailingMD5(ctx context.Context, data io.ReaderAt, size int64, uploade
 func (m *trailingMD5) hashFile(ctx context.Context, data io.ReaderAt, size int64) (checksums *pb.Checksums, err error) {
 	sum := md5.New()
 	for offset := int64(0); offset < size && err == nil; {
-		switch lag := m.uploadedBytes.Load() - offset; {
-		case lag > maxMD5LagBytes:
-			return nil, nil
-		case lag >= -maxMD5LagBytes:
+		if offset-m.uploadedBytes.Load() <= maxMD5LagBytes {
 			offset, err = hashChunk(ctx, sum, data, offset, size)
-		default:
-			select {
-			case <-m.advanced:
-			case <-ctx.Done():
-				err = context.Cause(ctx)
-			}
+			continue
+		}
+		select {
+		case <-m.advanced:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
 		}
 	}
 	return encodeMD5(sum), err
@@ -107,24 +100,6 @@ func (m *trailingMD5) notifyProgress() {
 func (m *trailingMD5) waitForResult() (*pb.Checksums, error) {
 	<-m.done
 	return m.checksums, m.err
-}
-
-// streamMD5 hashes what is read through it, and gives up beyond maxMD5LagBytes.
-type streamMD5 struct {
-	input     io.Reader
-	sum       hash.Hash // nil once it has given up
-	readBytes int64
-}
-
-func (s *streamMD5) Read(buffer []byte) (int, error) {
-	byteCount, err := s.input.Read(buffer)
-	s.readBytes += int64(byteCount)
-	if s.readBytes > maxMD5LagBytes {
-		s.sum = nil
-	} else if s.sum != nil {
-		s.sum.Write(buffer[:byteCount])
-	}
-	return byteCount, err
 }
 
 // maxSmallFileSize is the size up to which a file's MD5 is computed from a read that the upload makes anyway.

@@ -23,7 +23,7 @@ func (z *zeroFile) ReadAt(buffer []byte, _ int64) (int, error) {
 	return len(buffer), nil
 }
 
-func TestMD5FollowsASlowUploadAndGivesWayToAFastOne(t *testing.T) {
+func TestMD5FollowsASlowUploadAndOutlastsAFastOne(t *testing.T) {
 	const size = maxMD5LagBytes + 10<<20
 	expected := md5.New()
 	_, err := io.Copy(expected, io.NewSectionReader(&zeroFile{}, 0, size))
@@ -42,8 +42,11 @@ func TestMD5FollowsASlowUploadAndGivesWayToAFastOne(t *testing.T) {
 
 		checksums, err = startTrailingMD5(t.Context(), &file, size, &uploadedBytes).waitForResult()
 		require.NoError(t, err)
-		require.Nil(t, checksums)
+		require.Equal(t, expected.Sum(nil), checksums.GetMd5())
 	})
+	checksums, err := computeMD5(t.Context(), &zeroFile{}, size)
+	require.NoError(t, err)
+	require.Equal(t, expected.Sum(nil), checksums.GetMd5())
 }
 
 func TestInlineMD5IsExactForAnyOrderOfReads(t *testing.T) {

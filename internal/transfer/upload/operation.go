@@ -7,7 +7,6 @@ import (
 	"path"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,11 +39,10 @@ func chooseFilesInFlight(managerLatency time.Duration, availableBytes int64) int
 // they would fail for the same reason.
 type operation struct {
 	reporter
-	cluster     session.Cluster
-	reader      listing.Reader
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
-	rereadBytes atomic.Int64 // what is left of [Engine.RereadBytes]
+	cluster session.Cluster
+	reader  listing.Reader
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
 
 	root string
 	// isRootNew means that nothing is at root, until the first declarations. wasUnfinished means that root had marks at first, or keeps one of a deleted output.
@@ -67,7 +65,6 @@ type operation struct {
 // newOperation returns an operation without a root or a session. The caller must call its cancel function.
 func (e *Engine) newOperation(ctx context.Context, options Options) *operation {
 	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader}
-	o.rereadBytes.Store(e.RereadBytes)
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	return o
 }
@@ -181,7 +178,7 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 			if unlock = o.renameLock.RUnlock; err == nil && source.checkSource != nil {
 				err = source.checkSource()
 			}
-			message.Checksums = source.checksums
+			message.Checksums, message.Attributes.SourceFingerprint = source.checksums, source.attributes.SourceFingerprint
 			return err
 		})
 	}

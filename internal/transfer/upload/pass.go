@@ -152,7 +152,7 @@ func (p *pass) planTree() error {
 	p.addImplicitRoot(p.declarations)
 	var walkErrs []error
 	hasFiles := len(p.removals.files) > 0
-	for t, err := range p.compareEntries(p.walkTree(&walkErrs), p.takeRereadBytes) {
+	for t, err := range p.compareEntries(p.walkTree(&walkErrs), rereadAllBytes) {
 		if err == nil && p.watch != nil {
 			err = p.watch.checkRewrite(t)
 		}
@@ -205,7 +205,7 @@ func (p *pass) recordUnchanged(t task) {
 func (p *pass) queueRemoval(entry *localsource.Entry) {
 	switch {
 	case !p.options.RemoveSource:
-	case p.watch == nil && !p.options.Partial:
+	case p.watch == nil && !p.options.Partial && !p.tree.HasOverlappingSources():
 		p.remover.addItems(entry)
 	default:
 		p.entryMutex.Lock()
@@ -305,7 +305,7 @@ func (p *pipeline) reportPlan() (result Result, _ error) {
 			result.Files, result.Bytes = result.Files+1, result.Bytes+t.Size()
 			p.reportEntry(ActionSave, t.Entry, t.Size())
 		}
-		if p.options.RemoveSource && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) {
+		if p.options.RemoveSource && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) && p.passesRemovalRules(t.Entry, false) {
 			sources = append(sources, t.Entry)
 		}
 	}

@@ -22,7 +22,7 @@ func (o *operation) listPendingExtents(content exnode.ContentID) iter.Seq2[exnod
 // findDamagedExtents checks the byteCount bytes that an interrupted upload has registered for content, as those
 // of a skipped file are checked. It returns the extents that need more replicas, with the intact ones as sources.
 func (o *operation) findDamagedExtents(content exnode.ContentID, byteCount int64) ([]*replicate.Extent, error) {
-	sitesByOffset, err := o.session.FindDamagedExtents(o.ctx, content, o.takeRereadBytes(nil, byteCount))
+	sitesByOffset, err := o.session.FindDamagedExtents(o.ctx, content, byteCount)
 	if err != nil || len(sitesByOffset) == 0 {
 		return nil, err
 	}

@@ -14,8 +14,10 @@ import (
 
 // removalLog is what a Put knows of the sources that it removes. It is safe for concurrent use.
 type removalLog struct {
-	// sentContents has the ID of each content that this Put has sent in full, until its source is removed.
-	sentContents sync.Map
+	// candidatePaths has the relative path of each source that the remove stage has taken and not removed. No comparison of it
+	// trusts its times, so one that the remove stage finds to differ is saved again.
+	candidatePaths  sync.Map
+	reportedReasons sync.Map // for which sources stay
 
 	mutex sync.Mutex // guards the fields below
 	files []removedFile
@@ -31,7 +33,6 @@ type removedFile struct {
 }
 
 func (l *removalLog) addFile(file removedFile) {
-	l.sentContents.Delete(file.content)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.files = append(l.files, file)
@@ -68,16 +69,6 @@ func (l *removalLog) getTotals() (totals Result) {
 		totals.countFile(1, file.size, file.isExpiring)
 	}
 	return totals
-}
-
-// chooseRereadBytes is the rereadRule of a removal: depots re-read every replica, unless this Put has just sent them all.
-func (l *removalLog) chooseRereadBytes(contents []exnode.ContentID, byteCount int64) int64 {
-	for _, content := range contents {
-		if _, isSent := l.sentContents.Load(content); !isSent {
-			return byteCount
-		}
-	}
-	return 0
 }
 
 // checkRemovedFiles fails the Put if the cluster no longer has a file whose source it has removed, at any path.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 
@@ -51,38 +52,47 @@ func (p *pipeline) startRemover(onKept func(*localsource.Entry, error)) {
 	}
 }
 
-// removeSources relies on nothing that an earlier stage has found. It reads each entry's status again,
-// compares that with the catalog and the depots again, and gets a receipt for the content that has matched.
+// removeSources relies on nothing that an earlier stage has found. It reads each entry's status and bytes again,
+// compares them with the catalog and the depots again, and gets a receipt for the content that has matched.
 func (p *pipeline) removeSources(entries []*localsource.Entry, onKept func(*localsource.Entry, error)) error {
-	current := func(yield func(*localsource.Entry) bool) {
-		for _, saved := range entries {
-			if p.watch == nil { // no until-file says that the writers have ended
-				saved.WaitForUnseenWriters(p.ctx, defaultMinAge)
-			}
-			switch entry, err := p.tree.Lookup(saved.RelativePath); {
-			case localsource.IsAbsent(err), p.watch != nil && p.watch.untilFile.isEntry(saved):
-			case err != nil:
-				onKept(saved, err)
-			case entry.GetIdentity() != saved.GetIdentity():
-				onKept(saved, localsource.ErrChanged)
-			case !yield(entry):
-				return
-			}
-		}
-	}
 	var removals sync.WaitGroup
 	defer removals.Wait()
-	for t, err := range p.compareEntries(current, p.removals.chooseRereadBytes) {
+	compared := make(chan struct{})
+	defer close(compared)
+	for t, err := range p.compareEntries(p.listRemovalCandidates(entries, onKept), rereadAllBytes) {
 		if err != nil {
 			return err
 		}
 		removals.Go(func() {
+			if t.IsHardLinked() { // its removal changes the ctime, which would fail the comparison of another link
+				<-compared
+			}
 			if err := p.removeSource(t); err != nil && !localsource.IsAbsent(err) && p.session.Err() == nil {
 				onKept(t.Entry, err)
 			}
 		})
 	}
 	return nil
+}
+
+// listRemovalCandidates yields the current version of each of entries that may go, and has the compare stage hash it.
+func (p *pipeline) listRemovalCandidates(entries []*localsource.Entry, onKept func(*localsource.Entry, error)) iter.Seq[*localsource.Entry] {
+	hasRunSucceeded := p.hasRunSucceeded()
+	return func(yield func(*localsource.Entry) bool) {
+		for _, saved := range entries {
+			switch entry, err := p.tree.Lookup(saved.RelativePath); {
+			case localsource.IsAbsent(err), p.watch != nil && p.watch.untilFile.isEntry(saved):
+			case err != nil:
+				onKept(saved, err)
+			case entry.GetIdentity() != saved.GetIdentity():
+				onKept(saved, localsource.ErrChanged)
+			case p.passesRemovalRules(entry, hasRunSucceeded):
+				if p.removals.candidatePaths.Store(entry.RelativePath, nil); !yield(entry) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (p *pipeline) removeSource(t task) error {
@@ -105,7 +115,7 @@ func (p *pipeline) removeSource(t task) error {
 		}
 	}
 	if err := p.unlinkSource(t); err != nil {
-		if isFile && (errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed)) {
+		if isFile && !t.saved.isOnlyCopy && (errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed)) {
 			// The source stays, so its next version may replace this one. If the request fails, both are kept.
 			_ = p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, t.Fingerprint())
 		}
@@ -114,6 +124,7 @@ func (p *pipeline) removeSource(t task) error {
 	if isFile {
 		p.removals.addFile(removedFile{relativePath: t.RelativePath, content: t.saved.Content, size: t.Size(), isExpiring: !t.saved.isPermanent})
 	}
+	p.removals.candidatePaths.Delete(t.RelativePath)
 	p.reportEntry(ActionRemove, t.Entry, t.Size())
 	return nil
 }
@@ -132,8 +143,6 @@ func (p *pipeline) unlinkSource(t task) error {
 func (p *pass) recordKeptSource(entry *localsource.Entry, err error) {
 	switch {
 	case errors.Is(err, errRunFailed):
-	case errors.Is(err, localsource.ErrFollowedLink):
-		p.sendNotice(fmt.Sprintf("kept %s: %v", entry.Path, err))
 	case errors.Is(err, localsource.ErrHasWriter), errors.Is(err, localsource.ErrLeased):
 		p.sendNotice(fmt.Sprintf("kept %s: it is still open for writing", entry.Path))
 	case errors.Is(err, localsource.ErrChanged):

@@ -74,7 +74,7 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) e
 func (p *pipeline) openAncestors(relativePath string) error {
 	batch, d := ancestorBatch{tree: p.tree, isListed: map[string]bool{"": true}}, newDeclarations(map[string]bool{})
 	batch.addAncestors(relativePath)
-	for t, err := range p.compareEntries(slices.Values(batch.entries), p.takeRereadBytes) {
+	for t, err := range p.compareEntries(slices.Values(batch.entries), rereadAllBytes) {
 		if err != nil {
 			return err
 		}

@@ -85,9 +85,6 @@ func (p *pipeline) sendTask(request sendRequest, onDone func(sentVersion, error)
 		version, err := p.retrySend(request, sentVersion{Saved: saved, entry: request.Entry, source: source}, err)
 		if sent := version.source; err == nil && sent.attributes.Type == exnode.TypeFile && sent.saved == nil {
 			p.reportEntry(ActionSave, version.entry, sent.size)
-			if p.options.RemoveSource && sent.skippedBytes == 0 {
-				p.removals.sentContents.Store(version.Content, nil)
-			}
 		}
 		onDone(version, err)
 	})
@@ -98,9 +95,9 @@ func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, require
 	entry := remainder.entry
 	var inlineHash *inlineMD5
 	source.data, source.skippedBytes = entry, entry.Size()-remainder.getUnsentBytes()
+	source.sent = &sentExtents{} // the first read may find a writer, and the times are then unreliable too
 	switch {
 	case !entry.HasReliableTimes():
-		source.sent = &sentExtents{}
 	case entry.Size() <= maxSmallFileSize:
 		inlineHash = &inlineMD5{data: entry, sum: md5.New()}
 		source.data = inlineHash
@@ -109,10 +106,11 @@ func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, require
 	}
 	source.extents = withoutErrors(concatenateExtents(remainder.damaged, p.listLocalExtents(source.data, entry.Size(), remainder.missing)))
 	source.checkSource = func() (err error) {
-		if inlineHash != nil {
-			source.checksums, err = inlineHash.finishChecksums(p.ctx, entry.Size())
-		} else if source.sent != nil {
+		if !entry.HasReliableTimes() {
+			source.attributes.SourceFingerprint = entry.Fingerprint()
 			source.checksums, err = p.rereadAndHash(source, entry, remainder.content)
+		} else if inlineHash != nil {
+			source.checksums, err = inlineHash.finishChecksums(p.ctx, entry.Size())
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"hash"
 	"io"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ type StreamOptions struct {
 	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
 	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
 	FailsFollowers bool
-	// SkipMD5 skips computing the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
+	// SkipMD5 skips computing the MD5 that is stored with a stream, for a caller that keeps its own.
 	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.
@@ -124,10 +125,10 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	if u.GetAttributes == nil {
 		file.SetPendingMode(defaultStreamMode)
 	}
-	hasher := &streamMD5{input: u.input}
-	u.input = hasher
-	if !u.SkipMD5 && u.SizeHint <= maxMD5LagBytes {
-		hasher.sum = md5.New()
+	var sum hash.Hash
+	if !u.SkipMD5 {
+		sum = md5.New()
+		u.input = io.TeeReader(u.input, sum)
 	}
 	var err error
 	for isLast := false; !isLast && err == nil; {
@@ -143,7 +144,7 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	}
 	attributes.Type = exnode.TypeFile
 	commit := u.newCommit(attributes, u.size)
-	commit.Checksums, commit.KeepsMode = encodeMD5(hasher.sum), u.KeepMode || u.GetAttributes == nil
+	commit.Checksums, commit.KeepsMode = encodeMD5(sum), u.KeepMode || u.GetAttributes == nil
 	saved, err := file.Commit(commit, nil)
 	if err != nil {
 		return Result{}, err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
@@ -56,6 +57,37 @@ func (f untilFile) isEntry(entry *localsource.Entry) bool {
 	info, err := os.Lstat(string(f))
 	entryInfo, entryErr := os.Lstat(entry.Path)
 	return err == nil && entryErr == nil && os.SameFile(info, entryInfo)
+}
+
+// runStatus remembers what an until-file has said, which the next job may remove or rewrite. It is safe for concurrent use.
+type runStatus struct {
+	untilFile
+
+	mutex    sync.Mutex // guards the fields below
+	hasEnded bool
+	failure  error
+}
+
+// readStatus is that of the until-file, but a failure is final, and a success lasts only as long as the file.
+func (s *runStatus) readStatus() (hasEnded bool, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure == nil {
+		if hasEnded, s.failure = s.untilFile.readStatus(); s.hasEnded && !hasEnded {
+			s.failure = fmt.Errorf("%w, as far as is known: %s was removed before the upload had ended, so another job may have begun", errRunFailed, s.untilFile)
+		}
+		s.hasEnded = s.hasEnded || hasEnded
+	}
+	return s.hasEnded, s.failure
+}
+
+// hasRunSucceeded reports whether an until-file says so.
+func (p *put) hasRunSucceeded() bool {
+	if p.watch == nil {
+		return false
+	}
+	hasEnded, err := p.watch.untilFile.readStatus()
+	return hasEnded && err == nil
 }
 
 // checkRunStatus returns the error of readStatus, if there is a watch.

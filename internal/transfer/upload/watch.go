@@ -55,7 +55,7 @@ func isOutage(err error) bool {
 // pipeline's session. Its paths are relative, and one goroutine owns all fields above mutex.
 type watch struct {
 	*pipeline // of the current session
-	untilFile untilFile
+	untilFile runStatus
 	scanner   *localsource.Scanner
 	outputs   *outputs.Tracker
 
@@ -90,7 +90,7 @@ type watch struct {
 }
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
-	w := &watch{untilFile: untilFile(options.Watch.UntilFile), formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
+	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {

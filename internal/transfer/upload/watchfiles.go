@@ -119,7 +119,7 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 
 // compareBatch compares entries, and adds them to d.
 func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
-	for t, err := range w.compareEntries(slices.Values(entries), w.takeRereadBytes) {
+	for t, err := range w.compareEntries(slices.Values(entries), rereadAllBytes) {
 		if err == nil {
 			err = w.checkRewrite(t)
 		}

@@ -33,7 +33,7 @@ func (w *watch) finishOutputs() error {
 		return nil
 	}
 	w.hasChanged = false
-	if err := w.closeFinishedDirectories(); err != nil || !w.options.RemoveSource {
+	if err := w.closeFinishedDirectories(); err != nil || !w.options.RemoveSource || w.mustDeferRemovals() {
 		return err
 	}
 	removable := slices.DeleteFunc(w.outputs.ListRemovable(), func(output string) bool {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,14 +54,16 @@ type Entry struct {
 	// RelativePath is the slash-separated path below the root of the tree; empty for the root.
 	RelativePath string
 
-	source       *source
-	version      fileVersion
-	modTime      time.Time
-	readableAt   time.Time
-	mode         fs.FileMode
-	protectOnce  sync.Once
-	isRecent     bool // an older file has no dirty pages left
-	isHardLinked bool
+	source      *source
+	version     fileVersion
+	modTime     time.Time
+	readableAt  time.Time
+	mode        fs.FileMode
+	protectOnce sync.Once
+	// mayHaveHadWriter is set by the first read. A write call sets the times at its start, so one that is in progress shows no change.
+	mayHaveHadWriter atomic.Bool
+	isRecent         bool // an older file is taken to have no writer, unless a lease shows one
+	isHardLinked     bool
 }
 
 func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entry {
@@ -93,6 +96,9 @@ func (e *Entry) Size() int64 {
 	return e.version.Size
 }
 
+// IsHardLinked reports whether the entry has more than one name.
+func (e *Entry) IsHardLinked() bool { return e.isHardLinked }
+
 // ModTime is as in [fs.FileInfo].
 func (e *Entry) ModTime() time.Time { return e.modTime }
 
@@ -113,16 +119,16 @@ func computeReadDelay(changeTime, now time.Time) time.Duration {
 }
 
 // openFile opens the entry's path, which may hold another version by now.
-func (e *Entry) openFile() (*os.File, error) { return e.openPath(e.Path) }
+func (e *Entry) openFile() (*os.File, error) { return e.openPath(e.Path, os.OpenFile, os.Stat) }
 
-func (e *Entry) openPath(path string) (*os.File, error) {
+func (e *Entry) openPath(path string, openFile func(string, int, fs.FileMode) (*os.File, error), statFile func(string) (fs.FileInfo, error)) (*os.File, error) {
 	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := openFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err == nil {
 		return file, nil
 	} else if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s: %w", e.Path, ErrLeased)
-	} else if changeErr := e.checkVersion(os.Stat(path)); changeErr != nil {
+	} else if changeErr := e.checkVersion(statFile(path)); changeErr != nil {
 		return nil, changeErr
 	}
 	return nil, err
@@ -154,9 +160,9 @@ func (e *Entry) Open(ctx context.Context, onWait func(reason error)) (*os.File, 
 
 // prepareRead returns once any further write to the entry's file would change its times.
 func (e *Entry) prepareRead(file *os.File) {
-	if e.isRecent && e.getFilesystem().keepsChangeTime(e.version.ChangeTime) {
+	if e.getFilesystem().keepsChangeTime(e.version.ChangeTime) {
 		time.Sleep(time.Until(e.readableAt))
-		e.protectOnce.Do(func() { protectMappedPages(file, e.getFilesystem()) })
+		e.protectOnce.Do(func() { e.mayHaveHadWriter.Store(protectMappedPages(file, e.getFilesystem(), e.isRecent)) })
 	}
 }
 

@@ -15,11 +15,11 @@ func identifyFilesystem(path string) (filesystem, error) {
 }
 
 // On macOS, the timestamps of a mapped file are assumed to change when its writer syncs it.
-func protectMappedPages(*os.File, filesystem) {}
+func protectMappedPages(*os.File, filesystem, bool) (mayHaveWriter bool) { return false }
 
 func acquireReadLease(*os.File, filesystem) error { return errors.ErrUnsupported }
 
-func refreshStatus(string) {}
+func refreshStatus(*os.File) {}
 
 // readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.
 func readBirthTime(path string) int64 {

@@ -18,43 +18,52 @@ const (
 	zfsMagic    = 0x2fc12fc1
 )
 
-// identifyFilesystem trusts only the types that are known to keep a real ctime. Among the others, squashfs, erofs
-// and FAT have none, a FUSE server reports what it likes, and tmpfs misses writes through a memory mapping.
 func identifyFilesystem(path string) (filesystem, error) {
 	var status unix.Statfs_t
 	if err := unix.Statfs(path, &status); err != nil {
 		return filesystem{}, err
 	}
-	switch uint32(status.Type) {
+	return classifyFilesystem(uint32(status.Type)), nil
+}
+
+// classifyFilesystem trusts only the types that are known to keep a real ctime. Among the others, squashfs, erofs
+// and FAT have none, a FUSE server reports what it likes, and tmpfs and overlayfs miss writes through a memory mapping.
+func classifyFilesystem(magic uint32) filesystem {
+	switch magic {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
-		unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
-		return filesystem{hasChangeTime: true}, nil
+		zfsMagic:
+		return filesystem{hasChangeTime: true}
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		return filesystem{hidesMappings: true}
 	case unix.CEPH_SUPER_MAGIC, gpfsMagic:
-		return filesystem{hasChangeTime: true, refusesLeases: true, isShared: true}, nil
+		return filesystem{hasChangeTime: true, refusesLeases: true, isShared: true}
 	case lustreMagic:
-		return filesystem{hasChangeTime: true, hasWholeSeconds: true, isShared: true}, nil
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true, isShared: true}
 	case beegfsMagic:
-		return filesystem{hasChangeTime: true, hasWholeSeconds: true, cachesStatus: true, isShared: true}, nil
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true, cachesStatus: true, isShared: true}
 	case unix.NFS_SUPER_MAGIC:
-		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true, isShared: true}, nil
+		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true, isShared: true}
 	case unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return filesystem{cachesStatus: true, refusesLeases: true, isShared: true}, nil
-	case unix.FUSE_SUPER_MAGIC:
-		return filesystem{isShared: true}, nil
-	default:
-		return filesystem{}, nil
+		return filesystem{cachesStatus: true, refusesLeases: true, isShared: true}
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
+		return filesystem{}
+	default: // FUSE, and cluster filesystems such as GFS2, PanFS and WekaFS
+		return filesystem{isShared: true}
 	}
 }
 
 // protectMappedPages makes every later write through a mapping of file update its ctime. Such a write does so only
 // if it faults, which one to a dirty page does not. Syncing write-protects the pages that it cleans. See
-// journal/put-rerun.md.
-func protectMappedPages(file *os.File, filesystem filesystem) {
-	if acquireReadLease(file, filesystem) == nil {
-		releaseLease(file) // the file is merely new
-	} else {
+// journal/put-rerun.md. It reports whether the file has a writer on this host, or is recent and another user's.
+func protectMappedPages(file *os.File, filesystem filesystem, isRecent bool) (mayHaveWriter bool) {
+	err := acquireReadLease(file, filesystem)
+	hasWriter := errors.Is(err, ErrHasWriter)
+	if err == nil {
+		releaseLease(file)
+	} else if hasWriter || isRecent {
 		_ = platform.SyncData(file) // a read-only filesystem refuses it, and has no dirty pages
 	}
+	return hasWriter || isRecent && errors.Is(err, unix.EACCES)
 }
 
 // acquireReadLease makes the processes of this host that open file for writing wait until the lease is released or
@@ -75,9 +84,9 @@ func releaseLease(file *os.File) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file releases it too
 }
 
-// refreshStatus makes a network or FUSE filesystem replace its cached status of path. Kernels before 4.11 cannot.
-func refreshStatus(path string) {
-	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &unix.Statx_t{})
+// refreshStatus makes a network or FUSE filesystem replace its cached status of file. Kernels before 4.11 cannot.
+func refreshStatus(file *os.File) {
+	_ = unix.Statx(int(file.Fd()), "", unix.AT_STATX_FORCE_SYNC|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &unix.Statx_t{})
 }
 
 // readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.

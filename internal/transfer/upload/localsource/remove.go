@@ -3,6 +3,7 @@ package localsource
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -19,13 +20,10 @@ import (
 // hiddenPrefix is put before the name of a file for the last moments before its removal. No walk yields such a name.
 const hiddenPrefix = ".depotfs-unlinking-"
 
-// ErrFollowedLink reports that an argument is a symbolic link, which stands for a file elsewhere.
-var ErrFollowedLink = errors.New("it is a symbolic link, and its target was saved")
-
 // hideFile renames a file, and lets a process that had looked up its name just before finish opening it. Tests replace it.
-var hideFile = func(path, hiddenPath string) error {
+var hideFile = func(directory *os.Root, name, hiddenName string) error {
 	release := acquireCallSlot()
-	err := os.Rename(path, hiddenPath)
+	err := directory.Rename(name, hiddenName)
 	release()
 	if err == nil {
 		time.Sleep(250 * time.Millisecond)
@@ -35,64 +33,70 @@ var hideFile = func(path, hiddenPath string) error {
 
 // Remove removes exactly this version of a regular file or symbolic link. It fails with ErrChanged, ErrHasWriter
 // or ErrLeased, and keeps the file, if the path has another version or a process is known to be writing it.
-// Where times cannot show a change, checkContent must accept the file's bytes. It needs no free space.
+// The caller must have checked the entry's bytes. Where times cannot show a change since, checkContent must accept them again.
+// It needs no free space.
 //
 // No system call checks and unlinks a name at once, so the file is first renamed out of every writer's reach. It is
 // then checked again, and put back if anything has happened. [RestoreInterruptedRemovals] does that after a crash.
 func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
-	current, err := e.checkRemovable(e.Path, nil)
+	directoryPath, name := filepath.Split(e.Path)
+	directory, releaseDirectory, err := e.source.tree.directories.acquireDirectory(directoryPath)
 	if err != nil {
 		return err
 	}
-	if current == e.version && e.HasReliableTimes() { // the removal of another hard link changes the ctime
-		checkContent = nil
+	defer releaseDirectory()
+	current, err := e.checkRemovable(directory, name, func(*os.File) error { return nil })
+	if err != nil {
+		return err
 	}
-	directory, name := filepath.Split(e.Path)
-	path := directory + hiddenPrefix + name
-	if err := hideFile(e.Path, path); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG) {
-		path = e.Path
+	hiddenName := hiddenPrefix + name
+	if err := hideFile(directory, name, hiddenName); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG) {
+		hiddenName = name
 	} else if err != nil {
 		return err
 	}
-	if _, err = e.checkRemovable(path, checkContent); err == nil {
+	_, err = e.checkRemovable(directory, hiddenName, func(file *os.File) error {
+		if isLocked(file) {
+			return ErrHasWriter
+		} else if current == e.version && e.HasReliableTimes() { // the removal of another hard link changes the ctime
+			return nil
+		}
+		return checkContent(file)
+	})
+	if err == nil {
 		release := acquireCallSlot()
-		err = os.Remove(path)
+		err = directory.Remove(hiddenName)
 		release()
 	}
-	if err != nil && path != e.Path {
-		return errors.Join(err, restoreFile(path, e.Path))
+	if err != nil && hiddenName != name {
+		return errors.Join(err, restoreFile(directory, name))
 	} else if err == nil && e.IsArgument() {
 		e.source.isRemoved.Store(true)
 	}
 	return err
 }
 
-// checkRemovable fails unless the file at path has no writer, and is the entry's version apart from its ctime.
-func (e *Entry) checkRemovable(path string, checkContent func(io.ReaderAt) error) (fileVersion, error) {
+// checkRemovable fails unless the file of that name has no writer, passes checkFile, and is the entry's version apart from its ctime.
+func (e *Entry) checkRemovable(directory *os.Root, name string, checkFile func(*os.File) error) (fileVersion, error) {
 	since := time.Now()
 	defer acquireCallSlot()()
 	if e.mode.IsRegular() {
-		file, err := e.openPath(path) // on a network filesystem, this also refreshes the status
+		file, err := e.openPath(name, directory.OpenFile, directory.Lstat) // on a network filesystem, this also refreshes the status
 		if err != nil {
 			return fileVersion{}, err
 		}
 		defer file.Close()
-		if e.hasWriterSince(file, since) || path != e.Path && isLocked(file) {
+		if e.hasWriterSince(file, since) {
 			return fileVersion{}, ErrHasWriter
+		} else if err := checkFile(file); err != nil {
+			return fileVersion{}, err
 		}
-		if checkContent != nil {
-			if err := checkContent(file); err != nil {
-				return fileVersion{}, err
-			}
-		}
+		refreshStatus(file)
 	}
-	refreshStatus(path)
-	info, err := os.Lstat(path)
+	info, err := directory.Lstat(name)
 	switch {
 	case err != nil:
 		return fileVersion{}, err
-	case e.mode.IsRegular() && e.IsArgument() && info.Mode().Type() == fs.ModeSymlink:
-		return fileVersion{}, ErrFollowedLink
 	case getFileVersion(info).getIdentity() != e.GetIdentity():
 		return fileVersion{}, ErrChanged
 	default:
@@ -101,38 +105,50 @@ func (e *Entry) checkRemovable(path string, checkContent func(io.ReaderAt) error
 }
 
 // isLocked reports whether a process has a write lock on file, as HDF5 has on every file that it writes. Most shared filesystems
-// show the locks of all hosts. The test takes a lock itself, so it is only for a file that nobody can open any more.
+// show the locks of all hosts. The test takes a lock itself, so it is only for a file that is about to be unlinked.
 func isLocked(file *os.File) bool {
 	recordLock := unix.Flock_t{Type: unix.F_RDLCK}
 	return unix.FcntlFlock(file.Fd(), unix.F_GETLK, &recordLock) == nil && recordLock.Type != unix.F_UNLCK ||
 		errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
-// restoreFile moves a hidden file to originalPath. If a writer has created another file there, it uses a numbered name.
-func restoreFile(hiddenPath, originalPath string) error {
-	for number, path := uint64(1), originalPath; ; number++ {
-		if err := renameWithoutReplacing(hiddenPath, path); !errors.Is(err, fs.ErrExist) {
+// restoreFile gives a hidden file its originalName. If a writer has created another file there, it uses a numbered name.
+func restoreFile(directory *os.Root, originalName string) error {
+	for number, path := uint64(1), originalName; ; number++ {
+		if err := renameWithoutReplacing(directory, hiddenPrefix+originalName, path); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		path = fingerprint.FormatNumberedName(originalPath, number)
+		path = fingerprint.FormatNumberedName(originalName, number)
 	}
 }
 
-// renameWithoutReplacing uses a hard link, which unlike RENAME_NOREPLACE also works on network filesystems.
-func renameWithoutReplacing(oldPath, newPath string) error {
-	linkErr := os.Link(oldPath, newPath)
-	oldInfo, err := os.Lstat(oldPath)
+func restoreFileAt(directoryPath, originalName string) error {
+	directory, _, err := openDirectory(directoryPath)
 	if err != nil {
 		return err
 	}
-	newInfo, err := os.Lstat(newPath)
+	defer directory.Close()
+	if err := restoreFile(directory, originalName); err != nil {
+		return fmt.Errorf("restoring %s%s: %w", directoryPath, originalName, err)
+	}
+	return nil
+}
+
+// renameWithoutReplacing uses a hard link, which unlike RENAME_NOREPLACE also works on network filesystems.
+func renameWithoutReplacing(directory *os.Root, oldPath, newPath string) error {
+	linkErr := directory.Link(oldPath, newPath)
+	oldInfo, err := directory.Lstat(oldPath)
+	if err != nil {
+		return err
+	}
+	newInfo, err := directory.Lstat(newPath)
 	switch {
 	case linkErr == nil || err == nil && os.SameFile(oldInfo, newInfo): // a crash may have come after the link
-		return os.Remove(oldPath)
+		return directory.Remove(oldPath)
 	case err == nil || errors.Is(linkErr, fs.ErrExist):
 		return fs.ErrExist
 	default: // the filesystem has no hard links, or the file is another user's
-		return os.Rename(oldPath, newPath)
+		return directory.Rename(oldPath, newPath)
 	}
 }
 
@@ -143,7 +159,7 @@ func RestoreInterruptedRemovals(paths []string) error {
 	for _, path := range paths {
 		directory, name := filepath.Split(path)
 		if _, err := os.Lstat(directory + hiddenPrefix + name); err == nil {
-			errs = append(errs, restoreFile(directory+hiddenPrefix+name, path))
+			errs = append(errs, restoreFileAt(directory, name))
 		}
 		errs = append(errs, restoreDirectory(strings.TrimSuffix(cmp.Or(path, "."), "/")+"/"))
 	}
@@ -158,7 +174,7 @@ func restoreDirectory(directory string) error {
 		if child.IsDir() {
 			errs = append(errs, restoreDirectory(directory+child.Name()+"/"))
 		} else if name, isHidden := strings.CutPrefix(child.Name(), hiddenPrefix); isHidden {
-			if err := restoreFile(directory+child.Name(), directory+name); !IsAbsent(err) {
+			if err := restoreFileAt(directory, name); !IsAbsent(err) {
 				errs = append(errs, err)
 			}
 		}

@@ -53,10 +53,10 @@ func TestRemoveKeepsAFileThatChangesAtAnyStep(t *testing.T) {
 			}
 			original := hideFile
 			defer func() { hideFile = original }()
-			hideFile = func(path, hiddenPath string) error {
-				require.NoError(t, os.Rename(path, hiddenPath))
+			hideFile = func(root *os.Root, name, hiddenName string) error {
+				require.NoError(t, root.Rename(name, hiddenName))
 				if test.whileHidden != nil {
-					require.NoError(t, test.whileHidden(path, hiddenPath))
+					require.NoError(t, test.whileHidden(path, directory+"/"+hiddenName))
 				}
 				return nil
 			}
@@ -87,7 +87,7 @@ func TestRemoveNeedsNoFreeSpace(t *testing.T) {
 	original := hideFile
 	defer func() { hideFile = original }()
 	for _, errFull := range []error{syscall.ENOSPC, syscall.EDQUOT} {
-		hideFile = func(string, string) error { return &os.LinkError{Err: errFull} }
+		hideFile = func(*os.Root, string, string) error { return &os.LinkError{Err: errFull} }
 		directory := t.TempDir()
 		createFiles(t, directory+"/file")
 		require.NoError(t, openRoot(t, directory+"/file").Remove(acceptContent))

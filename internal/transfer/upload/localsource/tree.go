@@ -1,6 +1,7 @@
 package localsource
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -27,16 +28,20 @@ type Tree struct {
 	filter  *pattern.Filter
 
 	filesystems sync.Map // by device number
-	writers     writerTable
+	// writers has the files with a writable descriptor, and mappings those with a shared writable mapping.
+	writers, mappings writerTable
+	directories       directoryTable
+	hasOverlap        bool
 }
 
 // source is one path that the user has named. Only there is a symbolic link followed.
 type source struct {
-	tree        *Tree
-	path        string
-	name        string // its relative path in the tree; empty if it is the root
-	isDirectory bool
-	isRemoved   atomic.Bool // by [Entry.Remove], so its absence is no error
+	tree           *Tree
+	path           string
+	name           string // its relative path in the tree; empty if it is the root
+	isDirectory    bool
+	isFollowedLink bool        // nothing at or below it is removed
+	isRemoved      atomic.Bool // by [Entry.Remove], so its absence is no error
 }
 
 // OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below
@@ -83,7 +88,7 @@ func openTree(paths, includes, excludes []string, requiresDirectory bool) (*Tree
 	if t.filter, err = pattern.NewFilter(includes, excludes, slices.Compact(rootPaths)...); err != nil {
 		return nil, err
 	}
-	return t, t.checkCollisions()
+	return t, cmp.Or(t.detectAliases(), t.checkCollisions())
 }
 
 // GetOwnName returns the name under which a path goes into a directory. It is empty for the

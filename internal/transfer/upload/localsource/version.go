@@ -32,20 +32,25 @@ func (v fileVersion) getIdentity() fingerprint.Identity {
 // GetIdentity returns the part of the entry's version that a rename or a new hard link keeps.
 func (e *Entry) GetIdentity() fingerprint.Identity { return e.version.getIdentity() }
 
-// Fingerprint identifies this version of the file. See [fingerprint.IsSame].
+// Fingerprint identifies this version of the file. See [fingerprint.IsSame]. If a read has begun while the file may
+// have had a writer, it has a ctime of zero, so that no later status matches it.
 func (e *Entry) Fingerprint() []byte {
+	changeTime := e.version.ChangeTime
+	if e.mayHaveHadWriter.Load() {
+		changeTime = 0
+	}
 	encoded := append(make([]byte, 0, 48), fingerprint.FormatVersion)
 	encoded = binary.AppendUvarint(encoded, e.version.Device)
 	encoded = binary.AppendUvarint(encoded, e.version.Inode)
-	encoded = binary.AppendVarint(encoded, e.version.ChangeTime)
-	encoded = binary.AppendVarint(encoded, e.version.ChangeTime-e.version.ModificationTime)
+	encoded = binary.AppendVarint(encoded, changeTime)
+	encoded = binary.AppendVarint(encoded, changeTime-e.version.ModificationTime)
 	return binary.AppendVarint(encoded, e.version.Size)
 }
 
 // HasReliableTimes reports whether every write to the file after a read changes its status. If not,
 // only the content tells whether the file has changed.
 func (e *Entry) HasReliableTimes() bool {
-	return e.getFilesystem().keepsChangeTime(e.version.ChangeTime)
+	return !e.mayHaveHadWriter.Load() && e.getFilesystem().keepsChangeTime(e.version.ChangeTime)
 }
 
 // filesystem is what is known about a type of filesystem. The zero value is an unknown type.
@@ -58,6 +63,8 @@ type filesystem struct {
 	cachesStatus bool
 	// refusesLeases means that a refused lease does not show that the file has a writer.
 	refusesLeases bool
+	// hidesMappings means that a lease is granted although the file has a writable mapping.
+	hidesMappings bool
 	// isShared means that other hosts may write its files.
 	isShared bool
 }

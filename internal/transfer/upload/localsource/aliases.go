@@ -1,0 +1,59 @@
+package localsource
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ErrFollowedLink reports that an argument is a symbolic link, which stands for an entry elsewhere.
+var ErrFollowedLink = errors.New("it is a symbolic link, and its target was saved")
+
+// detectAliases finds the sources whose entries have a second path. Of several arguments, any may come from a shell
+// pattern, so only a link that is the sole argument stands for its directory in a removal.
+func (t *Tree) detectAliases() error {
+	sourceCounts := map[string]int{} // by resolved path
+	for _, source := range t.sources {
+		info, err := os.Lstat(source.path)
+		if err != nil {
+			return err
+		}
+		source.isFollowedLink = info.Mode().Type() == fs.ModeSymlink && (!source.isDirectory || len(t.sources) > 1)
+		if resolvedPath, err := resolvePath(source.path); err == nil { // a deleted file below /proc/PID/fd has none
+			sourceCounts[resolvedPath]++
+		}
+	}
+	for path, count := range sourceCounts {
+		for path != "/" {
+			path = filepath.Dir(path)
+			count += sourceCounts[path]
+		}
+		t.hasOverlap = t.hasOverlap || count > 1
+	}
+	return nil
+}
+
+// resolvePath returns the absolute form of path, without symbolic links.
+func resolvePath(path string) (string, error) {
+	if !filepath.IsAbs(path) { // filepath.Abs would resolve ".." lexically
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// HasOverlappingSources reports whether one source contains another, so that a local file may have two relative paths.
+func (t *Tree) HasOverlappingSources() bool { return t.hasOverlap }
+
+// CheckNotBehindLink returns ErrFollowedLink, with the path of the argument, if the entry was reached through a link whose target must stay.
+func (e *Entry) CheckNotBehindLink() error {
+	if e.source.isFollowedLink {
+		return fmt.Errorf("%s: %w", e.source.path, ErrFollowedLink)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+var errUndetectableWriters = errors.New("the files whose writers cannot be detected, as on a shared file system or of another user")
+
+// checkRemovalRules returns why a saved source must stay, whatever its content, or nil. hasRunSucceeded means that an until-file says so.
+func (p *pipeline) checkRemovalRules(entry *localsource.Entry, hasRunSucceeded bool) error {
+	// Age alone does not tell a writer that has ended from one that pauses.
+	isFinishedOutput := p.watch == nil && p.options.Partial || p.watch != nil && !p.options.Watch.ByAge
+	if err := entry.CheckNotBehindLink(); err != nil || hasRunSucceeded || isFinishedOutput || entry.CanDetectWriters() {
+		return err
+	}
+	return errUndetectableWriters
+}
+
+// passesRemovalRules is checkRemovalRules, and sends one notice for each distinct error.
+func (p *pipeline) passesRemovalRules(entry *localsource.Entry, hasRunSucceeded bool) bool {
+	err := p.checkRemovalRules(entry, hasRunSucceeded)
+	if errors.Is(err, errUndetectableWriters) {
+		p.sendKeepNotice(err.Error(), fmt.Sprintf(`kept %v, such as %s; once their writers have ended, remove them with "--watch --until-file ." added to the same put`, err, entry.Path))
+	} else if err != nil {
+		p.sendKeepNotice(err.Error(), "kept "+err.Error())
+	}
+	return err == nil
+}
+
+// mustDeferRemovals reports whether a watch must leave all sources to its last pass: a file may not be saved under its other path yet.
+func (p *pipeline) mustDeferRemovals() bool {
+	const message = "keeping all sources until the run ends, because one argument contains another"
+	if p.tree.HasOverlappingSources() {
+		p.sendKeepNotice(message, message)
+	}
+	return p.tree.HasOverlappingSources()
+}
+
+func (p *pipeline) sendKeepNotice(reason, message string) {
+	if _, isReported := p.removals.reportedReasons.LoadOrStore(reason, nil); !isReported {
+		p.sendNotice(message)
+	}
+}
