@@ -13,6 +13,7 @@ package pattern
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,8 +27,9 @@ type Filter struct {
 	// Arguments are those of NewFilter, from which a manager can build the same filter.
 	Arguments Arguments
 
-	includes []*include
-	excludes []pattern
+	includes      []*include
+	excludes      []pattern
+	expandedBytes int // see cost.go
 	// hasSelected means that some entry was selected.
 	hasSelected atomic.Bool
 }
@@ -53,14 +55,21 @@ type Arguments struct{ Includes, Excludes, RootPaths []string }
 // matches none of excludes. rootPaths are the spellings of the root directory that a pattern may start with.
 // The error has the code InvalidArgument.
 func NewFilter(includes, excludes []string, rootPaths ...string) (*Filter, error) {
-	patterns := make([]pattern, len(includes)+len(excludes))
-	for index, text := range slices.Concat(includes, excludes) {
-		var err error
-		if patterns[index], err = parsePattern(text, rootPaths); err != nil {
-			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("glob pattern %q %w", text, err))
-		}
+	var rootPrefixes []string
+	for _, rootPath := range rootPaths {
+		rootPrefixes = append(rootPrefixes, strings.TrimSuffix(path.Clean(rootPath), "/")+"/")
 	}
-	filter := &Filter{Arguments: Arguments{includes, excludes, rootPaths}, excludes: patterns[len(includes):]}
+	rootPrefixes = slices.Compact(rootPrefixes)
+	var patterns []pattern
+	expandedBytes := 0
+	for _, text := range slices.Concat(includes, excludes) {
+		parsed, err := parsePattern(text, rootPrefixes, maxExpandedBytes-expandedBytes)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("glob pattern %.200q %w", text, err))
+		}
+		patterns, expandedBytes = append(patterns, parsed), expandedBytes+parsed.expandedBytes
+	}
+	filter := &Filter{Arguments: Arguments{includes, excludes, rootPaths}, excludes: patterns[len(includes):], expandedBytes: expandedBytes}
 	excludesTheRest := len(includes) > 0 && slices.ContainsFunc(filter.excludes, pattern.isCatchAll)
 	if excludesTheRest {
 		filter.excludes = slices.DeleteFunc(filter.excludes, pattern.isCatchAll)

@@ -17,7 +17,8 @@ const subtreeSuffix = "/***"
 type pattern struct {
 	text string
 	// globs are in the syntax of package doublestar, and match whole names relative to the root.
-	globs []string
+	globs         []string
+	expandedBytes int
 	// isDirectoryOnly means that the pattern matches no regular file or symlink, except through an ancestor.
 	isDirectoryOnly bool
 }
@@ -31,15 +32,18 @@ var namedClasses = strings.NewReplacer(
 // starRunOrLiteral matches two or more stars, or else an escape or a character class, in which a star is literal.
 var starRunOrLiteral = regexp.MustCompile(`\\.|\[(?:\\.|[^\]])*\]|\*{2,}`)
 
-func parsePattern(text string, rootPaths []string) (pattern, error) {
+func parsePattern(text string, rootPrefixes []string, maxBytes int) (pattern, error) {
+	if len(text) > maxBytes {
+		return pattern{}, errTooLarge
+	}
 	trimmed, isSubtree := strings.CutSuffix(text, subtreeSuffix)
 	parsed := pattern{text: text, isDirectoryOnly: isSubtree || strings.HasSuffix(text, "/") || strings.HasSuffix(text, "/.")}
 	trimmed = strings.TrimRight(trimmed, "/")
 	cleaned := path.Clean(trimmed)
 
 	var globs []string
-	for _, rootPath := range rootPaths {
-		if relative, isBelowRoot := strings.CutPrefix(cleaned, strings.TrimSuffix(path.Clean(rootPath), "/")+"/"); isBelowRoot {
+	for _, rootPrefix := range rootPrefixes {
+		if relative, isBelowRoot := strings.CutPrefix(cleaned, rootPrefix); isBelowRoot {
 			globs = append(globs, relative)
 		}
 	}
@@ -58,6 +62,9 @@ func parsePattern(text string, rootPaths []string) (pattern, error) {
 	for _, glob := range globs {
 		if glob = translateGlob(glob); !doublestar.ValidatePattern(glob) {
 			return pattern{}, errors.New("is malformed")
+		}
+		if parsed.expandedBytes += measureGlob(glob); parsed.expandedBytes > maxBytes {
+			return pattern{}, errTooLarge
 		}
 		parsed.globs = append(parsed.globs, glob)
 	}

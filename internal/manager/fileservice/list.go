@@ -1,6 +1,7 @@
 package fileservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,6 +20,10 @@ import (
 const (
 	// maxScannedEntries ends a page whose filter selects little, so that no request runs for long.
 	maxScannedEntries = 100_000
+	// maxFilterDuration does the same for a filter that is slow.
+	maxFilterDuration = 5 * time.Second
+	// maxPatternRoots bounds the comparisons for each pattern.
+	maxPatternRoots = 16
 	// maxStreamDuration bounds how long a stream holds its view, which keeps overwritten rows on disk.
 	maxStreamDuration = 30 * time.Second
 	// firstStreamPageFiles lets the client of a stream start work early.
@@ -99,7 +104,7 @@ type listing struct {
 	request     *pb.ListRequest
 	root        catalog.Entry
 	filter      *pattern.Filter // nil selects everything
-	prefixes    []string        // sorted; every selected sort key starts with one
+	prefixes    []string        // sorted; every selected sort key starts with that of root and one of these
 	after       string          // the sort key of the last entry that has been read
 	hasSentRoot bool
 }
@@ -132,14 +137,14 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	if continued != 0 && lastMove > continued {
 		return nil, newMoveError(path)
 	}
+	if count := len(request.GetPatternRoots()); count > maxPatternRoots {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pattern_roots has %d paths, the limit is %d", count, maxPatternRoots))
+	}
 	if len(request.GetInclude())+len(request.GetExclude()) > 0 {
 		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), append([]string{path}, request.GetPatternRoots()...)...); err != nil {
 			return nil, err
 		}
-		for _, prefix := range l.filter.ListPrefixes() {
-			l.prefixes = append(l.prefixes, root.SortKey()+prefix)
-		}
-		slices.Sort(l.prefixes)
+		l.prefixes = slices.Compact(slices.Sorted(slices.Values(l.filter.ListPrefixes())))
 	}
 	return l, nil
 }
@@ -158,7 +163,7 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 		}
 		l.hasSentRoot = true
 	}
-	if err := l.addDescendants(page, response, limit); err != nil {
+	if err := l.addDescendants(ctx, page, response, limit); err != nil {
 		return nil, err
 	}
 	if !l.request.GetSkipLeaseWait() {
@@ -168,7 +173,7 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 	return response, nil
 }
 
-func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit int) error {
+func (l *listing) addDescendants(ctx context.Context, page *page, response *pb.ListResponse, limit int) error {
 	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) {
 		if err := l.addUnfinishedAncestor(page, response, directory); err != nil {
 			return false, err
@@ -178,13 +183,14 @@ func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit in
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}
-	scannedCount, sizeLimit := 0, l.request.GetExtentsSizeLimit()
+	scannedCount, sizeLimit, startTime := 0, l.request.GetExtentsSizeLimit(), time.Now()
 	for entry, err := range page.view.ScanDescendants(l.root, walk) {
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		scannedCount++
-		if scannedCount > 1 && (len(response.GetFiles()) >= limit || page.isFull() || scannedCount > maxScannedEntries) {
+		isOverdue := scannedCount > maxScannedEntries || l.filter != nil && time.Since(startTime) > maxFilterDuration
+		if scannedCount > 1 && (len(response.GetFiles()) >= limit || page.isFull() || isOverdue) {
 			response.NextStartAfter, response.NextSortKey = []byte(l.after), []byte(entry.SortKey())
 			break
 		}
@@ -207,8 +213,13 @@ func (l *listing) getRelativePath(entry catalog.Entry) string {
 	return entry.Path[len(l.root.SortKey()):]
 }
 
+// appliesFilter is false if a match could take long. The entry is then listed, and the client's own filter decides.
+func (l *listing) appliesFilter(entry catalog.Entry) bool {
+	return l.filter != nil && l.filter.CanMatchQuickly(l.getRelativePath(entry))
+}
+
 func (l *listing) isSelected(entry catalog.Entry) bool {
-	if l.filter == nil {
+	if !l.appliesFilter(entry) {
 		return true
 	}
 	name := l.getRelativePath(entry)
@@ -218,7 +229,7 @@ func (l *listing) isSelected(entry catalog.Entry) bool {
 func (l *listing) shouldDescend(page *page, response *pb.ListResponse, directory catalog.Entry) (bool, error) {
 	switch {
 	case directory.Path == l.root.Path:
-	case !l.request.GetRecursive() || l.filter != nil && !l.filter.MayContainSelected(l.getRelativePath(directory)):
+	case !l.request.GetRecursive() || l.appliesFilter(directory) && !l.filter.MayContainSelected(l.getRelativePath(directory)):
 		return false, nil
 	case page.access.MayRead(directory):
 	case l.wasEntered(directory):
@@ -250,12 +261,13 @@ func (l *listing) hasChanged(page *page, entry catalog.Entry) (bool, error) {
 
 // seekPrefix is [catalog.Walk.Seek] for the literal prefixes of the includes.
 func (l *listing) seekPrefix(sortKey string) (string, bool) {
+	relativeKey := strings.TrimPrefix(sortKey, l.root.SortKey())
 	for _, prefix := range l.prefixes {
-		if strings.HasPrefix(sortKey, prefix) {
+		if strings.HasPrefix(relativeKey, prefix) {
 			return sortKey, true
 		}
-		if prefix > sortKey {
-			return prefix, true
+		if prefix > relativeKey {
+			return l.root.SortKey() + prefix, true
 		}
 	}
 	return "", false
