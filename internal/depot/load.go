@@ -15,12 +15,15 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-const binaryContentType = "application/octet-stream"
+const (
+	binaryContentType   = "application/octet-stream"
+	maxLoadRequestBytes = wire.MaxBatchItems * wire.LoadItemSize
+)
 
 // serveLoad streams byte ranges. It does not verify them: the reader does, against a digest that it trusts.
 // It waits for the blocks of an allocation that is being filled.
 func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) error {
-	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxBatchItems*wire.LoadItemSize)
+	request.Body = http.MaxBytesReader(writer, request.Body, maxLoadRequestBytes)
 	exchange := newExchange(writer, request)
 	body, err := io.ReadAll(exchange)
 	if err != nil {

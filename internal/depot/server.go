@@ -130,7 +130,10 @@ func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pat
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := transport.Server{
 		Credentials: s.config.Dialer.Credentials, Revocations: s.config.Revocations, Handler: newHandler(s.routeRequest),
-		Limits: transport.Limits{RequestCount: min(maxRequestCount, transport.GetDescriptorShare())}, // each request may open a file
+		Limits: transport.Limits{
+			RequestCount:        min(maxRequestCount, transport.GetDescriptorShare()), // each request may open a file
+			BufferedBytesByPath: map[string]int64{wire.LoadPath: maxLoadRequestBytes, wire.CachedLoadPath: wire.MaxMessageSize, wire.CachedLoadV1Path: wire.MaxMessageSize},
+		},
 	}
 	return server.Serve(ctx, listener)
 }

@@ -70,7 +70,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
-	mountForAnyone(pbconnect.NewEnrollmentServiceHandler(m.access, small))
+	mountForAnyone(pbconnect.NewEnrollmentServiceHandler(m.access, transport.NewHandlerOptions(transport.MaxAnonymousRPCBytes)))
 	mountForAnyone("GET /readyz", m.referrer.ReferClients(http.HandlerFunc(m.serveReadiness)))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux

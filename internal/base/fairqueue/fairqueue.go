@@ -53,7 +53,7 @@ func New[Key comparable](limits Limits) *Queue[Key] {
 // Acquire waits until the flow with key holds cost, or FlowCapacity if that is less. It fails
 // with ErrFull or the cause of ctx. Otherwise the caller must call release exactly once.
 func (q *Queue[Key]) Acquire(ctx context.Context, key Key, cost int64) (release func(), err error) {
-	added := q.addRequest(key, min(max(cost, 1), q.limits.FlowCapacity))
+	added := q.addRequest(key, cost)
 	if added == nil {
 		return nil, ErrFull
 	}
@@ -66,8 +66,25 @@ func (q *Queue[Key]) Acquire(ctx context.Context, key Key, cost int64) (release 
 	}
 }
 
+// TryAcquire is Acquire without waiting. It returns nil if the flow cannot hold cost at once.
+func (q *Queue[Key]) TryAcquire(key Key, cost int64) (release func()) {
+	added := q.addRequest(key, cost)
+	if added == nil {
+		return nil
+	}
+	release = func() { q.removeRequest(key, added) }
+	select {
+	case <-added.granted:
+		return release
+	default:
+		release()
+		return nil
+	}
+}
+
 // addRequest returns nil if the flow's queue is full.
 func (q *Queue[Key]) addRequest(key Key, cost int64) *request {
+	cost = min(max(cost, 1), q.limits.FlowCapacity)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.flows[key] == nil {

@@ -2,29 +2,16 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
-	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/base/fairqueue"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
-const (
-	maxConnectionCount = 16384
-	// An RPC's request is read into memory. Those over smallRequestBytes share bufferedRequestBytes.
-	rpcPathPrefix        = "/depotfs.v1."
-	smallRequestBytes    = 16 << 10
-	largestRequestBytes  = 16 << 20
-	bufferedRequestBytes = 256 << 20
-	// overloadTimeout is how long a request waits for its share before it is refused.
-	overloadTimeout = 5 * time.Second
-)
+const maxConnectionCount = 16384
 
 // Limits bound what clients can take from a node. Managers, and at a manager also depots,
 // are essential callers: their requests never wait, and their connections displace clients'.
@@ -33,6 +20,8 @@ type Limits struct {
 	ConnectionCount int
 	// RequestCount limits the clients' requests in progress; one caller may have half. It defaults to 16,384.
 	RequestCount int
+	// BufferedBytesByPath has the largest body of each endpoint, other than an RPC, that reads its request into memory.
+	BufferedBytesByPath map[string]int64
 }
 
 // GetDescriptorShare returns an eighth of the process's descriptor limit. A node gives four
@@ -41,18 +30,21 @@ func GetDescriptorShare() int { return max(1, platform.GetDescriptorLimit()/8) }
 
 // overloadGuard applies Limits.
 type overloadGuard struct {
-	serverRole            identity.Role
-	connections           *inboundTable
-	requests, bufferBytes *fairqueue.Queue[string] // by caller
+	serverRole          identity.Role
+	connections         *inboundTable
+	bufferedBytesByPath map[string]int64
+	// An anonymous caller is only an address. All of them together count as one caller of shares, and anonymousShares divides its part.
+	shares, anonymousShares requestShares
 }
 
 func newOverloadGuard(serverRole identity.Role, limits Limits) *overloadGuard {
 	requestCount := int64(cmp.Or(limits.RequestCount, maxConnectionCount))
 	return &overloadGuard{
-		serverRole:  serverRole,
-		connections: newInboundTable(cmp.Or(limits.ConnectionCount, min(maxConnectionCount, 4*GetDescriptorShare()))),
-		requests:    fairqueue.New[string](fairqueue.Limits{Capacity: requestCount, FlowCapacity: (requestCount + 1) / 2, WaiterCount: int(requestCount+1) / 2}),
-		bufferBytes: fairqueue.New[string](fairqueue.Limits{Capacity: bufferedRequestBytes, FlowCapacity: bufferedRequestBytes / 4, WaiterCount: int(requestCount)}),
+		serverRole:          serverRole,
+		connections:         newInboundTable(cmp.Or(limits.ConnectionCount, min(maxConnectionCount, 4*GetDescriptorShare()))),
+		bufferedBytesByPath: limits.BufferedBytesByPath,
+		shares:              newRequestShares(requestCount, bufferedRequestBytes),
+		anonymousShares:     newRequestShares((requestCount+1)/2, bufferedRequestBytes/4),
 	}
 }
 
@@ -83,27 +75,4 @@ func (g *overloadGuard) guardRequests(handler http.Handler) http.Handler {
 		}
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-// acquireShares returns nil and the name of a resource if the request cannot have its part of that.
-func (g *overloadGuard) acquireShares(request *http.Request, caller string) (release func(), resource string) {
-	ctx, cancel := context.WithTimeout(request.Context(), overloadTimeout)
-	defer cancel()
-	releaseRequest, err := g.requests.Acquire(ctx, caller, 1)
-	byteCount := request.ContentLength
-	if byteCount < 0 {
-		byteCount = largestRequestBytes
-	}
-	if err != nil || byteCount <= smallRequestBytes || !strings.HasPrefix(request.URL.Path, rpcPathPrefix) {
-		return releaseRequest, "request slot"
-	}
-	releaseBytes, err := g.bufferBytes.Acquire(ctx, caller, min(byteCount, largestRequestBytes))
-	if err != nil {
-		releaseRequest()
-		return nil, "memory"
-	}
-	return func() {
-		releaseBytes()
-		releaseRequest()
-	}, ""
 }
