@@ -37,7 +37,7 @@ func (m *manager) registerHealthMetrics() {
 		promauto.With(m.registry).NewGaugeFunc(options, func() float64 { return map[bool]float64{true: 1}[isTrue()] })
 	}
 	addIndicator("info", "Always 1.", prometheus.Labels{"version": version.Get()}, func() bool { return true })
-	addIndicator("storage_fault", "1 while this manager only renews leases, because its data directory is unwritable or damaged.", nil,
+	addIndicator("storage_fault", "1 while this manager only renews leases, because its data directory is unwritable, unreadable or damaged.", nil,
 		func() bool { return m.fault.Kind != "" })
 	addIndicator("refusing_growth", "1 while changes that enlarge the catalog are refused for lack of disk space.", nil,
 		func() bool { return m.node.CheckDiskSpace() != nil })

@@ -61,14 +61,14 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	return stored, nil
 }
 
-// newFileSystem returns the file system of the catalog and the log. No write to a full or broken disk returns.
+// newFileSystem returns the file system of the catalog and the log. No access to a full or broken disk returns.
 func (c Config) newFileSystem() vfs.FS {
 	if c.fault.Kind != "" {
 		return failstop.WithoutLocks(vfs.Default)
 	}
 	return failstop.WrapFileSystem(vfs.Default, func(err error) {
 		c.handleFault(err)
-		slog.Error("the data directory cannot be written; free space or repair the disk", "directory", c.DataDirectory, "error", err.Error())
+		slog.Error("the data directory cannot be read or written; free space or repair the disk", "directory", c.DataDirectory, "error", err.Error())
 		os.Exit(1)
 	})
 }

@@ -18,7 +18,7 @@ import (
 
 // A manager whose storage fails restarts itself with the storage read-only. It then
 // takes no part in the catalog but renews leases from its copy, until it can
-// restart again: when the disk is writable, or with a damaged copy moved aside.
+// restart again: when the disk is writable, or with a damaged or unreadable copy moved aside.
 
 const (
 	// damagedDirectory, in the data directory, keeps a damaged copy until its replacement has caught up.
@@ -34,9 +34,12 @@ func (c Config) handleFault(err error) {
 		return
 	}
 	kind := failstop.Unwritable
-	if failstop.IsDamage(err) {
+	switch {
+	case failstop.IsDamage(err):
 		kind = failstop.Damaged
-	} else if !failstop.IsDiskError(err) {
+	case errors.Is(err, failstop.ErrUnreadable):
+		kind = failstop.Unreadable
+	case !failstop.IsDiskError(err):
 		return
 	}
 	slog.Error("the data directory is "+string(kind)+"; this manager only renews leases until it has recovered", "directory", c.DataDirectory, "error", err.Error())
@@ -53,14 +56,15 @@ func (m *manager) recoverStorage(ctx context.Context, config Config) {
 		if !m.disk.IsWritable() {
 			continue
 		}
-		if config.fault.Kind == failstop.Damaged {
-			if !slices.ContainsFunc(m.surveyManagers(ctx), m.hasReplacementCatalog) {
-				continue
-			}
+		// A start reads every row, so a bad sector fails again. Without a replacement, an unreadable copy is tried again.
+		needsReplacement := config.fault.Kind == failstop.Damaged || config.fault.Kind == failstop.Unreadable && config.fault.Count > 1
+		if needsReplacement && slices.ContainsFunc(m.surveyManagers(ctx), m.hasReplacementCatalog) {
 			if err := moveDataAside(config.DataDirectory); err != nil {
 				slog.Error("cannot move the damaged catalog aside", "directory", config.DataDirectory, "error", err)
 				continue
 			}
+		} else if config.fault.Kind == failstop.Damaged {
+			continue
 		}
 		slog.Info("restarting to rejoin the catalog", "fault", config.fault.Kind)
 		failstop.Restart("", "")

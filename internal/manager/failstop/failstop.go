@@ -1,13 +1,16 @@
-// Package failstop intercepts the write errors of a full or broken disk before Pebble sees them.
+// Package failstop intercepts the errors of a full or broken disk before Pebble sees them.
 //
 // Pebble does not return such an error to its caller. It panics if its log cannot be
 // written, and retries a flush forever, even while it opens the database. A failed sync
 // must not be retried either, because the kernel may have dropped the unwritten pages.
+// A failed read reaches its caller, but a manager that stayed in its group would fail at every attempt.
 // The safe response is to exit or to [Restart], which to the stored data is an ordinary crash.
 package failstop
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 
@@ -18,13 +21,16 @@ import (
 
 var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
 
+// ErrUnreadable marks the disk error of a read.
+var ErrUnreadable = errors.New("unreadable data")
+
 // IsDiskError reports whether err comes from a disk that is full, over quota, read-only or broken.
 func IsDiskError(err error) bool {
 	return slices.ContainsFunc(diskErrors, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
 }
 
-// WrapFileSystem returns inner, except that it calls exit with the error of a write or sync that
-// failed because of the disk. exit must not return, and may be called from several goroutines.
+// WrapFileSystem returns inner, except that it calls exit with the error of a read, write or sync that failed because
+// of the disk, or of a write that finds its file or directory missing. exit must not return, and may be called from several goroutines.
 func WrapFileSystem(inner vfs.FS, exit func(error)) vfs.FS { return &fileSystem{FS: inner, exit: exit} }
 
 type fileSystem struct {
@@ -39,7 +45,25 @@ func (s *fileSystem) checkError(err error) error {
 	return err
 }
 
+func (s *fileSystem) checkReadError(err error) error {
+	if IsDiskError(err) {
+		s.exit(fmt.Errorf("%w: %w", ErrUnreadable, err))
+	}
+	return err
+}
+
+func (s *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	inner, err := s.FS.Open(name, options...)
+	if err != nil {
+		return nil, s.checkReadError(err)
+	}
+	return &file{File: inner, owner: s}, nil
+}
+
 func (s *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
+	if errors.Is(err, fs.ErrNotExist) {
+		s.exit(fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
 	if err != nil {
 		return nil, s.checkError(err)
 	}
@@ -62,6 +86,16 @@ func (s *fileSystem) Unwrap() vfs.FS { return s.FS }
 type file struct {
 	vfs.File
 	owner *fileSystem
+}
+
+func (f *file) Read(buffer []byte) (int, error) {
+	count, err := f.File.Read(buffer)
+	return count, f.owner.checkReadError(err)
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.owner.checkReadError(err)
 }
 
 func (f *file) Write(data []byte) (int, error) {

@@ -23,6 +23,7 @@ type Kind string
 // The kinds of fault.
 const (
 	Unwritable Kind = "unwritable"
+	Unreadable Kind = "unreadable"
 	Damaged    Kind = "damaged"
 )
 
