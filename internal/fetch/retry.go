@@ -103,7 +103,8 @@ func (j *job) failTask(task *task, now time.Time) {
 		if request.source.kind != kindReplica {
 			continue
 		}
-		if !request.hasFailedPermanently() {
+		// A depot that has reported a fault of this replica may still serve others.
+		if !request.hasFailedPermanently() && !IsReplicaFault(task.origin.Failures[request.source.Depot.ID]) {
 			j.timeouts.Add(request.source.Depot, now)
 		}
 		if request.err == nil {

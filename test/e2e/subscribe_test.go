@@ -95,16 +95,17 @@ func TestSubscribe(t *testing.T) {
 	cluster := harness.NewSharedCluster(t, localcluster.Options{Sites: 4})
 	t.Run("healthy", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, harness.User){
-			"files":       testSubscriptionToFiles,
-			"directories": testSubscriptionToDirectories,
-			"dead upload": testSubscriptionOutlastsDeadUpload,
-			"omissions":   testSubscriptionReportsOmissions,
-			"exec":        testProgramRunsAtLeastOnce,
-			"replaced":    testProgramGetsOutputsOfAReplacedRun,
-			"follower":    testFollowerRepeatsRename,
-			"watched run": testSubscriptionToWatchedRun,
-			"refusals":    testSubscriptionRefusals,
-			"guide":       testSubscriptionRecipe,
+			"files":         testSubscriptionToFiles,
+			"directories":   testSubscriptionToDirectories,
+			"dead upload":   testSubscriptionOutlastsDeadUpload,
+			"omissions":     testSubscriptionReportsOmissions,
+			"exec":          testProgramRunsAtLeastOnce,
+			"replaced":      testProgramGetsOutputsOfAReplacedRun,
+			"follower":      testFollowerRepeatsRename,
+			"below a watch": testFollowerBelowAWatchWaitsForIt,
+			"watched run":   testSubscriptionToWatchedRun,
+			"refusals":      testSubscriptionRefusals,
+			"guide":         testSubscriptionRecipe,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -245,8 +246,9 @@ func testProgramGetsOutputsOfAReplacedRun(t *testing.T, user harness.User) {
 	s.requireDelivered("run/output")
 	user.MustRun("rm", "-r", "/replaced/run")
 	putText(user, "/replaced/run/output", "second run\n").RequireExitCode(0)
-	s.requireDelivered("run/output", "run/output")
+	s.waitForNotice("replaced or moved entry is now")
 	require.NoError(t, os.Remove(program+".pause"))
+	s.requireDelivered("run/output", "run/output")
 	s.waitForNotice("first run")
 	s.waitForNotice("second run")
 }

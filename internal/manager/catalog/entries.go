@@ -25,9 +25,12 @@ type Entry struct {
 	Revision Revision
 	// LinkRevision is the last revision that created or moved the entry, or a directory on Path.
 	LinkRevision Revision
-	Content      exnode.ContentID // zero unless the entry is a regular file
-	Size         int64
-	Directory    DirectoryID // zero unless the entry is a directory
+	// RelativeLinkRevision is as in [pb.File]. It is not stored.
+	RelativeLinkRevision Revision
+
+	Content   exnode.ContentID // zero unless the entry is a regular file
+	Size      int64
+	Directory DirectoryID // zero unless the entry is a directory
 
 	parent DirectoryID
 	name   string
@@ -82,7 +85,9 @@ func (e Entry) getSortName() string {
 // placeBelow sets the fields that follow from the entry's being a child of parent.
 func (e Entry) placeBelow(parent Entry) Entry {
 	e.Path, e.parent = joinPath(parent.Path, e.name), parent.Directory
-	e.LinkRevision = max(e.LinkRevision, parent.LinkRevision)
+	if parent.LinkRevision >= e.LinkRevision {
+		e.LinkRevision, e.RelativeLinkRevision = parent.LinkRevision, max(e.LinkRevision, parent.RelativeLinkRevision)
+	}
 	e.Revision = max(e.Revision, e.LinkRevision)
 	return e.withParent(parent.self)
 }

@@ -37,6 +37,16 @@ func (u Upload) encodeMark() *pb.MarkRecord {
 	return record
 }
 
+// IsWatch reports whether an upload has declared that more is to come in its root than the names that it has sent.
+func (r *reader) IsWatch(upload Upload) (bool, error) {
+	root, found, err := r.GetEntry(upload.Root)
+	if !found || !root.IsDirectory() {
+		return false, err
+	}
+	mark, err := r.getFirstMark(upload.ID, encodeMarkKey(upload.ID, root.Directory))
+	return mark.record.GetIsDeclared() && !mark.record.GetIsClosed(), err
+}
+
 // markUnfinished marks a directory and its ancestors up to the upload's root. It
 // skips those that the caller may not write, so nobody marks someone else's run.
 func (t *transaction) markUnfinished(upload Upload, directory Entry) (err error) {

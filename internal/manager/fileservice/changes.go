@@ -40,6 +40,7 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 	defer page.view.Close()
 	response := &pb.PollChangesResponse{Revision: uint64(view.Revision())}
 	feed := newChangeFeed(page, root, response)
+	feed.outermostWatchRoot = string(request.GetOutermostWatchRoot())
 	if err = feed.countUploads(); err == nil {
 		err = feed.addChangesAfter(after)
 	}

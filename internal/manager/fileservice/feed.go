@@ -15,6 +15,8 @@ type changeFeed struct {
 	root     string
 	names    nameFilter
 	response *pb.PollChangesResponse
+	// outermostWatchRoot is as in [pb.PollChangesRequest].
+	outermostWatchRoot string
 
 	savedPaths   map[string]bool
 	pendingFiles map[exnode.ContentID]*pb.File // nil for a content that is no longer pending
@@ -65,6 +67,11 @@ func (f *changeFeed) countUploads() error {
 // mayAddWithoutMark reports whether the tree is waiting for an upload that has saved nothing in it so far.
 func (f *changeFeed) mayAddWithoutMark(upload catalog.Upload, rootExists bool) (bool, error) {
 	switch isBelowRoot := exnode.IsWithin(upload.Root, f.root); {
+	case !upload.Interrupted && !isBelowRoot && rootExists:
+		if f.outermostWatchRoot == "" || !exnode.IsWithin(f.root, upload.Root) || !exnode.IsWithin(upload.Root, f.outermostWatchRoot) {
+			return false, nil
+		}
+		return f.view.IsWatch(upload)
 	case !upload.Interrupted:
 		return isBelowRoot || !rootExists && upload.Kind == pb.UploadKind_UPLOAD_KIND_TREE && exnode.IsWithin(f.root, upload.Root), nil
 	case isBelowRoot && upload.Kind != pb.UploadKind_UPLOAD_KIND_UNSPECIFIED:

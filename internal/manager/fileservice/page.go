@@ -80,6 +80,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	file.Attributes, file.Group, file.Unreadable = entry.Attributes, entry.Group, !isReadable
 	if !p.isBrief {
 		file.LinkRevision, file.HasSourceMode = uint64(entry.LinkRevision), entry.HasSourceMode()
+		file.RelativeLinkRevision = uint64(entry.RelativeLinkRevision)
 	}
 	if !entry.IsFile() {
 		file.Version = uint64(entry.Revision)

@@ -24,7 +24,8 @@ func (f *changeFeed) addUnknownRemovals(after catalog.Revision) error {
 
 // listRemovals describes the removals from the tree at root. Those that exceed a page are merged into one that is approximate.
 func listRemovals(access *catalog.Access, root string, changes []catalog.Change) (removals []*pb.Removal) {
-	names, hadNewData, pathBytes := newNameFilter(access, root), findRemovalsOfNewData(root, changes), 0
+	names, pathBytes := newNameFilter(access, root), 0
+	hadNewData, hadArrived := findRemovalsOfNewData(root, changes)
 	merged := &pb.Removal{Path: []byte(root), IsDirectory: true, IsApproximate: true}
 	for index, change := range slices.Backward(changes) {
 		if !affectsTree(change, root) {
@@ -32,6 +33,7 @@ func listRemovals(access *catalog.Access, root string, changes []catalog.Change)
 		}
 		if change.Kind == catalog.EntryRemoved {
 			removal := describeRemoval(names, change, hadNewData[index])
+			removal.WasInPlace = removal.GetDestination() != nil && !hadArrived[index]
 			if pathBytes += len(removal.GetPath()) + len(removal.GetDestination()); pathBytes <= maxPageFileBytes {
 				removals = append(removals, removal)
 			} else {
@@ -67,8 +69,10 @@ func describeRemoval(names nameFilter, change catalog.Change, hadNewData bool) *
 }
 
 // findRemovalsOfNewData returns the indexes of the removals that took away data which an earlier one of changes had brought.
-func findRemovalsOfNewData(root string, changes []catalog.Change) map[int]bool {
-	indexes, containsNewData, hasArrived := map[int]bool{}, map[string]bool{}, map[string]bool{}
+// arrivalIndexes are those for which that change had brought the removed entry itself, or a directory above it.
+func findRemovalsOfNewData(root string, changes []catalog.Change) (indexes, arrivalIndexes map[int]bool) {
+	indexes, arrivalIndexes = map[int]bool{}, map[int]bool{}
+	containsNewData, hasArrived := map[string]bool{}, map[string]bool{}
 	for index, change := range changes {
 		switch {
 		case !affectsTree(change, root):
@@ -78,11 +82,11 @@ func findRemovalsOfNewData(root string, changes []catalog.Change) map[int]bool {
 				containsNewData[ancestor] = true
 			}
 		case change.Kind == catalog.EntryRemoved:
-			indexes[index] = containsNewData[change.Path]
-			for ancestor := change.Path; ancestor != "/" && !indexes[index]; ancestor = path.Dir(ancestor) {
-				indexes[index] = hasArrived[ancestor]
+			for ancestor := change.Path; ancestor != "/" && !arrivalIndexes[index]; ancestor = path.Dir(ancestor) {
+				arrivalIndexes[index] = hasArrived[ancestor]
 			}
+			indexes[index] = containsNewData[change.Path] || arrivalIndexes[index]
 		}
 	}
-	return indexes
+	return indexes, arrivalIndexes
 }

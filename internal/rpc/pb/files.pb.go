@@ -766,8 +766,10 @@ type PollChangesRequest struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with path in changed_trees
 	WaitNanos     int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, a directory above path. A running watch whose root is between the two counts as an active upload.
+	OutermostWatchRoot []byte `protobuf:"bytes,10,opt,name=outermost_watch_root,json=outermostWatchRoot,proto3" json:"outermost_watch_root,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PollChangesRequest) Reset() {
@@ -821,6 +823,13 @@ func (x *PollChangesRequest) GetWaitNanos() int64 {
 	return 0
 }
 
+func (x *PollChangesRequest) GetOutermostWatchRoot() []byte {
+	if x != nil {
+		return x.OutermostWatchRoot
+	}
+	return nil
+}
+
 // PollChangesResponse describes the changes after after_revision, and names only what a recursive listing would show.
 type PollChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +842,7 @@ type PollChangesResponse struct {
 	Files  []*File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	Depots []*Depot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
 	// The uploads that may still add to path, as of revision. An upload of
-	// a tree above path counts only if path is missing or has its mark.
+	// a tree above path counts only if path is missing or has its mark, or by outermost_watch_root.
 	ActiveUploads      uint32            `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
 	InterruptedUploads uint32            `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"` // those that left path unfinished and are not active
 	WriterSites        []string          `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"`                       // of the active uploads; followers spare their uplinks
@@ -958,6 +967,8 @@ type Removal struct {
 	// It stands for any number of removals at or below path, which cannot be named.
 	IsApproximate bool `protobuf:"varint,7,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
 	IsMerge       bool `protobuf:"varint,8,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"` // the directory at destination existed, and has gained the entries
+	// It was moved, and had not been moved to path after after_revision. So File.relative_link_revision tells which of its entries are new.
+	WasInPlace    bool `protobuf:"varint,9,opt,name=was_in_place,json=wasInPlace,proto3" json:"was_in_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1055,13 @@ func (x *Removal) GetIsApproximate() bool {
 func (x *Removal) GetIsMerge() bool {
 	if x != nil {
 		return x.IsMerge
+	}
+	return false
+}
+
+func (x *Removal) GetWasInPlace() bool {
+	if x != nil {
+		return x.WasInPlace
 	}
 	return false
 }
@@ -2674,12 +2692,14 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"n\n" +
+	"nextCursor\"\xa0\x01\n" +
 	"\x12PollChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\xbc\x03\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x120\n" +
+	"\x14outermost_watch_root\x18\n" +
+	" \x01(\fR\x12outermostWatchRoot\"\xbc\x03\n" +
 	"\x13PollChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rchanged_trees\x18\x02 \x03(\fR\fchangedTrees\x12&\n" +
@@ -2693,7 +2713,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"unfinished\x12/\n" +
 	"\bremovals\x18\t \x03(\v2\x13.depotfs.v1.RemovalR\bremovals\x12)\n" +
 	"\x10recheck_required\x18\n" +
-	" \x01(\bR\x0frecheckRequired\"\xff\x01\n" +
+	" \x01(\bR\x0frecheckRequired\"\xa1\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12 \n" +
@@ -2702,7 +2722,9 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12#\n" +
 	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x12%\n" +
 	"\x0eis_approximate\x18\a \x01(\bR\risApproximate\x12\x19\n" +
-	"\bis_merge\x18\b \x01(\bR\aisMerge\"9\n" +
+	"\bis_merge\x18\b \x01(\bR\aisMerge\x12 \n" +
+	"\fwas_in_place\x18\t \x01(\bR\n" +
+	"wasInPlace\"9\n" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +

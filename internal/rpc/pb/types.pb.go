@@ -943,10 +943,12 @@ type File struct {
 	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
 	// The last revision that saved this content or directory at path, or moved it there. A change
 	// of attributes, policy or replicas does not count. It is omitted from brief listings.
-	LinkRevision  uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
-	HasSourceMode bool   `protobuf:"varint,30,opt,name=has_source_mode,json=hasSourceMode,proto3" json:"has_source_mode,omitempty"` // the mode is that of the uploaded source, so a repeated upload may change it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LinkRevision uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
+	// If link_revision is that of a directory above path: the last revision that gave the entry its path relative to that directory. Otherwise zero.
+	RelativeLinkRevision uint64 `protobuf:"varint,26,opt,name=relative_link_revision,json=relativeLinkRevision,proto3" json:"relative_link_revision,omitempty"`
+	HasSourceMode        bool   `protobuf:"varint,30,opt,name=has_source_mode,json=hasSourceMode,proto3" json:"has_source_mode,omitempty"` // the mode is that of the uploaded source, so a repeated upload may change it
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *File) Reset() {
@@ -1080,6 +1082,13 @@ func (x *File) GetChecksums() *Checksums {
 func (x *File) GetLinkRevision() uint64 {
 	if x != nil {
 		return x.LinkRevision
+	}
+	return 0
+}
+
+func (x *File) GetRelativeLinkRevision() uint64 {
+	if x != nil {
+		return x.RelativeLinkRevision
 	}
 	return 0
 }
@@ -1366,7 +1375,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xaa\x04\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xe0\x04\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1388,7 +1397,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"unreadable\x12$\n" +
 	"\x04tree\x18\r \x01(\v2\x10.depotfs.v1.TreeR\x04tree\x123\n" +
 	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12#\n" +
-	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x12&\n" +
+	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +
+	"\x16relative_link_revision\x18\x1a \x01(\x04R\x14relativeLinkRevision\x12&\n" +
 	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\"\xaa\x01\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +

@@ -133,7 +133,7 @@ func (f *Feed) isDeliverable(e entry) bool {
 }
 
 func (f *Feed) startDelivery(ctx context.Context, e entry) {
-	f.retireVacated(e.Path)
+	isPathFree := f.retireVacated(e.Path)
 	f.mutex.Lock()
 	started := f.backlog[e.Path]
 	if ctx.Err() != nil || !f.isDeliverable(e) {
@@ -143,7 +143,11 @@ func (f *Feed) startDelivery(ctx context.Context, e entry) {
 	started.isRunning, started.hasChanged, started.dueAt = true, false, time.Time{}
 	delivery := Delivery{Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), item: started, revision: f.revision, After: started.After}
 	f.mutex.Unlock()
-	f.consumer.StartDelivery(ctx, delivery)
+	if isPathFree {
+		f.consumer.StartDelivery(ctx, delivery)
+	} else {
+		f.FinishDelivery(delivery, ErrPostponed)
+	}
 }
 
 // FinishDelivery takes the result of a delivery. One that failed is repeated: after a refusal once something has changed, and otherwise after a delay.

@@ -52,7 +52,10 @@ type Consumer interface {
 	// MoveCopy reports whether the copy now has at the destination exactly what it had at the source.
 	MoveCopy(Move) bool
 	// RetireCopy must free path for the successor of the directory that left it at version. No delivery is running below path.
-	RetireCopy(path string, version exnode.Version)
+	// If it fails, nothing is offered at or below path until a later call succeeds.
+	RetireCopy(path string, version exnode.Version) error
+	// ListSubdirectories reports whether path has a copy, and returns the paths of the directories in that.
+	ListSubdirectories(path string) (paths []string, hasCopy bool)
 	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
 	DiscardUnit(path string)
 	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.
@@ -79,12 +82,17 @@ type Feed struct {
 
 	// These belong to the goroutine of Poll.
 	consumer   Consumer
-	moves      map[string]followedMove // of the present poll, by destination
 	entryCount int64
 	hasPolled  bool // so the consumer has been offered the files that were pending at the start
+	// retirementRetryTimes has the vacated paths whose copies could not be retired.
+	retirementRetryTimes map[string]time.Time
+	// uncheckedTrees are the parts of unnamedRemovals that findUnnamedVacancies could not read.
+	uncheckedTrees []Path
 
 	mutex           sync.Mutex
-	resolvedRoot    string // root, with its symlinks followed at the first poll
+	resolvedRoot    string                  // root, with its symlinks followed when it was first seen
+	awaitsRoot      bool                    // nothing has been seen at resolvedRoot yet
+	moves           map[string]followedMove // of the present poll, by destination
 	revision        exnode.Version
 	backlog         map[string]*item
 	scans           map[string]*Scan
@@ -99,7 +107,7 @@ type Feed struct {
 func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
 	f := &Feed{
 		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]followedMove{}, vacancies: map[string]exnode.Version{},
-		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals,
+		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals, awaitsRoot: position.AwaitsRoot, retirementRetryTimes: map[string]time.Time{},
 		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
 	for _, stored := range position.Backlog {
@@ -107,6 +115,9 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 	}
 	for _, scan := range position.Scans {
 		f.scans[string(scan.Path)] = &scan
+	}
+	for _, move := range position.Moves {
+		f.moves[string(move.Destination)] = followedMove{source: string(move.Source), after: move.After, revision: move.Revision, hasNewData: move.HasNewData}
 	}
 	for _, vacancy := range position.Vacancies {
 		f.vacancies[string(vacancy.Path)] = vacancy.Revision
@@ -139,7 +150,13 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	if err := f.runScans(ctx); err != nil { // the revision must not advance during a scan
 		return Status{}, err
 	}
+	if err := f.findUnnamedVacancies(ctx); err != nil {
+		return Status{}, err
+	}
 	response, err := f.requestChanges(ctx, f.limitWait(min(maxWait, MaxPollWait)))
+	if err == nil && f.awaitsRoot {
+		response, err = f.resolveRootAgain(ctx, response)
+	}
 	if err != nil {
 		return Status{}, err
 	}
@@ -164,14 +181,13 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 
 func (f *Feed) requestChanges(ctx context.Context, wait time.Duration) (*pb.PollChangesResponse, error) {
 	if f.resolvedRoot == "" {
-		resolved, err := f.reader.ResolvePath(ctx, f.root, true)
+		resolved, exists, err := f.reader.ResolveEntry(ctx, f.root, true)
 		if err != nil {
 			return nil, err
 		}
-		f.withLock(func() { f.resolvedRoot = resolved })
+		f.withLock(func() { f.resolvedRoot, f.awaitsRoot = resolved, !exists })
 	}
-	return f.reader.Files.PollChanges(managerclient.WithServerTime(ctx, wait),
-		&pb.PollChangesRequest{Path: []byte(f.resolvedRoot), AfterRevision: uint64(f.revision), WaitNanos: int64(wait)})
+	return f.reader.Files.PollChanges(managerclient.WithServerTime(ctx, wait), newPollRequest(f.resolvedRoot, f.revision, wait))
 }
 
 // applyChanges puts a whole response in the backlog, in one step with its revision, before it starts any delivery.
@@ -180,7 +196,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(response.GetRemovals(), func(removal *pb.Removal) bool { return len(removal.GetDestination()) > 0 }) {
+	if slices.ContainsFunc(response.GetRemovals(), func(removal *pb.Removal) bool { return len(removal.GetDestination()) > 0 || f.tookPartOfUnit(removal) }) {
 		f.consumer.WaitForDeliveries()
 	}
 	if len(response.GetRemovals()) > 0 {
@@ -210,7 +226,10 @@ func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) 
 	if !e.isPending {
 		f.entryCount++
 	}
-	f.retireVacated(e.Path)
+	if !f.retireVacated(e.Path) {
+		return
+	}
+	f.reportDeselectedUnit(e)
 	switch unit := f.consumer.FindUnit(e.Path, e.isDirectory()); {
 	case e.Unreadable || ctx.Err() != nil:
 	case unit == "" && e.isDirectory():
@@ -252,8 +271,8 @@ func (f *Feed) prefetchPending(ctx context.Context) error {
 
 type entry struct {
 	listing.Entry
-	linkRevision exnode.Version
-	isPending    bool
+	linkRevision, relativeLinkRevision exnode.Version
+	isPending                          bool
 }
 
 func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
@@ -270,7 +289,9 @@ func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []en
 			return nil, err
 		}
 		decoded.Path = f.decodePath(file.GetPath())
-		entries = append(entries, entry{Entry: decoded, linkRevision: exnode.Version(file.GetLinkRevision()), isPending: file.GetPending()})
+		entries = append(entries, entry{
+			Entry: decoded, linkRevision: decoded.LinkRevision, relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), isPending: file.GetPending(),
+		})
 	}
 	return entries, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -135,8 +136,21 @@ func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	f.feed.FinishDelivery(delivery, err)
 }
 
-func (f *fixture) RetireCopy(directory string, _ exnode.Version) {
+func (f *fixture) RetireCopy(directory string, _ exnode.Version) error {
 	maps.DeleteFunc(f.copies, func(copyPath string, _ exnode.ContentID) bool { return exnode.IsWithin(copyPath, directory) })
+	return nil
+}
+
+func (f *fixture) ListSubdirectories(directory string) (paths []string, hasCopy bool) {
+	for copyPath := range f.copies {
+		relativePath, isBelow := strings.CutPrefix(copyPath, directory+"/")
+		if name, _, isDirectory := strings.Cut(relativePath, "/"); isBelow && isDirectory {
+			paths = append(paths, path.Join(directory, name))
+		}
+		hasCopy = hasCopy || isBelow
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), hasCopy
 }
 
 func (f *fixture) MoveCopy(move Move) bool {
@@ -144,7 +158,7 @@ func (f *fixture) MoveCopy(move Move) bool {
 	if move.IsOutdated {
 		return false
 	} else if isDirectory {
-		f.RetireCopy(destination, move.Revision)
+		require.NoError(f.t, f.RetireCopy(destination, move.Revision))
 	}
 	for copyPath := range f.copies {
 		if isDirectory && exnode.IsWithin(copyPath, destination) { // as rename(2) refuses

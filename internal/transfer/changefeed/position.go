@@ -3,6 +3,7 @@ package changefeed
 import (
 	"fmt"
 	"net/url"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -16,6 +17,17 @@ type Position struct {
 	Spans           []Span         `json:"spans"`
 	Vacancies       []Vacancy      `json:"vacancies,omitempty"`
 	UnnamedRemovals []Path         `json:"unnamed_removals,omitempty"`
+	AwaitsRoot      bool           `json:"awaits_root,omitempty"`
+	Moves           []StoredMove   `json:"moves,omitempty"`
+}
+
+// StoredMove is a rename that the copy has followed, and whose destination may still be in a Scan.
+type StoredMove struct {
+	Source      Path           `json:"source"`
+	Destination Path           `json:"destination"`
+	After       exnode.Version `json:"after"`
+	Revision    exnode.Version `json:"revision"`
+	HasNewData  bool           `json:"new_data,omitempty"`
 }
 
 // Item is an undelivered unit, or an unreadable entry.
@@ -73,12 +85,17 @@ func (f *Feed) GetPosition() Position {
 	for _, scan := range f.scans {
 		position.Scans = append(position.Scans, *scan)
 	}
+	if position.AwaitsRoot = f.awaitsRoot; len(f.scans) > 0 {
+		for destination, move := range f.moves {
+			position.Moves = append(position.Moves, StoredMove{Path(move.source), Path(destination), move.after, move.revision, move.hasNewData})
+		}
+	}
 	return position
 }
 
 // Validate rejects a position that no feed of root can have had.
 func (p Position) Validate(root string) error {
-	var paths []Path
+	paths := slices.Clone(p.UnnamedRemovals)
 	for _, item := range p.Backlog {
 		paths = append(paths, item.Path)
 	}

@@ -15,11 +15,13 @@ import (
 type followedMove struct {
 	source          string
 	after, revision exnode.Version
+	hasNewData      bool // the source gained entries between the two revisions
 }
 
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
 func (f *Feed) applyRemovals(removals []*pb.Removal) {
-	clear(f.moves)
+	f.withLock(func() { clear(f.moves) })
+	unnamedVacancies := f.listUnnamedVacancies()
 	f.setUnnamedRemovals(removals)
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
@@ -27,19 +29,19 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 			continue
 		case len(removal.GetDestination()) > 0:
-			if f.followMove(source, removal, isIncomplete) {
+			if f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies)) {
 				continue
 			}
 		case removal.GetIsApproximate():
 			f.withLock(func() { f.scheduleRechecks(source) })
-			if isIncomplete {
+			if isIncomplete || f.tookPartOfUnit(removal) {
 				f.consumer.ReportLoss(source, true)
 			}
 			continue
 		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
 			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
 		default:
-			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 {
+			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
 				f.consumer.ReportLoss(source, false)
 			}
 		}
@@ -60,7 +62,7 @@ func (f *Feed) hadUnknownData(removal *pb.Removal) bool {
 		hiding.hasLoss = hiding.hasLoss || source == string(hiding.Path)
 		return !isRepeated
 	}
-	return removal.GetIsIncomplete() || slices.ContainsFunc(f.spans, func(span Span) bool { return span.hasMissed(removal) })
+	return removal.GetIsIncomplete() || f.wasMissedByScan(removal)
 }
 
 // isHidden reports whether an entry is below a directory that is still unreadable in the backlog. The
@@ -81,25 +83,25 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 	}
 }
 
-// followMove reports whether the consumer has moved its copy. Unless that had all of the source, the
-// destination is left to be delivered as new. No delivery may be running.
-func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool) bool {
+// followMove reports whether the consumer has moved its copy. Unless the feed can tell what that lacks,
+// the destination is left to be delivered as new. No delivery may be running.
+func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool) bool {
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
-	f.retireVacated(path.Dir(destination))
-	isMoved := f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
+	isMoved := f.retireVacated(path.Dir(destination)) && f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
 		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory,
-		IsOutdated: removal.GetIsMerge() || f.overlapsUnnamedRemoval(source) || f.overlapsUnnamedRemoval(destination) ||
+		IsOutdated: isOutdated || removal.GetIsMerge() || f.overlapsUnnamedRemoval(source) || f.overlapsUnnamedRemoval(destination) ||
 			!isDirectory && (isIncomplete || f.backlog[source] != nil),
 	})
 	undelivered := f.takeItems(source, isDirectory)
+	f.reportDeselectedMove(removal, isIncomplete, undelivered)
 	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
 		f.moveVacancies(source, destination)
 	}
-	if !isMoved || isIncomplete {
+	if !isMoved || isIncomplete && !f.canTellNewEntries(removal) {
 		return isMoved
 	}
-	f.moves[destination] = followedMove{source: source, after: f.revision, revision: revision}
 	f.withLock(func() {
+		f.moves[destination] = followedMove{source: source, after: f.revision, revision: revision, hasNewData: isIncomplete}
 		for _, item := range undelivered {
 			item.Path, item.dueAt, item.wasAbsent = Path(listing.ReplaceRoot(string(item.Path), source, destination)), time.Now(), false
 			f.backlog[string(item.Path)] = item
@@ -108,15 +110,39 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool)
 	return true
 }
 
-// wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
-func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
+// canTellNewEntries reports whether the feed knows all that a moved directory had at the feed's revision.
+func (f *Feed) canTellNewEntries(removal *pb.Removal) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return removal.GetWasInPlace() && f.findUnreadable(f.decodePath(removal.GetPath())) == nil && !f.wasMissedByScan(removal)
+}
+
+func (f *Feed) wasMissedByScan(removal *pb.Removal) bool {
+	return slices.ContainsFunc(f.spans, func(span Span) bool { return span.hasMissed(removal) })
+}
+
+// findMove returns the followed move that gave an entry its path, and the entry's path before it, or "".
+func (f *Feed) findMove(e entry) (_ followedMove, formerPath string) {
 	for ancestor := e.Path; len(f.moves) > 0 && ancestor != f.root; ancestor = path.Dir(ancestor) {
 		if m, found := f.moves[ancestor]; found {
-			return m.revision == e.linkRevision && m.after == after &&
-				f.consumer.FindUnit(listing.ReplaceRoot(e.Path, ancestor, m.source), e.isDirectory()) != ""
+			if m.revision == e.linkRevision {
+				formerPath = listing.ReplaceRoot(e.Path, ancestor, m.source)
+			}
+			return m, formerPath
 		}
 	}
-	return false
+	return followedMove{}, ""
+}
+
+// isNewEntry reports whether an entry came into the source too late for the feed to see it there.
+func (m followedMove) isNewEntry(e entry) bool {
+	return m.hasNewData && (e.relativeLinkRevision == 0 || e.relativeLinkRevision > m.after)
+}
+
+// wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
+func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
+	m, formerPath := f.findMove(e)
+	return formerPath != "" && m.after == after && !m.isNewEntry(e) && f.consumer.FindUnit(formerPath, e.isDirectory()) != ""
 }
 
 // takeItems takes a removed entry and its descendants out of the backlog. A running delivery stays, because it can still read from the trash.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -32,6 +33,9 @@ func (f *Feed) addVacancy(directory string, revision exnode.Version) {
 
 func (f *Feed) setUnnamedRemovals(removals []*pb.Removal) {
 	trees := map[Path]bool{}
+	for _, tree := range f.uncheckedTrees {
+		trees[tree] = true
+	}
 	for _, removal := range removals {
 		if removal.GetIsApproximate() {
 			trees[Path(f.decodePath(removal.GetPath()))] = true
@@ -41,9 +45,7 @@ func (f *Feed) setUnnamedRemovals(removals []*pb.Removal) {
 }
 
 func (f *Feed) overlapsUnnamedRemoval(entryPath string) bool {
-	return slices.ContainsFunc(f.unnamedRemovals, func(tree Path) bool {
-		return exnode.IsWithin(entryPath, string(tree)) || exnode.IsWithin(string(tree), entryPath)
-	})
+	return overlapsAnyTree(entryPath, f.unnamedRemovals)
 }
 
 // inferVacancy covers the removals that a manager could not name: a copy of a directory that has got its path
@@ -68,15 +70,22 @@ func (f *Feed) findVacancy(entryPath string) (outermost string) {
 	return outermost
 }
 
-// retireVacated must precede each call by which the consumer writes at entryPath.
-func (f *Feed) retireVacated(entryPath string) {
-	if vacated := f.findVacancy(entryPath); vacated != "" {
-		if f.hasItem(func(i *item) bool { return i.isRunning && exnode.IsWithin(string(i.Path), vacated) }) {
-			f.consumer.WaitForDeliveries()
-		}
-		f.consumer.RetireCopy(vacated, f.vacancies[vacated])
-		f.withLock(func() { f.deleteVacancies(vacated) })
+// retireVacated must precede each call by which the consumer writes at entryPath. It reports whether that call may follow.
+func (f *Feed) retireVacated(entryPath string) bool {
+	vacated := f.findVacancy(entryPath)
+	if vacated == "" || time.Now().Before(f.retirementRetryTimes[vacated]) {
+		return vacated == ""
 	}
+	if f.hasItem(func(i *item) bool { return i.isRunning && exnode.IsWithin(string(i.Path), vacated) }) {
+		f.consumer.WaitForDeliveries()
+	}
+	if f.consumer.RetireCopy(vacated, f.vacancies[vacated]) != nil {
+		f.retirementRetryTimes[vacated] = time.Now().Add(postponementDelay)
+		return false
+	}
+	delete(f.retirementRetryTimes, vacated)
+	f.withLock(func() { f.deleteVacancies(vacated) })
+	return true
 }
 
 // deleteVacancies requires the mutex.

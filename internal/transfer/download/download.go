@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
@@ -46,6 +47,7 @@ type Engine struct {
 	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
 	readerFetches *semaphore.Weighted
 	reads         *readCache
+	getDiskSpace  diskSpaceFunc
 }
 
 // NewEngine returns an Engine, which the caller must close.
@@ -53,6 +55,7 @@ func NewEngine(config Config) *Engine {
 	engine := &Engine{
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive, cache: newSiteCache(config),
 		syncer: destination.DiskSyncer{}, buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
+		getDiskSpace: platform.GetDiskSpace,
 	}
 	fetchConfig := fetch.Config{Loader: config.Depots, CacheLoader: config.Caches, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -95,6 +96,15 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 		}
 		f.feed.FinishDelivery(delivery, err)
 	})
+}
+
+// RetireCopy ends the download if it fails.
+func (f *follower) RetireCopy(remotePath string, version exnode.Version) error {
+	err := f.mirror.RetireCopy(remotePath, version)
+	if err != nil {
+		f.abort(fmt.Errorf("%q was replaced, and its copy cannot be moved aside: %w", remotePath, err))
+	}
+	return err
 }
 
 func (*follower) DiscardUnit(string) {}

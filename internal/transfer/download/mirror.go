@@ -104,8 +104,8 @@ func (m *mirror) closePendingWithin(tree string) {
 func (m *mirror) MoveCopy(move changefeed.Move) bool {
 	m.closePendingWithin(move.Source)
 	if sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination); m.tree != nil && !move.IsOutdated {
-		if move.IsDirectory && m.tree.HasEntry(sourceName) {
-			m.consumer.RetireCopy(move.Destination, move.Revision)
+		if move.IsDirectory && m.tree.HasEntry(sourceName) && m.consumer.RetireCopy(move.Destination, move.Revision) != nil {
+			return false
 		}
 		if m.tree.RecordName(destinationName); m.moveEntry(sourceName, destinationName, move.Revision) == nil {
 			return true

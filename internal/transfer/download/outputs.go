@@ -41,6 +41,9 @@ type outputFollower struct {
 	completionBytes *semaphore.Weighted
 	dirty           *dirtyDirectories
 	lastMove        *lastMoveFile
+	getDiskSpace    diskSpaceFunc
+	// isRetirementReported has the remote paths whose copies could not be retired at the last attempt.
+	isRetirementReported map[string]bool
 }
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
@@ -48,7 +51,10 @@ type OutputReceiver interface {
 	// AcceptOutput is called concurrently, and must finish the delivery.
 	AcceptOutput(delivery changefeed.Delivery, localName string)
 	// RenameOutputs says that the outputs in one local directory are now in another. It returns the number of those that are still needed whole.
-	RenameOutputs(directoryName, newName string) int
+	// isAnnounced reports whether AcceptOutput will be called for a new name.
+	RenameOutputs(directoryName, newName string, isAnnounced func(localName string) bool) int
+	// LockOutputs keeps the receiver from starting to use an output at or below localName until unlock. isInUse means that it uses one already.
+	LockOutputs(localName string) (isInUse bool, unlock func())
 }
 
 type stagedOutput struct {
@@ -74,14 +80,14 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 			}
 		}
 		f := &outputFollower{
-			receiver: receiver, dirty: dirty, lastMove: lastMove,
-			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}},
+			receiver: receiver, dirty: dirty, lastMove: lastMove, getDiskSpace: e.getDiskSpace, isRetirementReported: map[string]bool{},
+			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}, shortages: map[string]shortage{}},
 			completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
 		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
 		f.onRetired = func(name, formerName string) bool {
 			reportError(dirty.addMoved(name, formerName))
-			return receiver.RenameOutputs(name, formerName) == 0
+			return receiver.RenameOutputs(name, formerName, func(string) bool { return false }) == 0
 		}
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
 		t.discardsPartial = affectsEveryFile
@@ -146,6 +152,11 @@ func (f *outputFollower) removeAbandoned() {
 	for _, item := range f.feed.GetPosition().Backlog {
 		outputs = append(outputs, string(item.Path))
 	}
+	f.removeIncomplete(directories, outputs)
+}
+
+// removeIncomplete deletes the subscription's incomplete entries in directories, except those of outputs.
+func (f *outputFollower) removeIncomplete(directories, outputs []string) {
 	keptNames := map[string][]string{} // by directory
 	for _, output := range outputs {
 		name := f.getLocalName(output)
@@ -191,6 +202,10 @@ func (f *outputFollower) Prefetch(ctx context.Context, entry listing.Entry, isPe
 	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(output))) != nil {
 		return
 	}
+	if err := f.declareParents(ctx, output); err != nil && !errors.Is(err, fetch.ErrSuperseded) { // a pending file may have no parent yet
+		return
+	}
+	f.isCleanedUp = false
 	if output == entry.Path {
 		f.mirror.Prefetch(ctx, entry, isPending)
 		return
@@ -239,6 +254,7 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 	case wasOversized || f.isDiskFull.Load():
 		f.deliverAlone(ctx, delivery)
 	default:
+		f.isCleanedUp = false
 		f.startOutput(ctx, delivery, func(err error) {
 			if affectsEveryFile(err) {
 				if f.finishedAt.Store(new(time.Now())); !f.isDiskFull.Swap(true) {
@@ -251,9 +267,18 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 	}
 }
 
-// startOutput calls onResult before f.jobs counts the output as finished.
-func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.Delivery, onResult func(error)) {
-	if err := f.dirty.addDirectory(path.Dir(f.getLocalName(delivery.Path))); err != nil {
+// startOutput calls onFinish before f.jobs counts the output as finished.
+func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.Delivery, onFinish func(error)) {
+	isInUse, unlock := f.receiver.LockOutputs(f.getLocalName(delivery.Path))
+	onResult := func(err error) {
+		defer unlock()
+		onFinish(err)
+	}
+	if isInUse { // a program that ends by deleting the previous version would delete this one instead
+		onResult(changefeed.ErrPostponed)
+		return
+	}
+	if err := cmp.Or(f.dirty.addDirectory(path.Dir(f.getLocalName(delivery.Path))), f.declareParents(ctx, delivery.Path)); err != nil {
 		onResult(err)
 		return
 	}
@@ -363,13 +388,36 @@ func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
 		return false
 	}
 	f.stopPrefetchingWithin(move.Source)
+	sourceName, destinationName := f.getLocalName(move.Source), f.getLocalName(move.Destination)
+	isInUse, unlock := f.receiver.LockOutputs(destinationName)
+	defer unlock()
+	if move.IsOutdated = move.IsOutdated || isInUse; !move.IsOutdated && sourceUnit == "" {
+		f.receiver.RenameOutputs(sourceName, destinationName, f.isOutputName)
+	}
+	_, unlockSource := f.receiver.LockOutputs(sourceName)
+	defer unlockSource()
 	move.IsOutdated = !f.lastMove.beginMove(move.Revision) || move.IsOutdated
-	return f.dirty.addMoved(f.getLocalName(move.Source), f.getLocalName(move.Destination)) == nil && f.mirror.MoveCopy(move)
+	return f.dirty.addMoved(sourceName, destinationName) == nil && f.mirror.MoveCopy(move)
 }
 
-func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) {
+// isOutputName reports whether an entry that is moved to localName is announced there.
+func (f *outputFollower) isOutputName(localName string) bool {
+	remotePath := path.Join(f.remoteRoot, localName)
+	return f.FindUnit(remotePath, false)+f.FindUnit(remotePath, true) != ""
+}
+
+func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) error {
 	f.stopPrefetchingWithin(remotePath)
-	f.mirror.RetireCopy(remotePath, version)
+	_, unlock := f.receiver.LockOutputs(f.getDirectoryName(remotePath))
+	defer unlock()
+	err := f.mirror.RetireCopy(remotePath, version)
+	if err == nil {
+		delete(f.isRetirementReported, remotePath)
+	} else if !f.isRetirementReported[remotePath] {
+		f.isRetirementReported[remotePath] = true
+		f.results.reportNotice(fmt.Sprintf("%q is not delivered until the copy of its predecessor can be moved aside: %v", remotePath, err))
+	}
+	return err
 }
 
 func (f *outputFollower) stopPrefetchingWithin(tree string) {
@@ -378,6 +426,7 @@ func (f *outputFollower) stopPrefetchingWithin(tree string) {
 
 func (f *outputFollower) DiscardUnit(output string) {
 	delete(f.oversized, output)
+	delete(f.shortages, output)
 	f.stopPrefetchingWithin(output)
 	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
 		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))

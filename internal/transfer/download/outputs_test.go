@@ -25,7 +25,9 @@ func (r fakeReceiver) AcceptOutput(delivery changefeed.Delivery, _ string) {
 	r.feed.FinishDelivery(delivery, nil)
 }
 
-func (fakeReceiver) RenameOutputs(_, _ string) int { return 0 }
+func (fakeReceiver) RenameOutputs(_, _ string, _ func(string) bool) int { return 0 }
+
+func (fakeReceiver) LockOutputs(string) (bool, func()) { return false, func() {} }
 
 // startSubscriber returns a function that stops the subscriber, and leaves in f.localRoot what a kill would have left.
 func (f *fixture) startSubscriber() (kill func()) {

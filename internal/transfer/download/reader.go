@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -84,8 +85,8 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver fu
 	return read.run(deliver)
 }
 
-// findLaterMissing extends known with the extents up to end whose first block
-// cannot be read. Any other error only ends the search early.
+// findLaterMissing extends known with the extents up to end whose first block cannot be read,
+// or under [WithExactMissingExtents] any block. Any other error only ends the search early.
 func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64) error {
 	missing, extents := missingSet{}, r.getExtentIndex()
 	var offset int64
@@ -93,17 +94,31 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 		missing[extent], offset = known.Cause, extent.Offset+extent.Length
 	}
 	var mutex sync.Mutex
+	var missingBytes atomic.Int64
+	isExact := ctx.Value(exactMissingExtentsKey{}) != nil
+	recordProbe := func(probe *fetch.Range) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if errors.Is(probe.Err, fetch.ErrMissing) && missing[newMissingExtent(r.entry.Path, probe.Extent)] == nil {
+			missingBytes.Add(probe.Extent.Length)
+		}
+		_ = collectMissing(missing, r.entry.Path, probe) // only missing extents are of interest
+	}
 	probes := startBatcher(ctx, r.cache.engine)
 	for offset < end {
 		extent, err := extents.findExtent(ctx, offset)
 		if err != nil {
 			break
 		}
-		probes.addPiece(&piece{Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: 1, onFinish: func(probe *fetch.Range) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			_ = collectMissing(missing, r.entry.Path, probe) // only missing extents are of interest
-		}})
+		probeEnd := offset + 1
+		if isExact && missingBytes.Load() < maxMissingBytes {
+			probeEnd = min(end, extent.End())
+		}
+		for ; offset < probeEnd; offset += fetch.MaxRequestBytes {
+			probes.addPiece(&piece{
+				Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: min(fetch.MaxRequestBytes, probeEnd-offset), onFinish: recordProbe,
+			})
+		}
 		offset = extent.End()
 	}
 	probes.stop()

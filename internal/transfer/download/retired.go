@@ -2,6 +2,7 @@ package download
 
 import (
 	"fmt"
+	"path"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -16,17 +17,34 @@ type retiredCopy struct {
 	isReported          bool
 }
 
-func (m *mirror) RetireCopy(remotePath string, version exnode.Version) {
-	m.reportError(m.retireEntry(remotePath, remotePath, version))
+func (m *mirror) RetireCopy(remotePath string, version exnode.Version) error {
+	return m.retireEntry(remotePath, remotePath, version)
+}
+
+// getDirectoryName returns the local name of the directory at remotePath.
+func (m *mirror) getDirectoryName(remotePath string) string {
+	if remotePath == m.remoteRoot && m.childPrefix == "" {
+		return destination.RootName
+	}
+	return m.getLocalName(remotePath)
+}
+
+func (m *mirror) ListSubdirectories(remotePath string) (paths []string, hasCopy bool) {
+	if m.tree == nil || !m.tree.HasEntry(m.getDirectoryName(remotePath)) {
+		return nil, false
+	}
+	for _, name := range m.tree.ListSubdirectories(m.getDirectoryName(remotePath)) {
+		if childPath := path.Join(remotePath, name); exnode.ValidatePath(childPath) == nil {
+			paths = append(paths, childPath)
+		}
+	}
+	return paths, true
 }
 
 // retireEntry moves a copy to a name that the catalog never gives. What arrives at successorPath supersedes its entries.
 func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Version) error {
 	m.closePendingWithin(remotePath)
-	name, successorName := m.getLocalName(remotePath), m.getLocalName(successorPath)
-	if remotePath == m.remoteRoot && m.childPrefix == "" {
-		name, successorName = destination.RootName, destination.RootName
-	}
+	name, successorName := m.getDirectoryName(remotePath), m.getDirectoryName(successorPath)
 	if m.tree == nil || !m.tree.HasEntry(name) {
 		return nil
 	}
@@ -36,6 +54,9 @@ func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Ve
 		}
 	}
 	formerName, err := m.tree.RetireEntry(name, version)
+	if err != nil && !m.tree.HasEntry(formerName) {
+		return err
+	}
 	if m.onRetired(name, formerName) {
 		m.retired[formerName] = &retiredCopy{name: name, successorName: successorName, retiredAt: time.Now(), prunedAt: time.Now()}
 	} else if err == nil {

@@ -3,11 +3,12 @@ package download
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
@@ -23,6 +24,11 @@ type spaceState struct {
 	finishedAt atomic.Pointer[time.Time] // of the last delivery that lacked space or ran by itself
 	// oversized has the outputs that did not fit at their last check.
 	oversized map[string]bool
+	// isCleanedUp means that no output has had the occasion to leave an incomplete copy since all were deleted.
+	isCleanedUp bool
+	// shortages has the outputs that ran out of space while no other was running. See mayTry.
+	shortages   map[string]shortage
+	nextTrialAt time.Time
 
 	// The free space does not show a quota. So after an output of refusedBytes has failed
 	// with refusalErr while no other was running, none that large starts before refusedUntil.
@@ -43,11 +49,18 @@ func (s *spaceState) resumeConcurrency(pollStartedAt time.Time) {
 func (f *outputFollower) deliverAlone(ctx context.Context, delivery changefeed.Delivery) {
 	f.discardPrefetches(func(string) bool { return false })
 	f.jobs.Wait()
+	if !f.isCleanedUp {
+		f.removeIncomplete(slices.Collect(maps.Keys(f.dirty.cleanupTimes)), []string{delivery.Path})
+		f.isCleanedUp = true
+	}
 	err := changefeed.ErrPostponed
 	if f.checkSpace(delivery) {
+		startedAt, freeBytes := time.Now(), f.getFreeBytes()
 		f.startOutput(ctx, delivery, func(result error) { err = result })
 		f.jobs.Wait()
 		f.recordResult(delivery, err)
+		f.recordTrial(delivery, err, startedAt, freeBytes)
+		f.isCleanedUp = err == nil
 	}
 	f.finishDelivery(ctx, delivery, err)
 }
@@ -71,10 +84,10 @@ func getOutputSize(delivery changefeed.Delivery) int64 {
 
 // checkSpace reports whether an output may fit without its incomplete copy. One that does not would keep the disk full for the others.
 func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
-	err := f.findSpaceError(getOutputSize(delivery))
+	err := f.findSpaceError(delivery)
 	if err != nil && !f.oversized[delivery.Path] {
 		f.DiscardUnit(delivery.Path)
-		err = f.findSpaceError(getOutputSize(delivery))
+		err = f.findSpaceError(delivery)
 	}
 	if err == nil || f.wasOnlyMoved(delivery) {
 		delete(f.oversized, delivery.Path)
@@ -87,8 +100,9 @@ func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
 	return false
 }
 
-func (f *outputFollower) findSpaceError(requiredBytes int64) error {
-	if freeBytes, _, err := platform.GetDiskSpace(f.directory); err == nil && freeBytes < requiredBytes {
+func (f *outputFollower) findSpaceError(delivery changefeed.Delivery) error {
+	requiredBytes := getOutputSize(delivery)
+	if freeBytes := f.getFreeBytes(); freeBytes < requiredBytes && !f.mayTry(delivery.Path, freeBytes) {
 		return fmt.Errorf("%w: it has %d bytes, and %d are free", syscall.ENOSPC, requiredBytes, freeBytes)
 	} else if requiredBytes >= f.refusedBytes && time.Now().Before(f.refusedUntil) {
 		return fmt.Errorf("it has %d bytes, and an output of %d has failed: %w", requiredBytes, f.refusedBytes, f.refusalErr)

@@ -18,7 +18,13 @@ const maxSymlinkCount = 40
 // ResolvePath returns the canonical path that remotePath stands for once the symlinks in it are followed, including
 // the last component if followsLast is set. The result need not exist. It takes one request, and one more for each symlink.
 func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast bool) (string, error) {
-	resolved, remaining := "/", splitPath(remotePath)
+	resolved, _, err := r.ResolveEntry(ctx, remotePath, followsLast)
+	return resolved, err
+}
+
+// ResolveEntry is ResolvePath, and also reports whether the caller can see an entry at the result.
+func (r Reader) ResolveEntry(ctx context.Context, remotePath string, followsLast bool) (resolved string, exists bool, _ error) {
+	resolved, exists, remaining := "/", true, splitPath(remotePath)
 	for symlinkCount := 0; len(remaining) > 0; {
 		// A ".." applies to what precedes it only after that has been resolved, so each prefix is looked up in order.
 		request, prefix := &pb.StatBatchRequest{}, resolved
@@ -28,18 +34,18 @@ func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast 
 		}
 		response, err := r.Files.StatBatch(ctx, request)
 		if err != nil {
-			return "", err
+			return "", false, err
 		}
 		for _, file := range response.GetFiles() {
 			name := remaining[0]
-			remaining = remaining[1:]
+			remaining, exists = remaining[1:], file.GetAttributes() != nil
 			if file.GetAttributes().GetType() != pb.FileType_FILE_TYPE_SYMLINK || len(remaining) == 0 && !followsLast {
 				resolved = path.Join(resolved, name)
 				continue
 			}
 			symlinkCount++
 			if symlinkCount > maxSymlinkCount {
-				return "", connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
+				return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
 			}
 			target := string(file.GetAttributes().GetLinkTarget())
 			remaining = append(splitPath(target), remaining...)
@@ -49,7 +55,7 @@ func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast 
 			break
 		}
 	}
-	return resolved, nil
+	return resolved, exists, nil
 }
 
 func splitPath(remotePath string) []string {

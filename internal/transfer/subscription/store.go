@@ -149,13 +149,13 @@ func (s *store) reserveSpace() {
 	}
 }
 
-// syncParents makes local names durable. It skips a directory that the user has deleted, or that may not be listed.
+// syncParents makes local names durable. It skips a directory that the user has deleted or replaced, or that may not be listed.
 func (s *store) syncParents(names []changefeed.Path) error {
 	isSynced := map[string]bool{}
 	for _, name := range names {
 		for parent := path.Dir(string(name)); !isSynced[parent]; parent = path.Dir(parent) {
 			isSynced[parent] = true
-			if err := syncPath(filepath.Join(s.localDirectory, parent)); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			if err := destination.SyncDirectory(s.localDirectory, parent); err != nil {
 				return err
 			}
 		}

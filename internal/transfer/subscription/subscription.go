@@ -58,6 +58,9 @@ type subscription struct {
 	mutex sync.Mutex // guards the fields below, and makes them change together with the feed's position
 	// An output passes through these two queues of local names.
 	unannounced, unprocessed []changefeed.Path
+	// processedName is the member of unprocessed that Process is working on, if any.
+	processedName changefeed.Path
+	lockCounts    map[string]int // by the argument of LockOutputs
 }
 
 // Run returns nil once ctx has ended. It fails only for a reason that waiting cannot remove.
@@ -73,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	store.reserveSpace()
 	s := &subscription{
 		Config: config, store: store, feed: changefeed.New(config.Files, config.RemoteRoot, stored.Position), unprocessed: stored.Unprocessed,
-		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1),
+		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1), lockCounts: map[string]int{},
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.saveUntilCancelled(ctx) })
@@ -118,11 +121,11 @@ func (s *subscription) AcceptOutput(delivery changefeed.Delivery, localName stri
 }
 
 // RenameOutputs queues the outputs that Process has yet to finish under their new names too.
-func (s *subscription) RenameOutputs(directoryName, newDirectoryName string) (queuedCount int) {
+func (s *subscription) RenameOutputs(directoryName, newDirectoryName string, isAnnounced func(string) bool) (queuedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, name := range slices.Concat(s.unprocessed, s.unannounced) {
-		if newName, isMoved := destination.ReplaceDirectory(string(name), directoryName, newDirectoryName); isMoved && s.Process != nil {
+		if newName, isMoved := destination.ReplaceDirectory(string(name), directoryName, newDirectoryName); isMoved && s.Process != nil && !isAnnounced(newName) {
 			s.unprocessed, queuedCount = append(s.unprocessed, changefeed.Path(newName)), queuedCount+1
 		}
 	}
@@ -184,30 +187,24 @@ func (s *subscription) saveProgress() error {
 }
 
 func (s *subscription) processOutputs(ctx context.Context) error {
-	for {
-		s.mutex.Lock()
-		names := s.unprocessed
-		s.mutex.Unlock()
-		for _, name := range names {
-			// An output that has been renamed since is queued under its new name too.
-			if _, err := os.Lstat(s.getLocalPath(name)); !errors.Is(err, fs.ErrNotExist) {
-				if err := s.Process(ctx, s.getLocalPath(name)); err != nil {
-					return err
-				}
+	for ctx.Err() == nil {
+		name, err := s.startProcessing(), error(nil)
+		if name == "" {
+			select {
+			case <-s.processingDue:
+			case <-ctx.Done():
 			}
-			s.mutex.Lock()
-			s.unprocessed = s.unprocessed[1:]
-			s.mutex.Unlock()
-			if wait.Notify(s.saveDue); ctx.Err() != nil {
-				break
-			}
+			continue
 		}
-		select {
-		case <-s.processingDue:
-		case <-ctx.Done():
-			return ctx.Err()
+		// An output that has been renamed since is queued under its new name too.
+		if _, statErr := os.Lstat(s.getLocalPath(name)); !errors.Is(statErr, fs.ErrNotExist) {
+			err = s.Process(ctx, s.getLocalPath(name))
+		}
+		if s.finishProcessing(err == nil); err != nil {
+			return err
 		}
 	}
+	return ctx.Err()
 }
 
 // getLocalPath returns a path that no program takes for an option.

@@ -49,7 +49,26 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 			err = cmp.Or(err, t.MoveEntry(child.Name(), path.Join(formerName, child.Name())))
 		}
 	}
+	if err != nil {
+		_ = t.withParent(formerName, entry.removeDirectory) // it stays if an entry has moved
+	}
 	return formerName, err
+}
+
+// ListSubdirectories returns the base names of the directories in name, as far as that can be read.
+func (t *Tree) ListSubdirectories(name string) (names []string) {
+	directory, err := t.openDirectory(name, os.O_RDONLY)
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	children, _ := directory.ReadDir(-1)
+	for _, child := range children {
+		if child.IsDir() {
+			names = append(names, child.Name())
+		}
+	}
+	return names
 }
 
 // PruneSuperseded deletes the entries of formerName that the directory name has too, except files that the user has made or changed.

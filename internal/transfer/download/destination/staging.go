@@ -2,6 +2,7 @@ package destination
 
 import (
 	"cmp"
+	"errors"
 	"io/fs"
 	"os"
 	"path"
@@ -166,9 +167,29 @@ func (t *Tree) renameEntry(source, destination string) error {
 func (t *Tree) replaceEntry(source, destination string) error {
 	return t.withParent(source, func(from entry) error {
 		return t.withParent(destination, func(to entry) error {
-			return t.changeParent(to, func() error { return to.replaceWith(from) })
+			return t.changeParent(to, func() error {
+				return t.changeParent(from, func() error { return to.replaceWithReadOnly(from) })
+			})
 		})
 	})
+}
+
+// replaceWithReadOnly is replaceWith for a source that may be a read-only directory, which must be writable to get another parent.
+func (e entry) replaceWithReadOnly(source entry) error {
+	err := e.replaceWith(source)
+	if !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	stat, statErr := source.stat()
+	mode := getPermissions(stat)
+	if statErr != nil || !hasType(stat, unix.S_IFDIR) || source.setPermissions(stat, mode|ownerAccess) != nil {
+		return err
+	}
+	stat.Mode |= unix.S_IRWXU
+	if err := e.replaceWith(source); err != nil {
+		return errors.Join(err, source.setPermissions(stat, mode))
+	}
+	return e.setPermissions(stat, mode)
 }
 
 // HasEntry reports whether name exists, and is reached through no symlink.

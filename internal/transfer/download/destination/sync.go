@@ -85,3 +85,21 @@ func (t *Tree) startDirectorySync(directory *os.File) {
 		return t.options.Syncer.Sync(directory)
 	})
 }
+
+// SyncDirectory syncs the directory name below localPath, however long their joined path is. It ignores
+// a name that is absent, is no directory, or may not be listed.
+func SyncDirectory(localPath, name string) error {
+	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	directory, err := (&Tree{root: root}).openDirectory(name, os.O_RDONLY)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return DiskSyncer{}.Sync(directory)
+}

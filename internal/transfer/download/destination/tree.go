@@ -131,12 +131,12 @@ func (t *Tree) acquireThread() (release func()) {
 }
 
 // DeclareDirectory records the attributes that Finish gives a directory, and
-// does not create it. A root directory that existed before keeps its own.
+// does not create it. A root directory that no download has created keeps its own.
 func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.getDirectory(name)
-	if name == RootName && !state.isNew && !t.isStaging {
+	if name == RootName && !t.isStaging && !t.claimRoot(state, attributes) {
 		info, err := t.root.Stat()
 		if err == nil && info.Mode().Perm() == attributes.Mode.Perm() {
 			t.mayUnlockRoot.Store(true)
@@ -155,6 +155,13 @@ func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error
 		}
 		return t.tolerateRefusal(created.getPath(), created.setPermissions(stat, getPermissions(stat)&state.getWorkingMode()))
 	})
+}
+
+// IsDeclared reports whether the tree still has the attributes that DeclareDirectory gave it for name.
+func (t *Tree) IsDeclared(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.directories[name] != nil && t.directories[name].attributes != nil
 }
 
 // MakeDirectory creates a directory, replacing a symlink of that name.
@@ -277,6 +284,9 @@ func (t *Tree) RecheckPath(name string) {
 func (t *Tree) finishDirectory(name string, state *directory) error {
 	if !state.exists {
 		return nil
+	}
+	if name == RootName && state.attributes != nil && !t.isStaging {
+		t.removeRootMarker()
 	}
 	// The directory is opened first, because its final mode may forbid that. One that is write-only cannot be synced.
 	switch directory, err := t.openDirectory(name, os.O_RDONLY); {
