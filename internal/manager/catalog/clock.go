@@ -48,7 +48,9 @@ func (c *Catalog) proposeTicks(ctx context.Context, current Time, previous time.
 		if c.store.CheckDigestConfirmed() != nil {
 			step = time.Nanosecond // heartbeats are refused, but only a tick that advances records a digest to compare
 		}
-		current, previous = current.Add(step), now
+		view := c.OpenLocalView() // it is ahead if this manager has just caught up
+		current, previous = max(current.Add(step), view.Time()), now
+		view.Close()
 		if !c.IsLeader() {
 			return true
 		}
