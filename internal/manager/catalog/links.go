@@ -84,6 +84,13 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 		}
 		t.linkContent(&content, moved)
 	}
+	if !t.predatesFormat(4) { // the caller may have changed the mode or group, on which the row's charge depends
+		stored, _, err := t.getChild(Entry{Directory: entry.parent}, entry.name, entry.IsDirectory())
+		if err != nil {
+			return Entry{}, err
+		}
+		entry = stored
+	}
 	t.removeRow(entry)
 	t.insertRow(moved)
 	source := t.getTreeChange(entry.parent)

@@ -186,7 +186,7 @@ func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashR
 // HasPurgedEntries reports whether a CollectEntries command would delete anything.
 func (r *reader) HasPurgedEntries() (bool, error) {
 	purged, err := r.getDirectory(purgedDirectory)
-	return err == nil && len(purged.summary.users) > 0, err
+	return err == nil && purged.summary.sumTotals().CountEntries() > 0, err
 }
 
 // IsAwaitingCollection reports whether a content has been purged, but may still list replicas.
