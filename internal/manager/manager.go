@@ -194,6 +194,9 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.watcher.Run,
 		m.referrer.Run,
 		m.disk.Run,
+		func(ctx context.Context) {
+			m.store.RunCompaction(ctx, func() bool { return m.disk.GetUsage().GetState() == pb.DiskState_DISK_STATE_FILLED_BY_CATALOG })
+		},
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		func(ctx context.Context) { m.runDigestComparison(ctx, config) },
 		m.runRowVerification,
