@@ -178,6 +178,7 @@ func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
 	return &pb.RaftEnvelope{
 		SenderName:    l.config.Self.Name,
 		SenderAddress: l.config.Self.Address,
+		ReceiverName:  peer.member.Name,
 		Session:       l.sessions.buildHeader(peerID),
 		Status:        l.buildPeerStatus(),
 		Membership:    membership,

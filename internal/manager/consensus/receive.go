@@ -28,6 +28,9 @@ func decodeMessages(envelope *pb.RaftEnvelope) ([]*raftpb.Message, error) {
 }
 
 func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb.Message) {
+	if name := envelope.GetReceiverName(); name != "" && name != l.config.Self.Name {
+		return
+	}
 	peerID := deriveMemberID(envelope.GetSenderName())
 	peer := l.admitSender(peerID, envelope.GetMembership())
 	if peer == nil {

@@ -86,21 +86,33 @@ func (l *eventLoop) updateFloor() {
 	if !l.isRecovering() {
 		return
 	}
-	statuses := map[string]*pb.RaftPeerStatus{l.config.Self.Name: l.buildPeerStatus()}
-	for _, peer := range l.peers {
-		statuses[peer.member.Name] = peer.status
+	l.lowerFloor(func(*peer) bool { return true })
+	l.lowerFloor(func(peer *peer) bool { return peer.isLive(l.tick) }) // a lost peer's last status never changes
+	if l.floor.isReachedBy(l.synced) {
+		l.floor.isReached = true
 	}
-	switch floor := computeFloor(l.newestMembership, statuses); {
-	case floor == nil:
+}
+
+// lowerFloor applies the floor, if any, that the statuses of the peers that satisfy condition imply.
+func (l *eventLoop) lowerFloor(condition func(*peer) bool) {
+	statuses := map[string]*pb.RaftPeerStatus{l.config.Self.Name: l.buildPeerStatus()}
+	var applied *pb.RaftPosition
+	for _, peer := range l.peers {
+		if applied = maxPosition(applied, peer.status.GetApplied()); condition(peer) {
+			statuses[peer.member.Name] = peer.status
+		}
+	}
+	floor := computeFloor(l.newestMembership, statuses)
+	if floor == nil {
+		return
+	}
+	switch floor.position = maxPosition(floor.position, applied); { // what any peer has applied is committed
 	case l.floor == nil:
 		l.floor = floor
 		l.config.Logger.Info("recovery floor learned", "term", floor.term, "index", floor.position.GetIndex())
 		l.advanceTerm(floor.term)
 	case ComparePositions(floor.position, l.floor.position) < 0:
 		l.floor.position = floor.position
-	}
-	if l.floor.isReachedBy(l.synced) {
-		l.floor.isReached = true
 	}
 }
 

@@ -620,8 +620,9 @@ type RaftEnvelope struct {
 	Membership     *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	Messages       [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
 	MemberRequests []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
-	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                               // of the sender's event loop
-	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"` // the receiver's newest tick that the sender has seen
+	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                                     // of the sender's event loop
+	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`       // the receiver's newest tick that the sender has seen
+	ReceiverName   string               `protobuf:"bytes,10,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"` // a replacement may listen at the address of a lost member
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -717,6 +718,13 @@ func (x *RaftEnvelope) GetEchoedTick() int64 {
 		return x.EchoedTick
 	}
 	return 0
+}
+
+func (x *RaftEnvelope) GetReceiverName() string {
+	if x != nil {
+		return x.ReceiverName
+	}
+	return ""
 }
 
 // RaftSnapshotHeader precedes the state machine's bytes in a snapshot transfer.
@@ -833,7 +841,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	" \x01(\rR\x0fmissedTickCount\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x92\x03\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xb7\x03\n" +
 	"\fRaftEnvelope\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12%\n" +
@@ -847,7 +855,9 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x0fmember_requests\x18\a \x03(\v2\x1d.depotfs.v1.RaftMemberRequestR\x0ememberRequests\x12\x12\n" +
 	"\x04tick\x18\b \x01(\x03R\x04tick\x12\x1f\n" +
 	"\vechoed_tick\x18\t \x01(\x03R\n" +
-	"echoedTick\"\x85\x01\n" +
+	"echoedTick\x12#\n" +
+	"\rreceiver_name\x18\n" +
+	" \x01(\tR\freceiverName\"\x85\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +
