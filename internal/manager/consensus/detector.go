@@ -115,6 +115,10 @@ func (p *peer) hasFailed(tick int) bool {
 	return p.failedTickCount > maxStallTicks || (!p.detector.hasRecentEcho(tick) && p.failedTickCount > replacementFactor*p.detector.getTimeoutTicks())
 }
 
+// isBulkBlocked reports whether heartbeats reach the peer but entries do not, as on a path that drops large packets.
+// The limit exceeds the time that a broken stream takes to be replaced.
+func (p *peer) isBulkBlocked() bool { return p.bulkStallTickCount > 3*p.detector.getLivenessTicks() }
+
 // tickPeers holds time against a peer only while this node hears a quorum, since the fault may otherwise be its own.
 func (l *eventLoop) tickPeers() {
 	hearsQuorum := l.formsQuorum(func(peer *peer) bool { return !peer.isSilent(l.tick) })
@@ -127,6 +131,9 @@ func (l *eventLoop) tickPeers() {
 		peer.failedTickCount++
 		if !hearsQuorum || (peer.isCaughtUp(l.tick) && peer.detector.hasRecentEcho(l.tick)) {
 			peer.failedTickCount = 0
+		}
+		if peer.bulkStallTickCount++; !peer.bulk.sender.IsStalled() || !peer.detector.hasRecentEcho(l.tick) {
+			peer.bulkStallTickCount = 0
 		}
 		idleTimeout := convertTicks(peer.detector.getLivenessTicks() + 2*peer.detector.roundTripTicks)
 		peer.control.sender.SetIdleTimeout(idleTimeout)

@@ -11,13 +11,17 @@ import (
 	"time"
 )
 
+const testPacketBytes = 4 << 10
+
 // testNetwork connects nodes in memory. Like TCP, it holds back the bytes of a
 // blocked direction without an error, and delivers them late if it is unblocked.
 type testNetwork struct {
 	oneWayDelay time.Duration
 	queueDelay  atomic.Int64 // nanoseconds added to oneWayDelay
 	isBlocked   observable[func(from, to string) bool]
-	sentBytes   atomic.Int64
+	// dropsLargePackets blocks a connection from its first segment over testPacketBytes on.
+	dropsLargePackets observable[func(from, to string) bool]
+	sentBytes         atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*testListener
@@ -98,9 +102,16 @@ func (n *testNetwork) relayBytes(from, to string, source, destination net.Conn) 
 	defer destination.Close()
 	for segment := range segments {
 		time.Sleep(time.Until(segment.arrivalTime))
-		for isBlocked, changed := n.isBlocked.watch(); isBlocked != nil && isBlocked(from, to); isBlocked, changed = n.isBlocked.watch() {
-			<-changed
+		if len(segment.data) > testPacketBytes {
+			waitUntilUnblocked(&n.dropsLargePackets, from, to)
 		}
+		waitUntilUnblocked(&n.isBlocked, from, to)
 		_, _ = destination.Write(segment.data) // a closed destination discards the rest
+	}
+}
+
+func waitUntilUnblocked(rule *observable[func(from, to string) bool], from, to string) {
+	for isBlocked, changed := rule.watch(); isBlocked != nil && isBlocked(from, to); isBlocked, changed = rule.watch() {
+		<-changed
 	}
 }

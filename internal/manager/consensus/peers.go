@@ -25,6 +25,8 @@ type peer struct {
 	lag             replicationLag
 	// failedTickCount is the time for which the peer has been disconnected, or behind without progress.
 	failedTickCount int
+	// bulkStallTickCount is the time for which the peer has heard this node while the bulk stream to it was stalled.
+	bulkStallTickCount int
 	// nextProbeTick is when this node, as the leader, may repeat its search for the end of the peer's log.
 	nextProbeTick int
 

@@ -22,7 +22,8 @@ type Status struct {
 	Delay   time.Duration
 	Members []MemberStatus
 
-	liveSiteCount int
+	liveSiteCount   int
+	isLeaderBlocked bool // see eventLoop.isLeaderBlocked
 }
 
 // MemberStatus is one node's view of a member.
@@ -96,6 +97,8 @@ func (n *Node) describeOutage() string {
 	status, state := n.Status(), "has no leader"
 	if status.Recovering {
 		state = "is recovering after a start"
+	} else if status.isLeaderBlocked {
+		state = "cannot send changes to its leader, perhaps because the path drops large packets"
 	}
 	live, silent := status.listVoters()
 	return fmt.Sprintf("manager %s %s (live voters %v, unreachable voters %v)", n.config.Self.Name, state, live, silent)
@@ -133,6 +136,8 @@ func (l *eventLoop) publishStatus() {
 		Recovering:   l.isRecovering(),
 		Delay:        l.measureDelay(),
 		Members:      l.describeMembers(),
+
+		isLeaderBlocked: l.isLeaderBlocked(),
 	}
 	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live })
 	if leader := l.peers[basic.Lead]; leader != nil {
@@ -155,12 +160,18 @@ func (l *eventLoop) isElectionOverdue() bool {
 	return l.tick-l.lastLeaderTick > 3*timeoutTicks
 }
 
+// isLeaderBlocked reports whether this node cannot forward proposals, so that its clients must use another.
+func (l *eventLoop) isLeaderBlocked() bool {
+	leader := l.peers[l.raft.BasicStatus().Lead]
+	return leader != nil && leader.isBulkBlocked()
+}
+
 func (l *eventLoop) publishLeadership() {
 	basic := l.raft.BasicStatus()
 	if basic.Lead != raft.None {
 		l.lastLeaderTick = l.tick
 	}
-	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: basic.Lead == raft.None && l.isElectionOverdue()}
+	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: basic.Lead == raft.None && l.isElectionOverdue() || l.isLeaderBlocked()}
 	if current == l.leadership {
 		return
 	}

@@ -8,8 +8,10 @@ func (l *eventLoop) tickLeader() {
 	status := l.raft.BasicStatus()
 	l.election = electionTimer{term: status.GetTerm(), leaderTerm: status.GetTerm()}
 	// The heartbeats of a leader that can only send would prevent an election.
-	if !l.formsQuorum(func(peer *peer) bool { return l.tick-peer.detector.heardTick < 2*peer.detector.getTimeoutTicks() }) {
-		l.config.Logger.Warn("giving up leadership because no quorum answers")
+	if !l.formsQuorum(func(peer *peer) bool {
+		return l.tick-peer.detector.heardTick < 2*peer.detector.getTimeoutTicks() && !peer.isBulkBlocked()
+	}) {
+		l.config.Logger.Warn("giving up leadership because no quorum answers and receives entries")
 		l.advanceTerm(status.GetTerm() + 1)
 		return
 	}

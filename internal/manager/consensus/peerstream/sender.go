@@ -37,6 +37,7 @@ type Sender struct {
 	idleTimeout atomic.Int64
 	lossCount   atomic.Uint64
 	isRefused   atomic.Bool
+	isStalled   atomic.Bool
 }
 
 // NewSender returns a Sender, which transmits while Run runs.
@@ -59,6 +60,9 @@ func (s *Sender) CountLosses() uint64 { return s.lossCount.Load() }
 // IsRefused reports whether the receiver's host refused the last connection, so that no process listens there.
 func (s *Sender) IsRefused() bool { return s.isRefused.Load() }
 
+// IsStalled reports whether the stream is down, or has delivered none of its pending bytes between the last two keepalives.
+func (s *Sender) IsStalled() bool { return s.isStalled.Load() }
+
 // SetIdleTimeout sets the receiver's silence after which the stream is replaced. It is at least IdleTimeout.
 func (s *Sender) SetIdleTimeout(timeout time.Duration) { s.idleTimeout.Store(int64(timeout)) }
 
@@ -67,7 +71,9 @@ func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
 	timeoutFactor := time.Duration(1)
 	var loggedAt time.Time
 	for {
-		err := Send(ctx, s.client, s.url, func() time.Duration { return timeoutFactor * max(IdleTimeout, time.Duration(s.idleTimeout.Load())) }, s.writeEnvelopes)
+		getIdleTimeout := func() time.Duration { return timeoutFactor * max(IdleTimeout, time.Duration(s.idleTimeout.Load())) }
+		err := sendMonitored(ctx, s.client, s.url, getIdleTimeout, s.writeEnvelopes, s.isStalled.Store)
+		s.isStalled.Store(true)
 		s.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 		if wait.Sleep(ctx, reconnectDelay) != nil {
 			return

@@ -1,6 +1,7 @@
 // Package peerstream carries one-way byte streams between managers as HTTP
 // request bodies. The receiver answers with periodic keepalive bytes, so the
 // sender notices a dead path in seconds, whatever the stream's rate or length.
+// While it waits for data, it precedes each with its count of received bytes, in decimal.
 package peerstream
 
 import (
@@ -27,13 +28,20 @@ var errIdle = errors.New("the receiver sent no keepalive")
 // consumed the stream successfully, and fails if the receiver is silent for
 // the result of getIdleTimeout. produce must return when its context ends.
 func Send(ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration, produce func(context.Context, io.Writer) error) error {
+	return sendMonitored(ctx, client, url, getIdleTimeout, produce, func(bool) {})
+}
+
+// sendMonitored is Send, and at each keepalive reports whether the receiver has waited in vain, since the last one, for bytes that were sent.
+func sendMonitored(
+	ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration, produce func(context.Context, io.Writer) error, setStalled func(bool),
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { reader.CloseWithError(context.Cause(ctx)) })
-	produced := make(chan struct{})
+	produced, destination := make(chan struct{}), &monitoredWriter{Writer: writer}
 	go func() {
 		defer close(produced)
-		if err := produce(ctx, writer); err != nil {
+		if err := produce(ctx, destination); err != nil {
 			cancel(err)
 			return
 		}
@@ -42,7 +50,10 @@ func Send(ctx context.Context, client *http.Client, url string, getIdleTimeout f
 	idleTimer := time.AfterFunc(getIdleTimeout(), func() { cancel(errIdle) })
 	defer idleTimer.Stop()
 
-	err := postStream(ctx, client, url, reader, func() { idleTimer.Reset(getIdleTimeout()) })
+	err := postStream(ctx, client, url, reader, func(receivedBytes int64) {
+		idleTimer.Reset(getIdleTimeout())
+		setStalled(destination.recordKeepalive(receivedBytes))
+	})
 	cancel(err)
 	<-produced
 	if err != nil {
@@ -51,7 +62,7 @@ func Send(ctx context.Context, client *http.Client, url string, getIdleTimeout f
 	return nil
 }
 
-func postStream(ctx context.Context, client *http.Client, url string, body io.Reader, onKeepalive func()) error {
+func postStream(ctx context.Context, client *http.Client, url string, body io.Reader, onKeepalive func(receivedBytes int64)) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, io.NopCloser(body))
 	if err != nil {
 		return err
@@ -65,8 +76,13 @@ func postStream(ctx context.Context, client *http.Client, url string, body io.Re
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("HTTP status %s", response.Status)
 	}
-	for reply := []byte{keepaliveByte}; reply[0] != successByte; {
-		onKeepalive()
+	for reply, receivedBytes := []byte{keepaliveByte}, unreportedCount; reply[0] != successByte; {
+		if reply[0] == keepaliveByte {
+			onKeepalive(receivedBytes)
+			receivedBytes = unreportedCount
+		} else {
+			receivedBytes = 10*max(0, receivedBytes) + int64(reply[0]-'0')
+		}
 		if _, err := io.ReadFull(response.Body, reply); err != nil {
 			return fmt.Errorf("the receiver ended the stream: %w", err)
 		}
@@ -81,14 +97,14 @@ func Receive(writer http.ResponseWriter, request *http.Request, stop <-chan stru
 	if err := controller.EnableFullDuplex(); err != nil {
 		return err
 	}
-	sendByte := func(value byte) error {
-		if _, err := writer.Write([]byte{value}); err != nil {
+	sendReply := func(reply ...byte) error {
+		if _, err := writer.Write(reply); err != nil {
 			return err
 		}
 		return controller.Flush()
 	}
-	consumed := make(chan error, 1)
-	go func() { consumed <- consume(request.Body) }()
+	consumed, source := make(chan error, 1), &monitoredReader{Reader: request.Body}
+	go func() { consumed <- consume(source) }()
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for isOpen := true; isOpen; {
@@ -97,9 +113,9 @@ func Receive(writer http.ResponseWriter, request *http.Request, stop <-chan stru
 			if err != nil {
 				return err
 			}
-			return sendByte(successByte)
+			return sendReply(successByte)
 		case <-ticker.C:
-			isOpen = sendByte(keepaliveByte) == nil
+			isOpen = sendReply(source.encodeKeepalive()...) == nil
 		case <-stop:
 			isOpen = false
 		}
