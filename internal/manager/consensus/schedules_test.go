@@ -13,8 +13,8 @@ import (
 
 var (
 	scheduleLength      = flag.Int("schedule-length", 3, "number of faults in each enumerated schedule")
-	scheduleLimit       = flag.Int("schedule-limit", 12, "number of enumerated schedules to sample for each group; 0 runs all")
-	simulationSeedCount = flag.Uint64("simulation-seeds", 2, "number of random schedules for each group")
+	scheduleLimit       = flag.Int("schedule-limit", 40, "number of enumerated schedules to sample for each group; 0 runs all")
+	simulationSeedCount = flag.Uint64("simulation-seeds", 4, "number of random schedules for each group")
 )
 
 const (

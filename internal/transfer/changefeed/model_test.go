@@ -21,7 +21,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-var seedCount = flag.Uint64("seeds", 64, "number of seeded sequences")
+var seedCount = flag.Uint64("seeds", 96, "number of seeded sequences")
 
 // model changes the tree between any two messages of a feed, whose listings have pages of two entries.
 type model struct {
