@@ -151,7 +151,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if err := t.beginCommand(command); err != nil {
 		return nil, err
 	}
-	result, err = t.executeWithinBudget(func() (result *pb.CommandResult, err error) {
+	result, err = t.executeWithinBudget(countPricedRows(command, len(entry.Command)), func() (result *pb.CommandResult, err error) {
 		if result, err = t.executeCommand(command); err == nil {
 			err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
 		}
@@ -160,6 +160,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}
+	budget := t.budget
 	if err != nil {
 		// A rejection is stored too. Otherwise a duplicate of the command could
 		// take effect after its caller was told that it had failed.
@@ -172,7 +173,10 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
 	}
 	result.Revision = entry.Index
-	t.setMessage(encodeResultKey(t.time, command), result)
+	if !errors.Is(err, errWorkDebt) {
+		t.addWorkDebt(budget)
+		t.setMessage(encodeResultKey(t.time, command), result)
+	}
 	return result, s.commitTransaction(t)
 }
 

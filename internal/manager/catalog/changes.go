@@ -59,14 +59,18 @@ const maxRetainedChanges = 1 << 18
 // changeLog holds the latest changes in memory. Views share its array, of
 // which each sees a part that is never written again.
 type changeLog struct {
-	changes []Change
-	horizon Revision // every change after this revision is retained
+	changes   []Change
+	horizon   Revision // every change after this revision is retained
+	pathBytes int      // of changes; at most a quarter of maxCommandBytes
 }
 
 func (l *changeLog) append(changes []Change) {
 	l.changes = append(l.changes, changes...)
-	if excess := len(l.changes) - maxRetainedChanges; excess > 0 {
-		l.horizon, l.changes = l.changes[excess-1].Revision, l.changes[excess:]
+	for _, change := range changes {
+		l.pathBytes += len(change.Path)
+	}
+	for len(l.changes) > maxRetainedChanges || l.pathBytes > maxCommandBytes/4 {
+		l.horizon, l.pathBytes, l.changes = l.changes[0].Revision, l.pathBytes-len(l.changes[0].Path), l.changes[1:]
 	}
 }
 

@@ -37,6 +37,8 @@ type ConfirmationPlan struct {
 	// DepotSets has the depots of each extent, so that the proposer can stop
 	// waiting once every extent has enough confirmed replicas.
 	DepotSets [][]DepotNumber
+
+	replicaCount int // an extent without any counts as one
 }
 
 // NewConfirmationPlan returns a plan with nothing to confirm, under the default policy.
@@ -49,7 +51,7 @@ func (r *reader) NewConfirmationPlan() *ConfirmationPlan {
 
 func (p *ConfirmationPlan) addExtent(extent Extent) {
 	depots := make([]DepotNumber, len(extent.Replicas))
-	p.DepotSets = append(p.DepotSets, depots)
+	p.DepotSets, p.replicaCount = append(p.DepotSets, depots), p.replicaCount+max(1, len(depots))
 	for index, replica := range extent.Replicas {
 		depots[index] = replica.Depot
 		claims := p.Claims[replica.Depot]
@@ -98,9 +100,14 @@ func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*Conf
 	}
 	plan := r.NewConfirmationPlan()
 	plan.Policy = upload.getStrictestPolicy(request.GetFiles())
+	largestCount := 0
 	for _, update := range request.GetFiles() {
+		previousCount := plan.replicaCount
 		if err := r.planFileUpdate(plan, upload, update); err != nil {
 			return nil, err
+		}
+		if largestCount = max(largestCount, plan.replicaCount-previousCount); plan.replicaCount-largestCount > maxCommandRows/2 {
+			return nil, reject(connect.CodeInvalidArgument, "the request's files, without the largest, have more than %d replicas; split it", maxCommandRows/2)
 		}
 	}
 	for number := range plan.Claims {

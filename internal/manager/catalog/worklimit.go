@@ -19,7 +19,7 @@ var (
 )
 
 const (
-	// bytesPerCountedRow is the size for which a row that is read counts once more.
+	// bytesPerCountedRow is the size for which a row counts once more.
 	bytesPerCountedRow = 256
 	// changeBytes is the memory of a Change without its paths.
 	changeBytes = 128
@@ -37,6 +37,11 @@ const (
 type workBudget struct {
 	rowCount, byteCount int
 	isEnforced          bool
+
+	// See workdebt.go.
+	user           string
+	pricedRowCount int
+	isUserInDebt   bool
 }
 
 // budgetExhausted is the panic that unwinds a command to executeWithinBudget. An error
@@ -45,8 +50,8 @@ type budgetExhausted struct{}
 
 // chargeWork does not return if an enforced budget is exhausted.
 func (b *workBudget) chargeWork(rowCount, byteCount int) {
-	b.rowCount, b.byteCount = b.rowCount+rowCount, b.byteCount+byteCount
-	if b.isEnforced && b.exceedsFraction(1) {
+	b.rowCount, b.byteCount = b.rowCount+rowCount+byteCount/bytesPerCountedRow, b.byteCount+byteCount
+	if b.isEnforced && (b.exceedsFraction(1) || b.isUserInDebt && b.rowCount > b.pricedRowCount) {
 		panic(budgetExhausted{})
 	}
 }
@@ -67,15 +72,22 @@ func (t *transaction) isBatchFull() bool {
 
 // executeWithinBudget calls execute, and rejects a user's command as soon as it exceeds a limit.
 // The managers' own commands check isBatchFull instead, because a rejected one would be repeated forever.
-func (t *transaction) executeWithinBudget(execute func() (*pb.CommandResult, error)) (result *pb.CommandResult, err error) {
-	t.budget, t.rows.OnRead = workBudget{isEnforced: t.caller != nil && !t.predatesFormat(4)}, t.budget.chargeRead
+func (t *transaction) executeWithinBudget(pricedRowCount int, execute func() (*pb.CommandResult, error)) (result *pb.CommandResult, err error) {
+	if t.budget = (workBudget{}); t.caller != nil && !t.predatesFormat(4) {
+		user := t.caller.GetName()
+		t.budget = workBudget{isEnforced: true, user: user, pricedRowCount: pricedRowCount, isUserInDebt: t.getWorkDebt(user) > fullCommandDebt/2}
+	}
+	t.rows.OnRead = t.budget.chargeRead
 	defer func() {
 		t.budget.isEnforced = false
 		switch cause := recover(); cause {
 		case nil:
 		case budgetExhausted{}:
 			result, err = nil, reject(connect.CodeFailedPrecondition,
-				"the request would read or write more than %d rows of the catalog, or write more than %d MiB; split it, or apply it to smaller trees", maxCommandRows, maxCommandBytes>>20)
+				"the request would read or write more than %d rows of the catalog, or write more than %d MiB; split it, or first abort the uploads in its tree", maxCommandRows, maxCommandBytes>>20)
+			if !t.budget.exceedsFraction(1) {
+				err = errWorkDebt
+			}
 		default:
 			panic(cause)
 		}

@@ -45,6 +45,7 @@ func TestWorkOfAllUpdatesOfACommandIsLimited(t *testing.T) {
 			require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
 			require.Equal(t, expected, s.listSortKeys())
 
+			s.AdvanceTime(time.Minute)
 			s.SaveFiles(s.ctx, s.token, newRenameChain(parent, 2)...)
 			require.Contains(t, s.listSortKeys(), parent+"/2/99")
 		})
@@ -52,7 +53,7 @@ func TestWorkOfAllUpdatesOfACommandIsLimited(t *testing.T) {
 }
 
 func TestWorkOfACommandOfFormat3IsNotLimited(t *testing.T) {
-	catalog.SetWorkLimits(t, 0, 0)
+	catalog.SetWorkLimits(t, 1, 1)
 	fixture := catalogtest.New(t)
 	for format, expected := range []connect.Code{0, connect.CodeFailedPrecondition} {
 		path := fmt.Append(nil, "/", format)
