@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/messagesize"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -112,6 +113,9 @@ func (l CachedLoad) Encode() ([]byte, error) {
 // ParseCachedLoad decodes and validates the body of a request to CachedLoadPath.
 func ParseCachedLoad(body []byte) (load CachedLoad, err error) {
 	message := &pb.CachedLoadRequest{}
+	if messagesize.EstimateExcess(message.ProtoReflect().Descriptor(), body) > int64(len(body)) {
+		return load, fmt.Errorf("the request has too many elements for its %d bytes", len(body))
+	}
 	if err := proto.Unmarshal(body, message); err != nil {
 		return load, err
 	}

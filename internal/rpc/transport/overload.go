@@ -53,10 +53,7 @@ func (g *overloadGuard) guardRequests(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer := GetPeer(request.Context())
 		caller := cmp.Or(peer.Name, "anonymous caller at "+getHost(request.RemoteAddr))
-		refuseRequest := func(resource string) {
-			err := fmt.Errorf("the %s is overloaded, and has no %s left for %s", g.serverRole, resource, caller)
-			WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
-		}
+		refuseRequest := func(resource string) { WriteError(writer, request, g.newOverloadError(resource, caller)) }
 		isEssential := peer.Role == identity.RoleManager || (peer.Role == identity.RoleDepot && g.serverRole == identity.RoleManager)
 		conn := getInboundConn(request.Context())
 		if !conn.beginRequest(caller, isEssential) {
@@ -72,7 +69,12 @@ func (g *overloadGuard) guardRequests(handler http.Handler) http.Handler {
 				return
 			}
 			defer release()
+			defer g.limitExpansion(request, caller)()
 		}
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+func (g *overloadGuard) newOverloadError(resource, caller string) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the %s is overloaded, and has no %s left for %s", g.serverRole, resource, caller))
 }
