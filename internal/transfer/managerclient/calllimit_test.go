@@ -2,6 +2,7 @@ package managerclient
 
 import (
 	"net/http"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestCallsBeyondTheLimitWaitAtTheClientAndKeepTheirTimeout(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with more threads, so many timers in one bubble crash the race detector
 	synctest.Test(t, func(t *testing.T) {
 		silent := &fakeManager{status: http.StatusOK, probeDelay: time.Hour, callDelay: time.Hour}
 		client := newTestClient(t, silent)
@@ -23,7 +25,6 @@ func TestCallsBeyondTheLimitWaitAtTheClientAndKeepTheirTimeout(t *testing.T) {
 				assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 				assert.Equal(t, client.timeout, elapsed)
 			})
-			time.Sleep(time.Nanosecond) // hundreds of timers that fire at one instant crash the race detector
 		}
 		synctest.Wait()
 		require.EqualValues(t, maxCallCount, silent.callCount.Load())
