@@ -14,12 +14,14 @@ import (
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/version"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (
 	// minCertificateTimeLeft is far less than what automatic renewal leaves.
 	minCertificateTimeLeft = 30 * 24 * time.Hour
 	depotProbeTimeout      = 5 * time.Second
+	damagePollInterval     = 500 * time.Millisecond
 	maxConcurrentProbes    = 256
 )
 
@@ -49,7 +51,7 @@ func (c *Client) Diagnose(ctx context.Context) Diagnosis {
 	}
 	if group.HasLeader {
 		if depots, err = c.ListDepots(ctx); err == nil {
-			status, err = c.GetStatus(ctx)
+			status, err = c.waitForDamageCount(ctx)
 		}
 	}
 	problems = append(problems, listDescriptorProblems(platform.GetDescriptorLimit(), group.Managers, len(depots))...)
@@ -68,6 +70,20 @@ func (c *Client) Diagnose(ctx context.Context) Diagnosis {
 	return Diagnosis{Completed: ListChecks(), Problems: slices.Concat(problems,
 		group.listSiteCountProblems(status.DefaultReplicas), c.probeDepots(ctx, depots), listDepotProblems(depots),
 		status.ListProblems(), listVersionProblems(collectVersions(group, depots)))}
+}
+
+// waitForDamageCount returns a status whose count of the damage began after the call. After the timeout, it returns one with DamageIsPartial.
+func (c *Client) waitForDamageCount(ctx context.Context) (ClusterStatus, error) {
+	for start := time.Now(); ; {
+		status, err := c.GetStatus(ctx)
+		status.DamageIsPartial = status.DamageIsPartial || status.DamageAge > time.Since(start)
+		if err != nil || !status.DamageIsPartial || time.Since(start) >= c.config.Timeout {
+			return status, err
+		}
+		if err := wait.Sleep(ctx, damagePollInterval); err != nil {
+			return status, err
+		}
+	}
 }
 
 func (g ManagerGroup) listSiteCountProblems(requiredCount int) (problems problemList) {

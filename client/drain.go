@@ -58,8 +58,9 @@ func (c *Client) selectDepots(ctx context.Context, depotOrSite string) (*pb.Depo
 	if err != nil {
 		return nil, err
 	}
-	// An emptied depot rejoins at the same address with a new ID, so the latest one is meant.
-	for _, depot := range slices.Backward(depots) {
+	// An emptied depot rejoins at the same address with a new ID, so the one that is online is meant, or else the latest.
+	online := slices.DeleteFunc(slices.Clone(depots), func(depot DepotStatus) bool { return !depot.Online })
+	for _, depot := range slices.Backward(slices.Concat(depots, online)) {
 		switch depotOrSite {
 		case string(depot.Site):
 			return &pb.DepotSelection{Site: depotOrSite}, nil

@@ -169,6 +169,9 @@ func (s ClusterStatus) ListProblems() []Problem {
 		problems.addProblem(CheckFiles, `Repair restores them by itself. If it is waiting, "depotfs status" says why.`,
 			"extents at risk, which are intact but at fewer than k sites: %d", count)
 	}
+	if s.DamageIsPartial {
+		problems.addProblem(CheckFiles, "Run this check again, with a longer --timeout.", "the extents at risk are still being counted")
+	}
 	if s.Repair.RoomShortage != "" {
 		problems.addProblem(CheckRoom, "Add depots, or remove files.", "%s", s.Repair.RoomShortage)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,12 @@ backup is refused, even with --force.`,
 			return err
 		}
 		defer backup.Close()
+		if _, err := backup.Seek(0, io.SeekCurrent); err != nil {
+			if backup, err = copyToTemporaryFile(backup); err != nil {
+				return err
+			}
+			defer backup.Close()
+		}
 		return a.rebuildGroup(command.Context(), flags, backup)
 	}
 	return command

@@ -63,7 +63,7 @@ func withPortable(path string, use func(*exnode.Portable) error) (err error) {
 	return use(portable)
 }
 
-// copyToTemporaryFile returns a file without a name that has the rest of input. An exNode is read
+// copyToTemporaryFile returns a file without a name that has the rest of input. An exNode or backup is read
 // several times, which a pipe does not allow, and may be larger than memory.
 func copyToTemporaryFile(input io.Reader) (*os.File, error) {
 	file, err := os.CreateTemp("", "depotfs-exnode-")

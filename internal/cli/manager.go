@@ -142,13 +142,13 @@ func addRebuildFlags(command *cobra.Command) *rebuildFlags {
 }
 
 func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
-	if err := flags.directory.WithStoppedManager(func(config manager.Config) error {
-		return manager.RebuildGroup(ctx, config, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
-	}); err != nil {
+	adminConfigPath, err := flags.directory.RebuildGroup(ctx, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
+	if err != nil {
 		return err
 	}
-	return a.printResult(jsonObject{"dir": flags.directory},
-		`This manager is now the only voter. Start it, check "depotfs catalog inventory", then run "depotfs catalog release"; no space is freed until then.`)
+	return a.printResult(jsonObject{"dir": flags.directory, "client_config": adminConfigPath},
+		`This manager is now the only voter. Start it, check "depotfs catalog inventory", then run "depotfs catalog release"; no space is freed until then. `+
+			"If it refuses your login, use --config %s", adminConfigPath)
 }
 
 func (a *app) newManagerRecoverCommand() *cobra.Command {

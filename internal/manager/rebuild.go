@@ -3,13 +3,16 @@ package manager
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 )
@@ -22,35 +25,69 @@ type RebuildOptions struct {
 	Force bool
 	// Timeout limits the wait for each other manager's status.
 	Timeout time.Duration
+	// HasNewName means that the manager's name cannot be revoked, whatever a depot claims.
+	HasNewName bool
 }
 
+// ErrNameRevoked means that RebuildGroup has changed nothing, because other nodes would refuse this manager.
+var ErrNameRevoked = errors.New("this manager's name is revoked")
+
 // RebuildGroup makes a stopped manager the only voter, and its catalog the one
-// that replaces every other manager's.
-func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) error {
-	return withStoppedManager(config, options.Force, func(node consensus.Config, store *catalog.Store) error {
-		own, err := consensus.ReadStatus(node)
-		if err != nil {
+// that replaces every other manager's. It returns an admin's login that this catalog knows.
+func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) (admin identity.Identity, err error) {
+	err = withStoppedManager(config, options.Force, func(node consensus.Config, store *catalog.Store) error {
+		if err := options.startEpoch(ctx, config, node, store); err != nil {
 			return err
 		}
-		peers := groupclient.Client{HTTP: node.Client, Timeout: options.Timeout}
-		for _, member := range own.GetMembers() {
-			peers.Addresses = append(peers.Addresses, member.GetAddress())
-		}
-		replies := peers.SurveyManagers(ctx)
-		if err := cmp.Or(ctx.Err(), options.checkNoBetterCopy(own, replies)); err != nil {
-			return err
-		}
-		highestPeerIndex := groupclient.FindMostAdvanced(replies).GetLast().GetIndex()
-		if options.Backup == nil {
-			return consensus.ForceNewGroup(node, highestPeerIndex)
-		}
-		replacesCatalog := max(highestPeerIndex, own.GetAppliedIndex()) > 0
-		snapshot, err := openOwnBackup(options.Backup, groupclient.DeriveClusterID(config.Dialer.Credentials.Authority), store, replacesCatalog)
-		if err != nil {
-			return err
-		}
-		return consensus.RestoreGroup(node, snapshot, highestPeerIndex)
+		view := store.OpenView()
+		defer view.Close()
+		admin, err = view.FindAdminLogin()
+		return err
 	})
+	return admin, err
+}
+
+// startEpoch does not rely on this manager's member list or epoch, because its node directory may be an old copy.
+func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node consensus.Config, store *catalog.Store) error {
+	own, err := consensus.ReadStatus(node)
+	if err != nil {
+		return err
+	}
+	var backup backupSummary
+	if o.Backup != nil {
+		if backup, err = readBackupSummary(o.Backup, groupclient.DeriveClusterID(config.Dialer.Credentials.Authority)); err != nil {
+			return err
+		}
+	}
+	view := store.OpenView()
+	ownDepots := view.Depots()
+	view.Close()
+	records, isRevoked := queryDepotRecords(ctx, config.Dialer, slices.Concat(backup.depots, ownDepots.List()), o.Timeout)
+	peers := groupclient.Client{HTTP: node.Client, Timeout: o.Timeout, Addresses: records.listManagerAddresses()}
+	for _, member := range slices.Concat(own.GetMembers(), backup.Membership.GetMembers()) {
+		peers.Addresses = append(peers.Addresses, member.GetAddress())
+	}
+	replies := peers.SurveyManagers(ctx)
+	isRevoked = isRevoked || slices.Contains(backup.revokedNames, own.GetName()) || slices.ContainsFunc(replies, func(reply survey.Reply) bool { return isRevocationError(reply.Err) })
+	if isRevoked && !o.HasNewName {
+		return ErrNameRevoked
+	}
+	if err := cmp.Or(ctx.Err(), o.checkNoBetterCopy(own, replies)); err != nil {
+		return err
+	}
+	best := groupclient.FindMostAdvanced(replies)
+	catalogIndex := max(best.GetLast().GetIndex(), own.GetAppliedIndex())
+	depotEpoch := records.findHighestEpoch(max(catalogIndex, backup.Membership.GetIndex()) / consensus.EpochLength)
+	highestIndex := max(best.GetLast().GetIndex(), depotEpoch*consensus.EpochLength)
+	if o.Backup == nil {
+		return consensus.ForceNewGroup(node, highestIndex)
+	}
+	if catalogIndex > 0 {
+		if err := backup.checkSharesDepot(ownDepots); err != nil {
+			return err
+		}
+	}
+	return consensus.RestoreGroup(node, backup.snapshot, highestIndex, backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
 }
 
 func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {

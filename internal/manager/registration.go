@@ -75,13 +75,16 @@ func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable
 func (m *manager) forgetDepots(ctx context.Context, previous []uint32) (gone []uint32) {
 	view := m.catalog.OpenLocalView()
 	isHeld, err := view.IsHeld()
-	command := &pb.ForgetDepotsCommand{}
+	command, isNodeOnline := &pb.ForgetDepotsCommand{}, map[string]bool{} // a node with a new disk has a new depot ID
+	for _, entry := range m.resolver.Directory.ListOnline() {
+		isNodeOnline[entry.NodeName] = true
+	}
 	for _, depot := range view.Depots().List() {
 		entry := m.resolver.Directory.Get(depot.ID)
-		isRemoved := depot.Draining && entry.IsOffline() || m.resolver.Directory.IsRevoked(depot.NodeName)
+		hasExpired := time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow)
 		// A held catalog may need what such a depot holds, although it lists none of it.
-		hasExpired := entry.IsOffline() && time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow) && !isHeld && err == nil
-		if (isRemoved || hasExpired) && view.GetDepotUsage(depot.Number).Replicas == 0 {
+		isGone := entry.IsOffline() && (depot.Draining || hasExpired || isNodeOnline[depot.NodeName]) && !isHeld && err == nil
+		if (isGone || m.resolver.Directory.IsRevoked(depot.NodeName)) && view.GetDepotUsage(depot.Number).Replicas == 0 {
 			gone = append(gone, uint32(depot.Number))
 			if slices.Contains(previous, uint32(depot.Number)) {
 				command.DepotNumbers = append(command.DepotNumbers, uint32(depot.Number))

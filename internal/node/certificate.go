@@ -2,28 +2,82 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
-const certificateCheckInterval = time.Hour
+const (
+	certificateCheckInterval = time.Hour
+	// A manager checks often, because a certificate that it signed while its clock was wrong is invalid once that is corrected.
+	managerCertificateCheckInterval = 5 * time.Second
+)
+
+// reissueCertificate signs a manager's own certificate again if that is due. It needs no network, so the certificate may have expired.
+func (d Directory) reissueCertificate(credentials *identity.Credentials, address string) error {
+	if !access.IsRenewalDue(credentials) && clock.Wall().After(credentials.Certificate().Leaf.NotBefore) {
+		return nil
+	}
+	renewed, err := d.issueManagerCredentials(credentials.Identity, address)
+	if err != nil {
+		return err
+	}
+	return d.replaceCertificate(credentials, renewed)
+}
+
+func (d Directory) issueManagerCredentials(self identity.Identity, address string) (issued access.Membership, _ error) {
+	authority, err := d.LoadAuthority()
+	host, hostErr := identity.ParseHost(address)
+	if err := errors.Join(err, hostErr); err != nil {
+		return issued, err
+	}
+	if issued.Bundle, err = authority.IssueCredentials(self, []string{host}, identity.CertificateValidity); err == nil {
+		issued.Credentials, err = identity.ParseCredentials(issued.Bundle)
+	}
+	return issued, err
+}
+
+func (d Directory) replaceCertificate(credentials *identity.Credentials, renewed access.Membership) error {
+	if err := d.writeSecret(credentialsFile, renewed.Bundle); err != nil {
+		return err
+	}
+	credentials.ReplaceCertificate(renewed.Credentials)
+	return nil
+}
 
 // keepCertificateValid renews the node's certificate whenever that is due, until ctx ends.
 func (n *runningNode) keepCertificateValid(ctx context.Context) {
 	for {
-		if access.IsRenewalDue(n.dialer.Credentials) {
-			if err := n.renewCertificate(ctx); err != nil && ctx.Err() == nil {
-				n.logger.Warn("certificate renewal failed", "expiry", n.dialer.Credentials.Certificate().Leaf.NotAfter, "error", err)
-			}
+		interval := certificateCheckInterval
+		if n.updateCertificate(ctx) == nil && n.config.Role == identity.RoleManager {
+			interval = managerCertificateCheckInterval
 		}
-		if wait.Sleep(ctx, certificateCheckInterval) != nil {
+		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
+}
+
+// updateCertificate renews the node's certificate if that is due, and logs the result.
+func (n *runningNode) updateCertificate(ctx context.Context) (err error) {
+	credentials := n.dialer.Credentials
+	expiry := credentials.Certificate().Leaf.NotAfter
+	if n.config.Role == identity.RoleManager {
+		err = n.directory.reissueCertificate(credentials, n.config.Address)
+	} else if access.IsRenewalDue(credentials) {
+		err = n.renewCertificate(ctx)
+	}
+	if newExpiry := credentials.Certificate().Leaf.NotAfter; !newExpiry.Equal(expiry) {
+		n.logger.Info("certificate renewed", "expiry", newExpiry)
+	} else if err != nil && ctx.Err() == nil {
+		n.logger.Warn("certificate renewal failed", "expiry", expiry, "error", err)
+	}
+	return err
 }
 
 func (n *runningNode) renewCertificate(ctx context.Context) error {
@@ -36,20 +90,14 @@ func (n *runningNode) renewCertificate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := n.directory.writeSecret(credentialsFile, membership.Bundle); err != nil {
-		return err
-	}
-	n.dialer.Credentials.ReplaceCertificate(membership.Credentials)
-	n.logger.Info("certificate renewed", "expiry", membership.Credentials.Certificate().Leaf.NotAfter)
-	return nil
+	return n.directory.replaceCertificate(n.dialer.Credentials, membership)
 }
 
-func (d Directory) connectToManagers(config Config, timeout time.Duration) (_ *access.Connection, err error) {
-	known := peers{Managers: []string{config.Address}} // a manager asks itself
-	if config.Role == identity.RoleDepot {
-		if known, err = d.loadPeers(); err != nil {
-			return nil, err
-		}
+// connectToManagers is for a depot.
+func (d Directory) connectToManagers(config Config, timeout time.Duration) (*access.Connection, error) {
+	known, err := d.loadPeers()
+	if err != nil {
+		return nil, err
 	}
 	clientConfig := client.Config{CredentialsFile: d.CredentialsPath(), SourceAddress: config.SourceAddress, Timeout: timeout}
 	for _, address := range known.Managers {

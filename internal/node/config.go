@@ -27,6 +27,7 @@ const (
 	lockFile        = "node.pid"
 	authorityFile   = "authority.pem" // managers only
 	membershipFile  = "membership"    // managers only
+	adminConfigFile = "admin.json"    // managers only, after a restore or recovery
 	peersFile       = "peers.json"    // depots only
 	epochFile       = "epoch.json"    // depots only
 )

@@ -56,6 +56,7 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 	serve := n.runDepot
 	if config.Role == identity.RoleManager {
 		serve = n.runManager
+		_ = n.updateCertificate(ctx) // it has logged a failure, and the certificate may still be valid
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var group errgroup.Group

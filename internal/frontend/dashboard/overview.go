@@ -156,8 +156,10 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 		return page{}, err
 	}
 	model.Group = group
-	model.PeakBacklogBytes = h.repair.recordBacklog(model.RepairBacklogBytes)
-	model.RepairedBytes = model.PeakBacklogBytes - model.RepairBacklogBytes
+	if !model.DamageIsPartial {
+		model.PeakBacklogBytes = h.repair.recordBacklog(model.RepairBacklogBytes)
+		model.RepairedBytes = model.PeakBacklogBytes - model.RepairBacklogBytes
+	}
 	model.HasLowLease = slices.ContainsFunc(model.Sites, func(site *siteSummary) bool { return site.HasLowLease })
 	return page{templateName: "overview.html", model: model}, nil
 }

@@ -54,18 +54,19 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	defer view.Close()
 	// The state machine checks again. This check keeps callers without a token from writing to the log.
 	secretHash := identity.HashSecret(request.GetSecret())
-	if _, err := view.RequireToken(secretHash); err != nil {
+	now := clock.Wall().Unix()
+	if _, err := view.RequireToken(secretHash, now); err != nil {
 		return identity.Identity{}, err
 	}
 	// Anonymous callers share one space of request IDs, so a result is replayed only for the same token and key.
 	requestID := sha256.Sum256(slices.Concat(secretHash, request.GetCertificate().GetPublicKey(), request.GetRequestId()))
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: requestID[:], Operation: &pb.Command_Enroll{
-		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: clock.Wall().Unix()},
+		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: now},
 	}})
 	principal := result.GetEnroll()
 	subject := identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}
 	if devices := principal.GetDevices(); len(devices) > 0 {
-		subject.Device = devices[len(devices)-1].GetName()
+		subject.Device, subject.LoginEpoch = devices[len(devices)-1].GetName(), devices[len(devices)-1].GetLoginEpoch()
 	}
 	return subject, err
 }

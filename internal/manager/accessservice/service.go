@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -65,6 +66,7 @@ func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenReques
 	if err != nil {
 		return nil, err
 	}
+	request.ExpiryTimeSeconds = clock.Wall().Add(time.Duration(request.GetValidityNanos())).Unix()
 	if err := s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const (
 
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
-	if err := t.checkNotRevoked(command.GetCaller()); err != nil {
+	if err := t.checkNotRevoked(command.GetCaller(), t.predatesFormat(4)); err != nil {
 		return nil, err
 	}
 	switch operation := command.GetOperation().(type) {
@@ -110,8 +110,7 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_ChangeUserGroup:
 		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
 	case *pb.Command_ReleaseHold:
-		t.releaseHold(operation.ReleaseHold)
-		return &pb.CommandResult{}, nil
+		return &pb.CommandResult{}, t.releaseHold(operation.ReleaseHold)
 	default:
 		return nil, errUnknownCommand
 	}

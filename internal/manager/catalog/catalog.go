@@ -127,7 +127,7 @@ func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 		view.Close()
 		return nil, wrapUnavailable(err)
 	}
-	if err := cmp.Or(c.store.checkViewConfirmed(view), view.checkNotRevoked(GetCaller(ctx))); err != nil {
+	if err := cmp.Or(c.store.checkViewConfirmed(view), view.checkNotRevoked(GetCaller(ctx), false)); err != nil {
 		view.Close()
 		return nil, err
 	}
@@ -151,5 +151,5 @@ func GetCaller(ctx context.Context) *pb.Caller {
 	if peer.Role == "" {
 		return nil
 	}
-	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin, Device: peer.Device}
+	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin, Device: peer.Device, LoginEpoch: peer.LoginEpoch, IsNode: peer.Role.IsNode()}
 }

@@ -123,6 +123,9 @@ func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
 		depot.Number, depot.Draining = previous.Number, previous.Draining
 		if !known {
 			depot.Number = DepotNumber(len(t.depots.rows) + 1)
+			if err := t.enrollUnknownDepot(depot); err != nil {
+				return err
+			}
 		}
 		t.writeDepot(depot)
 		if known && depot.Site != previous.Site {

@@ -32,7 +32,7 @@ func findDevice(user *pb.Principal, name string) *pb.Device {
 }
 
 // addDevice appends a device to the user's, with a number after its name if that has been used.
-func addDevice(user *pb.Principal, command *pb.EnrollCommand) {
+func (t *transaction) addDevice(user *pb.Principal, command *pb.EnrollCommand) {
 	user.Devices = ListDevices(user)
 	baseName := command.GetName()
 	if identity.ValidateName(baseName) != nil || baseName == identity.InitialDevice {
@@ -42,7 +42,11 @@ func addDevice(user *pb.Principal, command *pb.EnrollCommand) {
 	for number := 2; findDevice(user, name) != nil; number++ {
 		name = fmt.Sprintf("%s-%d", baseName, number)
 	}
-	user.Devices = append(user.Devices, &pb.Device{Name: name, Site: user.GetSite(), LoginTimeSeconds: command.GetLoginTimeSeconds()})
+	device := &pb.Device{Name: name, Site: user.GetSite(), LoginTimeSeconds: command.GetLoginTimeSeconds()}
+	if !t.predatesFormat(4) {
+		device.LoginEpoch = t.getEpoch()
+	}
+	user.Devices = append(user.Devices, device)
 }
 
 func (t *transaction) revokeDevice(user *pb.Principal, name string) error {

@@ -20,7 +20,7 @@ const (
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableReadLease    = 'E' // -> time of the last grant
-	tableHold         = 'H' // -> revision of the last accepted inventory
+	tableHold         = 'H' // -> revision of the last accepted inventory; and with "s" -> revision at which the hold last restarted
 	tableLapsedLeases = 'L' // -> count
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date
 	tablePrincipal    = 'P' // name -> Principal

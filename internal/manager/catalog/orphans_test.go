@@ -75,7 +75,8 @@ func TestLiveClientKeepsItsAllocationsAfterAPauseOrARemoval(t *testing.T) {
 
 func TestRestoredCatalogFindsNoOrphans(t *testing.T) {
 	s := startSession(t).resumeUpload(false)
-	s.startNextLogEpoch()
+	s.enrollAlice()
+	s.StartEpoch()
 	s.resumeUpload(true)
 	require.Empty(t, s.findOrphans(catalogtest.NewFile("/run/committed-after-the-backup", 1)))
 }

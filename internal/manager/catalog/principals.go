@@ -38,7 +38,7 @@ func (r *reader) ScanPrincipals() Scan[*pb.Principal] {
 
 // checkNotRevoked orders a caller's requests with their revocation. The check of each
 // certificate is not enough, because its manager may not have applied the revocation yet.
-func (r *reader) checkNotRevoked(caller *pb.Caller) error {
+func (r *reader) checkNotRevoked(caller *pb.Caller, acceptsUnknownLogin bool) error {
 	if caller.GetName() == "" { // the manager's own work
 		return nil
 	}
@@ -47,8 +47,10 @@ func (r *reader) checkNotRevoked(caller *pb.Caller) error {
 		return reject(connect.CodePermissionDenied, "%s is revoked", caller.GetName())
 	case findDevice(principal, caller.GetDevice()).GetRevoked():
 		return reject(connect.CodePermissionDenied, "this device of %s is revoked", caller.GetName())
-	default:
+	case err != nil || acceptsUnknownLogin:
 		return err
+	default:
+		return r.checkLoginKnown(caller, principal)
 	}
 }
 
@@ -100,6 +102,9 @@ func getGrantedIdentity(name string, grant *pb.Grant) identity.Identity {
 }
 
 func (t *transaction) revokePrincipal(request *pb.RevokePrincipalRequest) error {
+	if err := t.addUnknownRevocationTarget(request); err != nil {
+		return err
+	}
 	principal, err := t.RequirePrincipal(request.GetName(), request.GetExpectedRoles()...)
 	if err != nil {
 		return err

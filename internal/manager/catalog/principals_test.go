@@ -25,7 +25,7 @@ type accessFixture struct {
 
 func newAccessFixture(t *testing.T) accessFixture {
 	f := accessFixture{Fixture: catalogtest.New(t), t: t, caller: "admin"}
-	require.NoError(t, f.proposeCommand(&pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: "admin", Role: "admin", Site: "a"}}}))
+	require.NoError(t, f.proposeCommand(&pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: "admin", Role: "admin", Site: "a", Enrolled: true}}}))
 	return f
 }
 

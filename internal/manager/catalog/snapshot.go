@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -41,9 +40,12 @@ func VerifySnapshot(source io.Reader) error {
 	return rowstore.ReadSnapshot(source, func(_, _ []byte) error { return nil })
 }
 
-// ListSnapshotDepots returns the IDs of the depots in a snapshot.
-func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
+// ListSnapshotDepots returns the depots and the revoked names in a snapshot.
+func ListSnapshotDepots(source io.Reader) (depots []Depot, revokedNames []string, err error) {
 	err = rowstore.ReadSnapshot(source, func(rowKey, value []byte) error {
+		if name, isRevoked := bytes.CutPrefix(rowKey, newKey(tableRevoked)); isRevoked {
+			revokedNames = append(revokedNames, string(name))
+		}
 		if !bytes.HasPrefix(rowKey, newKey(tableDepot)) {
 			return nil
 		}
@@ -52,10 +54,10 @@ func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
 			return err
 		}
 		depot, err := decodeDepotRecord(record)
-		ids = append(ids, depot.ID)
+		depots = append(depots, depot)
 		return err
 	})
-	return ids, err
+	return depots, revokedNames, err
 }
 
 // Restore implements [consensus.StateMachine].

@@ -19,11 +19,14 @@ const tokenPurgeInterval = Time(time.Hour)
 
 func encodeTokenKey(secretHash []byte) key { return newKey(tableToken).withBytes(secretHash) }
 
-// RequireToken returns an unexpired token, which may have no uses left.
-func (r *reader) RequireToken(secretHash []byte) (*pb.TokenRecord, error) {
+// RequireToken returns an unexpired token, which may have no uses left. Catalog time stops
+// during an outage, so the expiry is also compared with wallTimeSeconds, the proposer's time since 1970.
+func (r *reader) RequireToken(secretHash []byte, wallTimeSeconds int64) (*pb.TokenRecord, error) {
 	token, found, err := rowstore.Get(&r.rows, encodeTokenKey(secretHash), rowstore.DecodeMessage[pb.TokenRecord])
-	if err == nil && (!found || r.isTokenExpired(token)) {
+	if err == nil && (!found || r.isTokenExpired(token) || token.GetExpiryTimeSeconds() != 0 && wallTimeSeconds > token.GetExpiryTimeSeconds()) {
 		err = reject(connect.CodeUnauthenticated, "the token has expired or was never issued")
+	} else if err == nil && token.GetEpoch() != r.getEpoch() && !r.predatesFormat(4) {
+		err = reject(connect.CodeUnauthenticated, "the token was created before the catalog was restored or recovered; ask an admin for a new one")
 	}
 	return token, err
 }
@@ -61,12 +64,16 @@ func (t *transaction) createToken(request *pb.CreateTokenRequest) error {
 		}
 	}
 	expiry := t.time.Add(time.Duration(request.GetValidityNanos()))
-	t.setMessage(encodeTokenKey(request.GetSecretHash()), &pb.TokenRecord{Grant: grant, ExpiryNanos: int64(expiry), Creator: t.caller.GetName(), CreatorDevice: t.caller.GetDevice()})
+	token := &pb.TokenRecord{Grant: grant, ExpiryNanos: int64(expiry), Creator: t.caller.GetName(), CreatorDevice: t.caller.GetDevice()}
+	if !t.predatesFormat(4) {
+		token.Epoch, token.ExpiryTimeSeconds = t.getEpoch(), request.GetExpiryTimeSeconds()
+	}
+	t.setMessage(encodeTokenKey(request.GetSecretHash()), token)
 	return nil
 }
 
 func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal, error) {
-	token, err := t.RequireToken(command.GetSecretHash())
+	token, err := t.RequireToken(command.GetSecretHash(), command.GetLoginTimeSeconds())
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +95,7 @@ func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal,
 		return nil, err
 	}
 	if !identity.Role(grant.GetRole()).IsNode() && !t.predatesFormat(3) {
-		addDevice(principal, command)
+		t.addDevice(principal, command)
 	}
 	grant.UseCount--
 	principal.Enrolled = true

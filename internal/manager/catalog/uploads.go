@@ -10,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -149,6 +150,8 @@ func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 	upload, found, err := r.GetUpload(UploadID(token.GetId()))
 	switch {
 	case err != nil:
+	case r.predatesEpoch(token) && (!found || upload.isTree()): // commits that its client saw acknowledged may be lost
+		err = reject(connect.CodeAborted, "%s since upload %d was opened", errorkind.CatalogRebuiltMessage, token.GetId())
 	case !found:
 		err = reject(connect.CodeAborted, "upload %d has ended: its directory was moved or removed, or it was aborted, closed or has expired", token.GetId())
 	case upload.Owner != user:
@@ -269,7 +272,7 @@ func (t *transaction) abortRepeatedStream(upload Upload) error {
 
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
-	if connect.CodeOf(err) == connect.CodeAborted {
+	if connect.CodeOf(err) == connect.CodeAborted && (!errorkind.IsCatalogRebuilt(err) || !request.GetCompleted()) {
 		return t.closeEndedEpoch(request)
 	}
 	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {

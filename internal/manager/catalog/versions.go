@@ -6,7 +6,16 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
+
+// getEpoch returns zero until the first restore or recovery. Each of those raises it.
+func (s *state) getEpoch() uint64 { return uint64(s.revision) / consensus.EpochLength }
+
+// predatesEpoch reports whether an upload's token is from before the last restore or recovery.
+func (s *state) predatesEpoch(token *pb.UploadToken) bool {
+	return token.GetEpoch() < consensus.GetEpochStart(uint64(s.revision)) && !s.predatesFormat(4)
+}
 
 // recordDiscardedRevisions remembers the revisions that a restore or recovery has skipped, if t is the first command after one.
 func (t *transaction) recordDiscardedRevisions(previous Revision) {

@@ -4,21 +4,19 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
-	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
-	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// startNextLogEpoch has the effect of restoring a backup of the current state.
-func (s session) startNextLogEpoch() {
-	_, err := s.Store.Apply([]consensus.Entry{{Index: consensus.GetEpochStart(s.Store.AppliedIndex()) + 1<<40 + 1}})
-	require.NoError(s.t, err)
+// enrollAlice is needed before StartEpoch, after which the catalog refuses unknown logins.
+func (s session) enrollAlice() {
+	s.MustPropose(s.t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: "alice", Role: "user", Site: "site-01", Enrolled: true}}})
 }
 
 func TestIfVersionRejectsAVersionThatARestoreDiscarded(t *testing.T) {
 	s := startSession(t)
+	s.enrollAlice()
 	newConditionalFile := func(version uint64) *pb.FileUpdate {
 		update := catalogtest.NewFile("/file", 1)
 		update.Commit.IfVersion = &version
@@ -26,7 +24,7 @@ func TestIfVersionRejectsAVersionThatARestoreDiscarded(t *testing.T) {
 	}
 	keptVersion := s.mustSaveFile(newConditionalFile(0)).GetVersion()
 	for range 2 {
-		s.startNextLogEpoch()
+		s.StartEpoch()
 		s.requireRejected(connect.CodeAborted, newConditionalFile(keptVersion+1))
 	}
 	s.mustSaveFile(newConditionalFile(keptVersion))

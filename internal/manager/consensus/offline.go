@@ -57,6 +57,11 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 		if config.StateMachine.AppliedIndex() == 0 {
 			return fmt.Errorf("manager %q has an empty catalog, so a group cannot be rebuilt from it", config.Self.Name)
 		}
+		// A repeated call must not outrank a group that is rebuilt elsewhere because this one never starts.
+		if index := node.log.LastPosition().GetIndex(); index == node.membership.GetIndex() && index == GetEpochStart(index)+1 && getEpoch(highestPeerIndex) < getEpoch(index) &&
+			node.membership.GetMembers()[0].GetName() == config.Self.Name {
+			return nil
+		}
 		if err := node.applyWholeLog(); err != nil {
 			return err
 		}
@@ -66,10 +71,16 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 
 // RestoreGroup is like ForceNewGroup, but first replaces the manager's state
 // with backup, the output of Snapshot.WriteTo, and discards its log.
-func RestoreGroup(config Config, backup io.Reader, highestPeerIndex uint64) error {
+// The members are those of the newest among its own membership and otherMemberships.
+func RestoreGroup(config Config, backup io.Reader, highestPeerIndex uint64, otherMemberships ...*pb.RaftMembership) error {
 	return withStoppedNode(config, func(node stoppedNode) error {
 		if err := config.StateMachine.Restore(backup); err != nil {
 			return err
+		}
+		for _, membership := range otherMemberships {
+			if membership.GetIndex() > node.membership.GetIndex() {
+				node.membership = membership
+			}
 		}
 		return node.startNextEpoch(highestPeerIndex)
 	})

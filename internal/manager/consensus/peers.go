@@ -115,8 +115,7 @@ func (l *eventLoop) connectPeer(peer *peer, address string) {
 		sender := peerstream.NewSender(l.config.Client, "https://"+address+envelopesPath)
 		outbox.sender = sender
 		outbox.stopSender = l.startTask(func(ctx context.Context) error {
-			sender.Run(ctx, l.config.Logger)
-			return nil
+			return sender.Run(ctx, l.config.Logger)
 		})
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"connectrpc.com/connect"
 	"github.com/google/renameio/v2"
 
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 // Backup describes a backup file.
@@ -24,16 +26,28 @@ type Backup struct {
 // BackUpCatalog writes a snapshot of the cluster's catalog to path, readable only by its
 // owner. It replaces an existing file only with a complete, verified snapshot.
 func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path string) (Backup, error) {
+	path, err := atomicfile.ResolveLinks(path)
+	if err != nil {
+		return Backup{}, err
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return Backup{}, err
 	}
 	defer func() { _ = file.Cleanup() }() // the backup's own error matters more
-	headerLength, err := io.WriteString(file, formatBackupHeader(cluster))
+	leader, err := c.WaitForLeader(ctx)
 	if err != nil {
 		return Backup{}, err
 	}
-	backup, err := c.downloadSnapshot(ctx, file)
+	header, err := formatBackupHeader(BackupHeader{cluster, &pb.RaftMembership{Index: leader.Status.GetAppliedIndex(), Members: leader.Status.GetMembers()}})
+	if err != nil {
+		return Backup{}, err
+	}
+	headerLength, err := io.WriteString(file, header)
+	if err != nil {
+		return Backup{}, err
+	}
+	backup, err := c.downloadSnapshot(ctx, leader, file)
 	if err != nil {
 		return Backup{}, err
 	}
@@ -44,11 +58,7 @@ func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path strin
 	return backup, file.CloseAtomicallyReplace()
 }
 
-func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (backup Backup, err error) {
-	leader, err := c.WaitForLeader(ctx)
-	if err != nil {
-		return backup, err
-	}
+func (c Client) downloadSnapshot(ctx context.Context, leader survey.Reply, destination io.Writer) (backup Backup, err error) {
 	stallErr := connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", leader.Address, c.Timeout))
 	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, c.Timeout, stallErr)
 	defer stop()

@@ -4,15 +4,22 @@ import (
 	"bufio"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// A backup is one header line, which names the cluster, followed by a snapshot
-// of the catalog. A backup of version 1 is the snapshot alone, and one of version 2 holds a snapshot of version 2.
+// A backup is one header line, which names the cluster and its managers, followed by a snapshot
+// of the catalog. A backup of version 1 is the snapshot alone, and one of version 2 or 3 names no managers.
 const (
 	backupMagic   = "depotfs catalog backup "
 	backupVersion = 4
+	// MaxBackupHeaderBytes is the buffer size that ReadBackupHeader needs.
+	MaxBackupHeaderBytes = 1 << 20
 )
 
 // ClusterID identifies a cluster by the public key of its certificate authority.
@@ -24,27 +31,38 @@ func DeriveClusterID(authority *x509.Certificate) ClusterID {
 	return ClusterID(fmt.Sprintf("%x", hash[:16]))
 }
 
-func formatBackupHeader(cluster ClusterID) string {
-	return fmt.Sprintf("%s%d cluster %s\n", backupMagic, backupVersion, cluster)
+// BackupHeader describes the cluster that wrote a backup.
+type BackupHeader struct {
+	Cluster    ClusterID          // empty for version 1
+	Membership *pb.RaftMembership // nil before version 4
 }
 
-// ReadBackupHeader advances source to the snapshot and returns the cluster that
-// wrote the backup. The ID is empty for a backup of version 1.
-func ReadBackupHeader(source *bufio.Reader) (cluster ClusterID, err error) {
+func formatBackupHeader(header BackupHeader) (string, error) {
+	membership, err := proto.Marshal(header.Membership)
+	return fmt.Sprintf("%s%d cluster %s %s\n", backupMagic, backupVersion, header.Cluster, base64.StdEncoding.EncodeToString(membership)), err
+}
+
+// ReadBackupHeader advances source to the snapshot.
+func ReadBackupHeader(source *bufio.Reader) (header BackupHeader, err error) {
 	if start, _ := source.Peek(len(backupMagic)); string(start) != backupMagic {
-		return "", nil // the snapshot's reader reports a short or foreign file
+		return header, nil // the snapshot's reader reports a short or foreign file
 	}
 	line, err := source.ReadSlice('\n')
 	if err != nil {
-		return "", fmt.Errorf("read backup header: %w", err)
+		return header, fmt.Errorf("read backup header: %w", err)
 	}
 	fields := strings.Fields(string(line[len(backupMagic):]))
 	switch {
 	case len(fields) > 0 && fields[0] != fmt.Sprint(backupVersion) && fields[0] != "3" && fields[0] != "2":
-		return "", fmt.Errorf("backup version is %.20s, expected %d", fields[0], backupVersion)
-	case len(fields) != 3 || fields[1] != "cluster":
-		return "", fmt.Errorf("backup header %.100q is damaged", line)
-	default:
-		return ClusterID(fields[2]), nil
+		return header, fmt.Errorf("backup version is %.20s, expected %d", fields[0], backupVersion)
+	case len(fields) < 3 || len(fields) > 4 || fields[1] != "cluster":
+		return header, fmt.Errorf("backup header %.100q is damaged", line)
+	case len(fields) == 4:
+		header.Membership = &pb.RaftMembership{}
+		if encoded, err := base64.StdEncoding.DecodeString(fields[3]); err != nil || proto.Unmarshal(encoded, header.Membership) != nil {
+			return BackupHeader{}, fmt.Errorf("the last field of backup header %.100q is damaged; a backup without that field can be restored", line)
+		}
 	}
+	header.Cluster = ClusterID(fields[2])
+	return header, nil
 }

@@ -34,9 +34,21 @@ func (s Service) GetGroupStatus(context.Context, *pb.GetGroupStatusRequest) (*pb
 	return status, nil
 }
 
+// checkAdminLogin waits for every acknowledged change, and then refuses a caller who is no admin or whose login has ended.
+func (s Service) checkAdminLogin(ctx context.Context) error {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return err
+	}
+	view, err := s.Catalog.OpenView(ctx)
+	if err == nil {
+		view.Close()
+	}
+	return err
+}
+
 // RemoveManager removes a manager from the group. An absent one is not an error.
 func (s Service) RemoveManager(ctx context.Context, request *pb.RemoveManagerRequest) (*pb.RemoveManagerResponse, error) {
-	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+	if err := s.checkAdminLogin(ctx); err != nil {
 		return nil, err
 	}
 	switch err := s.Node.RemoveMember(ctx, request.GetName()); {
@@ -51,11 +63,8 @@ func (s Service) RemoveManager(ctx context.Context, request *pb.RemoveManagerReq
 
 // BackUpCatalog streams a snapshot that includes every acknowledged change.
 func (s Service) BackUpCatalog(ctx context.Context, _ *pb.BackUpCatalogRequest, stream *connect.ServerStream[pb.BackUpCatalogResponse]) error {
-	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+	if err := s.checkAdminLogin(ctx); err != nil {
 		return err
-	}
-	if err := s.Node.ReadBarrier(ctx); err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	snapshot, err := s.Store.Snapshot()
 	if err != nil {

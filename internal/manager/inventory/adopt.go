@@ -21,7 +21,9 @@ const maxAdoptionBatchBytes = 256 << 20
 // adoption is an unlisted allocation that holds the bytes of an extent.
 type adoption struct {
 	depotclient.InventoryItem
-	extent catalog.ExtentID
+	extent        catalog.ExtentID
+	copyKey       exnode.ManageKey
+	isReplaceable bool // see replace.go
 }
 
 type unlistedCopy struct {
@@ -58,7 +60,7 @@ func planAdoptions(view *catalog.View, depots map[catalog.DepotNumber]*depotSurv
 		for _, candidate := range copies[extent.Digest] {
 			if surveyed := depots[candidate.depot]; len(sites) < content.Policy.MinReplicas && !sites[surveyed.depot.Site] {
 				sites[surveyed.depot.Site], isAdopted[id] = true, true
-				adoptions[candidate.depot] = append(adoptions[candidate.depot], adoption{surveyed.unlisted[candidate.id], id})
+				adoptions[candidate.depot] = append(adoptions[candidate.depot], adoption{InventoryItem: surveyed.unlisted[candidate.id], extent: id, copyKey: exnode.NewManageKey()})
 			}
 		}
 	}
@@ -111,22 +113,36 @@ func (r Recoverer) AdoptCopies(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(depotConcurrency)
 	for number, adoptions := range result.adoptions {
-		group.Go(func() (err error) {
-			source, totalBytes := result.depots[number], int64(0)
-			for len(adoptions) > 0 {
-				count, batchBytes := measureBatch(adoptions)
-				totalBytes += batchBytes
-				err = cmp.Or(err, r.adoptBatch(ctx, source.depot, result.chooseTarget(source, totalBytes), adoptions[:count]))
-				adoptions = adoptions[count:]
-			}
-			return err
-		})
+		group.Go(func() error { return r.adoptFromDepot(ctx, result, result.depots[number], adoptions) })
 	}
 	return group.Wait()
 }
 
-func measureBatch(adoptions []adoption) (count int, byteCount int64) {
-	for ; count < min(len(adoptions), catalog.BatchLimit) && byteCount < maxAdoptionBatchBytes; count++ {
+func (r Recoverer) adoptFromDepot(ctx context.Context, result survey, source *depotSurvey, adoptions []adoption) (err error) {
+	var requiredBytes, addedBytes int64
+	for _, adopted := range adoptions {
+		requiredBytes += adopted.Length
+	}
+	if requiredBytes > source.freeBytes/2 { // the rest is for repair and uploads
+		result.markReplaceable(adoptions)
+	}
+	for len(adoptions) > 0 {
+		count, batchBytes := measureBatch(adoptions, min(maxAdoptionBatchBytes, source.freeBytes/2))
+		batch, target := adoptions[:count], result.chooseTarget(source, addedBytes+batchBytes)
+		err = cmp.Or(err, r.adoptBatch(ctx, source.depot, target, batch), r.freeReplaced(ctx, source.depot, batch))
+		for _, adopted := range batch {
+			if !adopted.isReplaceable && target.ID == source.depot.ID {
+				addedBytes += adopted.Length
+			}
+		}
+		adoptions = adoptions[count:]
+	}
+	return err
+}
+
+// measureBatch counts the first adoptions that fit in maxBytes, and at least one.
+func measureBatch(adoptions []adoption, maxBytes int64) (count int, byteCount int64) {
+	for ; count < min(len(adoptions), catalog.BatchLimit) && (count == 0 || byteCount+adoptions[count].Length <= maxBytes); count++ {
 		byteCount += adoptions[count].Length
 	}
 	return count, byteCount
@@ -149,10 +165,8 @@ func (s survey) chooseTarget(source *depotSurvey, byteCount int64) catalog.Depot
 // adoptBatch lists the copies that succeed, and returns the first failure.
 func (r Recoverer) adoptBatch(ctx context.Context, source, target catalog.Depot, adoptions []adoption) error {
 	request := depotclient.CopyRequest{Source: source.Depot, Target: target.Depot}
-	keys := make([]exnode.ManageKey, len(adoptions))
-	for i, adopted := range adoptions {
-		keys[i] = exnode.NewManageKey()
-		request.Items = append(request.Items, depotclient.CopyItem{SourceID: &adopted.ID, TargetKey: keys[i].WriteKey(), Digest: adopted.Digest})
+	for _, adopted := range adoptions {
+		request.Items = append(request.Items, depotclient.CopyItem{SourceID: &adopted.ID, TargetKey: adopted.copyKey.WriteKey(), Digest: adopted.Digest})
 	}
 	results, copyErr := r.Depots.Copy(ctx, request)
 
@@ -166,7 +180,7 @@ func (r Recoverer) adoptBatch(ctx context.Context, source, target catalog.Depot,
 		}
 		command.ValidityNanos = min(command.ValidityNanos, int64(time.Until(result.Deadline)/2))
 		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
-			Replica: adoptions[i].extent.EncodeReplicaReference(target.Number, keys[i]),
+			Replica: adoptions[i].extent.EncodeReplicaReference(target.Number, adoptions[i].copyKey),
 			Digest:  adoptions[i].Digest[:],
 		})
 	}

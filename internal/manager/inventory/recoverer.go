@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -44,6 +45,17 @@ func (r Recoverer) Run(ctx context.Context) {
 			tasks.Go(func() { time.AfterFunc(task(), func() { busyKeys.Delete(key) }) })
 		}
 	}
+	// A depot that starts to answer makes the next adoption due at once.
+	var answeringDepots sync.Map
+	var isAdoptionDue atomic.Bool
+	var adoptedAt time.Time // only the task "adoption" uses it
+	refreshDepot := func(depot catalog.Depot) time.Duration {
+		delay := r.refreshDepot(ctx, depot.Depot, depot.MaxLease)
+		if wasAnswering, _ := answeringDepots.Swap(depot.ID, delay > 0); delay > 0 && wasAnswering != true {
+			isAdoptionDue.Store(true)
+		}
+		return delay
+	}
 	for {
 		view := r.Catalog.OpenLocalView()
 		isHeld, err := view.IsHeld()
@@ -51,14 +63,15 @@ func (r Recoverer) Run(ctx context.Context) {
 		view.Close()
 		if isHeld || err != nil {
 			for _, depot := range depots {
-				startTask(depot.ID, func() time.Duration { return r.refreshDepot(ctx, depot.Depot, depot.MaxLease) })
+				startTask([2]any{depot.Depot, depot.MaxLease}, func() time.Duration { return refreshDepot(depot) })
 			}
 			if r.Catalog.IsLeader() {
 				startTask("adoption", func() time.Duration {
-					if err := r.AdoptCopies(ctx); err != nil {
-						r.Logger.Warn("adoption of unlisted copies failed", "error", err)
+					if isAdoptionDue.Swap(false) || time.Since(adoptedAt) >= settings.MinLease/4 {
+						r.runAdoption(ctx)
+						adoptedAt = time.Now()
 					}
-					return settings.MinLease / 4
+					return 0
 				})
 			}
 		}
@@ -68,7 +81,13 @@ func (r Recoverer) Run(ctx context.Context) {
 	}
 }
 
-// refreshDepot returns the delay until the depot is due again.
+func (r Recoverer) runAdoption(ctx context.Context) {
+	if err := r.AdoptCopies(ctx); err != nil {
+		r.Logger.Warn("adoption of unlisted copies failed", "error", err)
+	}
+}
+
+// refreshDepot returns the delay until the depot is due again, which is zero after a failure.
 func (r Recoverer) refreshDepot(ctx context.Context, depot exnode.Depot, maxLease time.Duration) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, depotTimeout)
 	defer cancel()

@@ -34,7 +34,8 @@ type survey struct {
 	report *pb.TakeInventoryResponse
 	depots map[catalog.DepotNumber]*depotSurvey
 	// adoptions is keyed by the depot that holds the unlisted allocation.
-	adoptions map[catalog.DepotNumber][]adoption
+	adoptions      map[catalog.DepotNumber][]adoption
+	hasUploadEnded func(tag uint64) bool
 }
 
 // TakeInventory compares the catalog with the depots' contents, and changes neither.
@@ -50,6 +51,9 @@ func (r Recoverer) surveyDepots(ctx context.Context) (survey, error) {
 	}
 	defer view.Close()
 	result := survey{depots: map[catalog.DepotNumber]*depotSurvey{}}
+	if result.hasUploadEnded, err = view.NewEndedEpochTest(); err != nil {
+		return survey{}, err
+	}
 	var group errgroup.Group
 	group.SetLimit(depotConcurrency)
 	memory := semaphore.NewWeighted(maxComparedReplicas)

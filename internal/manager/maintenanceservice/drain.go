@@ -1,6 +1,7 @@
 package maintenanceservice
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -46,7 +47,7 @@ func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProg
 	depots, err := view.Depots().Select(request.GetDepots())
 	response := &pb.GetDrainProgressResponse{}
 	response.Replicas, response.Bytes = sumUsage(view, depots)
-	return response, err
+	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
 }
 
 func selectOwnDepots(ctx context.Context) *pb.DepotSelection {
@@ -75,7 +76,7 @@ func (s *Service) GetRetirement(ctx context.Context, _ *pb.GetRetirementRequest)
 	response.Replicas, response.Bytes = sumUsage(view, depots)
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
 	response.Shortage = describeError(pool.CheckPlacement())
-	return response, err
+	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
 }
 
 func sumUsage(view *catalog.View, depots []catalog.Depot) (replicaCount, byteCount int64) {

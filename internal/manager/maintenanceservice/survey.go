@@ -33,16 +33,25 @@ type surveyCache struct {
 
 // surveyDamage counts limited damage at once. For more, it returns the last background survey and its age, or else lower bounds.
 func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey reconcile.Survey, age time.Duration, err error) {
+	isDirectoryKnown := s.checkDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
 	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, s.maxRequestExtents)
-	if err != nil || !survey.IsPartial {
+	if err != nil || !survey.IsPartial || !isDirectoryKnown {
+		survey.IsPartial = !isDirectoryKnown
 		return survey, 0, err
 	}
 	cache := &s.surveys
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.isRequested = true
-	if time.Now().Before(cache.expiresAt) && maps.Equal(cache.unusableDepots, reconcile.ListUnusableDepots(view, s.config.Resolver)) {
-		return cache.survey, time.Since(cache.startedAt), nil
+	cached, unusableDepots := cache.survey, reconcile.ListUnusableDepots(view, s.config.Resolver)
+	cached.IsPartial = !maps.Equal(cache.unusableDepots, unusableDepots)
+	isValid := time.Now().Before(cache.expiresAt)
+	for number := range cache.unusableDepots { // its lost extents stay lost until a depot returns
+		_, isUnusable := unusableDepots[number]
+		isValid = isValid && (isUnusable || view.GetDepotUsage(number).Replicas == 0)
+	}
+	if isValid && (!cached.IsPartial || cached.LostExtents > survey.LostExtents) {
+		return cached, time.Since(cache.startedAt), nil
 	}
 	return survey, 0, nil
 }

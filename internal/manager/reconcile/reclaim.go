@@ -37,8 +37,11 @@ func encodeCopyTag(initialLease time.Duration) uint64 {
 	return copyTagBase + uint64(math.Ceil(initialLease.Seconds()))
 }
 
+// IsCopyTag reports whether an allocation with this tag was stored by a reconciler.
+func IsCopyTag(tag uint64) bool { return tag >= copyTagBase }
+
 func isExtendedCopy(item depotclient.InventoryItem) bool {
-	return item.Tag >= copyTagBase && item.LeaseRemaining > time.Duration(item.Tag-copyTagBase)*time.Second
+	return IsCopyTag(item.Tag) && item.LeaseRemaining > time.Duration(item.Tag-copyTagBase)*time.Second
 }
 
 // runReclaimer searches the depots at the sites that are short of space for a repair, until ctx ends.

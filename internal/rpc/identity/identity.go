@@ -43,6 +43,8 @@ type Identity struct {
 	Site exnode.Site
 	// Device tells a user's logins apart. It is empty for a node, and for InitialDevice.
 	Device string
+	// LoginEpoch is the epoch of the catalog in which Device logged in.
+	LoginEpoch uint64
 }
 
 // InitialDevice stands for a user's certificates that name no device: those of the first admin, and of earlier releases.
@@ -79,8 +81,14 @@ func (i Identity) Validate() error {
 
 func (i Identity) String() string { return fmt.Sprintf("%s %s at %s", i.Role, i.Name, i.Site) }
 
+const loginEpochFormat = "epoch %d"
+
 func (i Identity) encodeSubject() pkix.Name {
-	return pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}, SerialNumber: i.Device}
+	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}, SerialNumber: i.Device}
+	if i.LoginEpoch > 0 {
+		subject.Organization = []string{fmt.Sprintf(loginEpochFormat, i.LoginEpoch)}
+	}
+	return subject
 }
 
 // FromCertificate returns the identity in a certificate. It does not verify the signature.
@@ -89,5 +97,11 @@ func FromCertificate(certificate *x509.Certificate) (Identity, error) {
 	if len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
 		return Identity{}, fmt.Errorf("certificate subject %q has no role or no site", subject)
 	}
-	return Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0]), Device: subject.SerialNumber}, nil
+	decoded := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0]), Device: subject.SerialNumber}
+	if len(subject.Organization) > 0 {
+		if _, err := fmt.Sscanf(subject.Organization[0], loginEpochFormat, &decoded.LoginEpoch); err != nil {
+			return Identity{}, fmt.Errorf("certificate subject %q has an invalid epoch: %w", subject, err)
+		}
+	}
+	return decoded, nil
 }

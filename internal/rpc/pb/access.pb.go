@@ -469,12 +469,13 @@ func (x *EnrollRequest) GetRequestId() []byte {
 }
 
 type CreateTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"` // SHA-256; managers never store the secret
-	Grant         *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	ValidityNanos int64                  `protobuf:"varint,3,opt,name=validity_nanos,json=validityNanos,proto3" json:"validity_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash        []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"` // SHA-256; managers never store the secret
+	Grant             *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	ValidityNanos     int64                  `protobuf:"varint,3,opt,name=validity_nanos,json=validityNanos,proto3" json:"validity_nanos,omitempty"`
+	ExpiryTimeSeconds int64                  `protobuf:"varint,4,opt,name=expiry_time_seconds,json=expiryTimeSeconds,proto3" json:"expiry_time_seconds,omitempty"` // since 1970; the manager sets it
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
@@ -524,6 +525,13 @@ func (x *CreateTokenRequest) GetGrant() *Grant {
 func (x *CreateTokenRequest) GetValidityNanos() int64 {
 	if x != nil {
 		return x.ValidityNanos
+	}
+	return 0
+}
+
+func (x *CreateTokenRequest) GetExpiryTimeSeconds() int64 {
+	if x != nil {
+		return x.ExpiryTimeSeconds
 	}
 	return 0
 }
@@ -695,6 +703,7 @@ type Device struct {
 	Site             string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	LoginTimeSeconds int64                  `protobuf:"varint,3,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"` // since 1970; zero if unknown
 	Revoked          bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	LoginEpoch       uint64                 `protobuf:"varint,5,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"` // of the catalog; its certificates have the same
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -755,6 +764,13 @@ func (x *Device) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Device) GetLoginEpoch() uint64 {
+	if x != nil {
+		return x.LoginEpoch
+	}
+	return 0
 }
 
 type ListPrincipalsRequest struct {
@@ -1252,13 +1268,15 @@ func (*GetCallerRequest) Descriptor() ([]byte, []int) {
 
 // TokenRecord is the catalog's record of a token.
 type TokenRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	ExpiryNanos   int64                  `protobuf:"varint,2,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"` // catalog time
-	Creator       string                 `protobuf:"bytes,3,opt,name=creator,proto3" json:"creator,omitempty"`
-	CreatorDevice string                 `protobuf:"bytes,4,opt,name=creator_device,json=creatorDevice,proto3" json:"creator_device,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Grant             *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	ExpiryNanos       int64                  `protobuf:"varint,2,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"` // catalog time
+	Creator           string                 `protobuf:"bytes,3,opt,name=creator,proto3" json:"creator,omitempty"`
+	CreatorDevice     string                 `protobuf:"bytes,4,opt,name=creator_device,json=creatorDevice,proto3" json:"creator_device,omitempty"`
+	Epoch             uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                    // of the catalog. A later one may have lost the token's uses
+	ExpiryTimeSeconds int64                  `protobuf:"varint,6,opt,name=expiry_time_seconds,json=expiryTimeSeconds,proto3" json:"expiry_time_seconds,omitempty"` // as in CreateTokenRequest; zero for a token of an earlier release
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
@@ -1317,6 +1335,20 @@ func (x *TokenRecord) GetCreatorDevice() string {
 		return x.CreatorDevice
 	}
 	return ""
+}
+
+func (x *TokenRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TokenRecord) GetExpiryTimeSeconds() int64 {
+	if x != nil {
+		return x.ExpiryTimeSeconds
+	}
+	return 0
 }
 
 // EnrollCommand is the catalog command that uses a token.
@@ -1530,12 +1562,13 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12@\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x1e.depotfs.v1.CertificateRequestR\vcertificate\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\fR\trequestId\"\x85\x01\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\"\xb5\x01\n" +
 	"\x12CreateTokenRequest\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"\xa4\x01\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x12.\n" +
+	"\x13expiry_time_seconds\x18\x04 \x01(\x03R\x11expiryTimeSeconds\"\xa4\x01\n" +
 	"\x13CreateTokenResponse\x127\n" +
 	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1e\n" +
 	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\x124\n" +
@@ -1549,12 +1582,14 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
 	"quotaBytes\x12\x16\n" +
 	"\x06groups\x18\x14 \x03(\tR\x06groups\x12,\n" +
-	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\"x\n" +
+	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\"\x99\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
 	"\x12login_time_seconds\x18\x03 \x01(\x03R\x10loginTimeSeconds\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\"\x17\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1f\n" +
+	"\vlogin_epoch\x18\x05 \x01(\x04R\n" +
+	"loginEpoch\"\x17\n" +
 	"\x15ListPrincipalsRequest\"\xb9\x01\n" +
 	"\x16ListPrincipalsResponse\x12B\n" +
 	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a[\n" +
@@ -1587,12 +1622,14 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\"\x12\n" +
-	"\x10GetCallerRequest\"\x9a\x01\n" +
+	"\x10GetCallerRequest\"\xe0\x01\n" +
 	"\vTokenRecord\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12!\n" +
 	"\fexpiry_nanos\x18\x02 \x01(\x03R\vexpiryNanos\x12\x18\n" +
 	"\acreator\x18\x03 \x01(\tR\acreator\x12%\n" +
-	"\x0ecreator_device\x18\x04 \x01(\tR\rcreatorDevice\"\x99\x01\n" +
+	"\x0ecreator_device\x18\x04 \x01(\tR\rcreatorDevice\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12.\n" +
+	"\x13expiry_time_seconds\x18\x06 \x01(\x03R\x11expiryTimeSeconds\"\x99\x01\n" +
 	"\rEnrollCommand\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +

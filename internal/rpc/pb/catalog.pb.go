@@ -1008,7 +1008,9 @@ type Caller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"` // as in its certificate
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                            // as in its certificate
+	LoginEpoch    uint64                 `protobuf:"varint,4,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"` // as in its certificate
+	IsNode        bool                   `protobuf:"varint,5,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,20 @@ func (x *Caller) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *Caller) GetLoginEpoch() uint64 {
+	if x != nil {
+		return x.LoginEpoch
+	}
+	return 0
+}
+
+func (x *Caller) GetIsNode() bool {
+	if x != nil {
+		return x.IsNode
+	}
+	return false
 }
 
 // AdvanceTimeCommand raises the catalog time, and expires what has become due.
@@ -3724,11 +3740,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
-	"\x05value\"J\n" +
+	"\x05value\"\x84\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
-	"\x06device\x18\x03 \x01(\tR\x06device\"(\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\x12\x1f\n" +
+	"\vlogin_epoch\x18\x04 \x01(\x04R\n" +
+	"loginEpoch\x12\x17\n" +
+	"\ais_node\x18\x05 \x01(\bR\x06isNode\"(\n" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +

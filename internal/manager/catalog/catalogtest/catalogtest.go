@@ -71,3 +71,9 @@ func Open(t testing.TB, config catalog.StoreConfig) *Fixture {
 	log := &Log{SiteCount: math.MaxInt32, store: store}
 	return &Fixture{Catalog: catalog.New(store, log), Store: store, Log: log, t: t}
 }
+
+// StartEpoch has the effect of a restore of the current state.
+func (f *Fixture) StartEpoch() {
+	_, err := f.Store.Apply([]consensus.Entry{{Index: consensus.GetEpochStart(f.Store.AppliedIndex()) + consensus.EpochLength + 1}})
+	require.NoError(f.t, err)
+}

@@ -66,8 +66,8 @@ func (s *Sender) IsStalled() bool { return s.isStalled.Load() }
 // SetIdleTimeout sets the receiver's silence after which the stream is replaced. It is at least IdleTimeout.
 func (s *Sender) SetIdleTimeout(timeout time.Duration) { s.idleTimeout.Store(int64(timeout)) }
 
-// Run keeps a stream open until ctx ends.
-func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
+// Run keeps a stream open until ctx ends. It fails only with ErrExpelled.
+func (s *Sender) Run(ctx context.Context, logger *slog.Logger) error {
 	timeoutFactor := time.Duration(1)
 	var loggedAt time.Time
 	for {
@@ -75,8 +75,11 @@ func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
 		err := sendMonitored(ctx, s.client, s.url, getIdleTimeout, s.writeEnvelopes, s.isStalled.Store)
 		s.isStalled.Store(true)
 		s.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
+		if errors.Is(err, ErrExpelled) {
+			return err
+		}
 		if wait.Sleep(ctx, reconnectDelay) != nil {
-			return
+			return nil
 		}
 		if time.Since(loggedAt) > failureLogPeriod {
 			loggedAt = time.Now()

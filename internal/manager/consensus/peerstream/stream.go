@@ -20,7 +20,11 @@ const (
 
 	keepaliveByte = '.'
 	successByte   = '+'
+	expulsionByte = '!'
 )
+
+// ErrExpelled means that the sender must stop. A receiver reports it by returning it from consume, or by refusing a revoked certificate.
+var ErrExpelled = errors.New("this manager has been revoked or removed from the group, and its catalog is out of date; join again under a new name")
 
 var errIdle = errors.New("the receiver sent no keepalive")
 
@@ -73,6 +77,9 @@ func postStream(ctx context.Context, client *http.Client, url string, body io.Re
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized {
+		return ErrExpelled
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("HTTP status %s", response.Status)
 	}
@@ -85,6 +92,9 @@ func postStream(ctx context.Context, client *http.Client, url string, body io.Re
 		}
 		if _, err := io.ReadFull(response.Body, reply); err != nil {
 			return fmt.Errorf("the receiver ended the stream: %w", err)
+		}
+		if reply[0] == expulsionByte {
+			return ErrExpelled
 		}
 	}
 	return nil
@@ -110,6 +120,9 @@ func Receive(writer http.ResponseWriter, request *http.Request, stop <-chan stru
 	for isOpen := true; isOpen; {
 		select {
 		case err := <-consumed:
+			if errors.Is(err, ErrExpelled) {
+				return errors.Join(err, sendReply(expulsionByte))
+			}
 			if err != nil {
 				return err
 			}

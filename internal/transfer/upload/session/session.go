@@ -16,6 +16,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -32,8 +33,9 @@ const (
 	minExpiryWindows = 5
 )
 
-// ErrExpired reports that the catalog dropped the upload while its client was suspended or cut off for a long time.
-var ErrExpired = errors.New("the upload expired while this client was silent")
+// ErrExpired reports that the catalog dropped the upload while its client was suspended or cut off for a long time,
+// or has gone back to an earlier state.
+var ErrExpired = errors.New("the upload has expired")
 
 // Cluster is what the sessions of one client share.
 type Cluster struct {
@@ -191,20 +193,22 @@ func (s *Session) Close(outcome Outcome) error {
 	_, err := s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
 		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: orphanDepots,
 	})
-	if err != nil && clearsMarks {
+	if errorkind.IsCatalogRebuilt(err) && clearsMarks {
+		return fmt.Errorf("%w: %w", ErrExpired, err)
+	} else if err != nil && clearsMarks {
 		return fmt.Errorf("every file is saved, but %q is still marked as unfinished: %w", s.options.Root, err)
 	}
 	return nil
 }
 
-// fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent.
+// fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent, or with the catalog's epoch.
 // Otherwise it was aborted, or resumed by another client.
 func (s *Session) fail(err error) {
 	expirySilence := minExpirySilence
 	if len(s.options.Source) > 0 {
 		expirySilence = max(expirySilence, minExpiryWindows*s.repairWindow)
 	}
-	if connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > expirySilence {
+	if errorkind.IsCatalogRebuilt(err) || connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > expirySilence {
 		err = fmt.Errorf("%w: %w", ErrExpired, err)
 	}
 	s.cancel(err)

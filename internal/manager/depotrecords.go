@@ -1,0 +1,63 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+const (
+	depotRecordTimeout = 5 * time.Second
+	// A depot is not trusted, so its record may add only this many epochs and addresses.
+	maxDepotEpochLead, maxDepotAddressCount = 16, 64
+)
+
+// depotRecords is what the reachable depots have stored about the managers.
+type depotRecords []*pb.ListKnownManagersResponse
+
+// queryDepotRecords also reports whether a depot has refused the dialer's name as revoked.
+func queryDepotRecords(ctx context.Context, dialer transport.Dialer, depots []catalog.Depot, timeout time.Duration) (_ depotRecords, isRevoked bool) {
+	ctx, cancel := context.WithTimeout(ctx, min(timeout, depotRecordTimeout))
+	defer cancel()
+	dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
+	client, records := dialer.NewClient(identity.RoleDepot), make(depotRecords, len(depots))
+	defer client.CloseIdleConnections()
+	errs := make([]error, len(depots))
+	var requests sync.WaitGroup
+	for index, depot := range depots {
+		requests.Go(func() {
+			records[index], errs[index] = directory.NewManagerListClient(client, depot.Address).ListKnownManagers(ctx, &pb.ListKnownManagersRequest{})
+		})
+	}
+	requests.Wait()
+	return records, slices.ContainsFunc(errs, isRevocationError)
+}
+
+func isRevocationError(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
+
+func (r depotRecords) listManagerAddresses() (addresses []string) {
+	for _, record := range r {
+		addresses = append(addresses, record.GetAddresses()[:min(len(record.GetAddresses()), maxDepotAddressCount)]...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// findHighestEpoch ignores the records that are too far past knownEpoch.
+func (r depotRecords) findHighestEpoch(knownEpoch uint64) (highest uint64) {
+	for _, record := range r {
+		if record.GetEpoch() <= knownEpoch+maxDepotEpochLead {
+			highest = max(highest, record.GetEpoch())
+		}
+	}
+	return highest
+}

@@ -1,0 +1,32 @@
+package inventory_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/inventory"
+)
+
+func TestNearlyFullDepotAdoptsAllOfItsCopies(t *testing.T) {
+	const extentCount, endedUploadEpoch = 16, 1
+	c := audittest.Start(t, 2, (extentCount+3)*audittest.ExtentLength)
+	c.SaveFile("/file", extentCount, 1)
+	request := depotclient.CopyRequest{Source: c.Depots[1].Depot, Target: c.Depots[2].Depot, Tag: endedUploadEpoch}
+	for _, extent := range c.ListExtents("/file") {
+		request.Items = append(request.Items, depotclient.CopyItem{SourceKey: extent.Replicas[0].Key.ReadKey(), TargetKey: exnode.NewManageKey().WriteKey(), Digest: extent.Digest})
+	}
+	_, err := c.DepotClient.Copy(t.Context(), request)
+	require.NoError(t, err)
+	c.StopDepot(1)
+
+	service := inventory.Recoverer{Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Logger: c.Logger}
+	require.NoError(t, service.AdoptCopies(t.Context()))
+	for _, extent := range c.ListExtents("/file") {
+		require.Len(t, extent.Replicas, 2)
+		require.Len(t, loadExtent(t, c, extent, extent.Replicas[1]), audittest.ExtentLength)
+	}
+}

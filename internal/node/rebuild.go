@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/suvela/depotfs/internal/manager"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// RebuildGroup runs [manager.RebuildGroup] on the stopped manager in d. The resulting catalog may know none of
+// the operator's logins, so it also writes the client configuration of an admin that it does know.
+func (d Directory) RebuildGroup(ctx context.Context, options manager.RebuildOptions) (adminConfigPath string, _ error) {
+	adminConfigPath = d.resolvePath(adminConfigFile)
+	return adminConfigPath, d.WithStoppedManager(func(config manager.Config) error {
+		// The other managers would refuse an expired certificate, and so seem to be down.
+		if err := d.reissueCertificate(config.Dialer.Credentials, config.Address); err != nil {
+			return err
+		}
+		authority, err := d.LoadAuthority()
+		if err != nil {
+			return err
+		}
+		admin, err := manager.RebuildGroup(ctx, config, options)
+		if errors.Is(err, manager.ErrNameRevoked) {
+			admin, err = d.rebuildUnderNewName(ctx, config, options)
+		}
+		if err != nil {
+			return err
+		}
+		login := access.Membership{Managers: []managerclient.Manager{{Address: config.Address, Site: config.Dialer.Credentials.Identity.Site}}}
+		if login.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err == nil {
+			err = login.SaveClientConfig(adminConfigPath)
+		}
+		if err != nil {
+			return fmt.Errorf("the group is rebuilt, but %s could not be written: %w", adminConfigPath, err)
+		}
+		return nil
+	})
+}
+
+// rebuildUnderNewName replaces the manager's credentials only if the group is rebuilt.
+func (d Directory) rebuildUnderNewName(ctx context.Context, config manager.Config, options manager.RebuildOptions) (admin identity.Identity, _ error) {
+	self := config.Dialer.Credentials.Identity
+	self.Name = "restored-" + strings.ToLower(rand.Text()[:8])
+	renamed, err := d.issueManagerCredentials(self, config.Address)
+	if err != nil {
+		return admin, err
+	}
+	config.Dialer.Credentials, options.HasNewName = renamed.Credentials, true
+	if admin, err = manager.RebuildGroup(ctx, config, options); err != nil {
+		return admin, err
+	}
+	return admin, d.writeSecret(credentialsFile, renamed.Bundle)
+}

@@ -1,0 +1,9 @@
+# `catalog release` gave up the copies on depots that it did not know
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** Depots that joined after the backup and were down at the release returned with the only copies, which then expired.
+- **Cause:** The release checked only the depots in the restored table, and nothing put the hold back.
+- **Fix:** The first registration of a depot whose name the catalog lacks begins the hold again. A release whose inventory is older than that is rejected.
+- **Test:** `TestDepotFromTheLostIntervalRestartsTheHold`.
+- **Cost:** The operator may have to release more than once.
+- **Rejected:** requiring `--force` while any extent is lost. Files purged after the backup make that true of most restores, and a routine `--force` would also skip the other checks.

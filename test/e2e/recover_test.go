@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func requireManagerExpelled(t *testing.T, c *harness.Cluster, manager localcluster.Node) {
+	command := c.Command("manager", "run", "--dir", string(manager.Directory)).Start()
+	defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
+	require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "removed from the group")
+}
+
+func TestManagersRemovedAfterARecoveryStopWhenTheyReturn(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, Replicas: 1})
+	survivor, lost := c.Managers()[0], c.Managers()[1:]
+	c.Kill(c.Managers()...)
+	c.MustRun("manager", "recover", "--dir", string(survivor.Directory))
+	c.Start(survivor)
+	for _, manager := range lost {
+		c.MustRun("manager", "remove", manager.Name)
+	}
+	c.MustRun("node", "revoke", lost[0].Name)
+
+	for _, manager := range lost {
+		requireManagerExpelled(t, c, manager)
+	}
+	putMarkerFile(c, "/file")
+
+	// The revoked manager's node directory is all that is left of the managers.
+	backupPath := writeBackup(t, c)
+	c.Wipe(survivor, lost[0])
+	c.MustRun("catalog", "restore", "--dir", string(lost[0].Directory), backupPath)
+	c.Start(lost[0])
+	requireMarkerFile(t, c, "/file")
+	putMarkerFile(c, "/other")
+	require.Contains(t, c.MustRun("manager", "list").Stdout, "restored-")
+}
+
+func TestAbandonedRecoveryStopsWhenItReturns(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, Replicas: 1})
+	waitForManagers(t, c, 3)
+	survivors, abandoned := c.Managers()[:2], c.Managers()[2]
+	c.Stop(c.Managers()...)
+	for _, manager := range []localcluster.Node{abandoned, abandoned, survivors[0]} {
+		c.MustRun("manager", "recover", "--dir", string(manager.Directory))
+	}
+	c.Start(survivors...)
+	c.MustRun("manager", "remove", abandoned.Name)
+	waitForManagers(t, c, 2)
+	requireManagerExpelled(t, c, abandoned)
+}
