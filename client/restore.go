@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,7 +35,8 @@ type RestoreOptions struct {
 // inside a removed tree. It recreates missing parents as they were, and fails with [ErrPrecondition] instead of overwriting.
 //
 // That is atomic, except for a tree that was removed file by file, as S3 clients do. It returns file
-// by file. If some have been purged or cannot be restored, it restores the others and then fails.
+// by file. If some have been purged or cannot be restored, it restores the others and then fails. The tree
+// is unfinished until all of it is back.
 func (c *Client) Restore(ctx context.Context, remotePath string, options RestoreOptions) (TreeSize, error) {
 	root, rootErr := cleanPath(remotePath)
 	destination, err := cleanPath(cmp.Or(options.Destination, remotePath))
@@ -46,7 +48,7 @@ func (c *Client) Restore(ctx context.Context, remotePath string, options Restore
 	if err == nil && len(removal.parts) == 0 {
 		err = restorer.restoreItem(ctx, root, options.ID)
 	} else if err == nil {
-		err = restorer.restoreParts(ctx, removal.parts)
+		err = restorer.restoreTree(ctx, removal)
 	}
 	if err == nil && removal.isIncomplete {
 		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, or belongs to other users", root, restorer.total.Entries)
@@ -117,6 +119,7 @@ func (i TrashItem) isEmptyDirectory() bool {
 type treeRestorer struct {
 	*Client
 	root, destination string
+	uploadID          uint64 // whose marks the restored items get, if any
 
 	mutex sync.Mutex // guards total
 	total TreeSize
@@ -125,7 +128,7 @@ type treeRestorer struct {
 func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id TrashID) error {
 	relativePath := strings.TrimPrefix(formerPath, strings.TrimSuffix(r.root, "/"))
 	response, err := r.files.RestoreTrash(ctx, &pb.RestoreTrashRequest{
-		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id),
+		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id), UploadId: r.uploadID,
 		Destination: []byte(path.Join(r.destination, relativePath)), Depth: uint32(strings.Count(relativePath, "/")),
 	})
 	r.mutex.Lock()
@@ -136,8 +139,32 @@ func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id Tr
 	return err
 }
 
+// restoreTree restores the parts of removal under an upload, which keeps the tree unfinished until they are all back.
+// A repeated call resumes that upload. Its selection keeps it from finishing what another upload has left open.
+func (r *treeRestorer) restoreTree(ctx context.Context, removal treeRemoval) error {
+	source := sha256.Sum256([]byte("restore\x00" + r.root))
+	opened, err := r.uploadService.OpenUpload(ctx, &pb.OpenUploadRequest{
+		RequestId: managerclient.NewRequestID(), Root: []byte(r.destination), Source: source[:], Selection: source[:],
+		Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true, Policy: &pb.Policy{MinReplicas: 1}, // it saves no file
+	})
+	if err != nil {
+		return err
+	}
+	r.uploadID = opened.GetToken().GetId()
+	isWhole, err := r.restoreParts(ctx, removal.parts)
+	if connect.CodeOf(err) == connect.CodeUnavailable || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	}
+	isWhole = isWhole && !removal.isIncomplete
+	_, closeErr := r.uploadService.CloseUpload(ctx, &pb.CloseUploadRequest{
+		Token: opened.GetToken(), Completed: isWhole, KeepResumable: !isWhole && (opened.GetResumed() || r.total.Entries > 0),
+	})
+	return cmp.Or(err, closeErr)
+}
+
 // restoreParts takes items in order of path. It restores each directory before it starts on later items.
-func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) error {
+// isWhole means that each path has an entry now, if only a newer one.
+func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) (isWhole bool, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRestores)
 	failures := make([]error, len(parts))
@@ -158,10 +185,11 @@ func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) erro
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return false, err
 	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		return fmt.Errorf("restored only %d of the %d items of %q: %w", len(parts)-len(failures), len(parts), r.root, classifyError(failures[0]))
+		isWhole = !slices.ContainsFunc(failures, func(err error) bool { return connect.CodeOf(err) != connect.CodeAlreadyExists })
+		return isWhole, fmt.Errorf("restored only %d of the %d items of %q: %w", len(parts)-len(failures), len(parts), r.root, classifyError(failures[0]))
 	}
-	return nil
+	return true, nil
 }

@@ -82,7 +82,7 @@ func (r *entryRecord) decode() File {
 	var tree Tree
 	for _, mark := range r.Unfinished {
 		mark.IsDirect = true
-		if r.Type == TypeDirectory {
+		if r.Type != TypeSymlink {
 			tree.Unfinished = append(tree.Unfinished, mark)
 		}
 	}

@@ -14,6 +14,7 @@ type Tree struct {
 	// Files includes symlinks. Bytes is the size before replication.
 	Files, Directories, Bytes int64
 	// Unfinished names the uploads that have not saved all that they have for the directory or one below it.
+	// A regular file that is listed by itself has those that may have saved only a part of it.
 	Unfinished []UnfinishedMark
 }
 
@@ -71,7 +72,9 @@ func (f File) GetUnfinishedMarker() (marker File, found bool) {
 }
 
 // IsUnfinishedMarker reports whether the entry is a result of [File.GetUnfinishedMarker].
-func (f File) IsUnfinishedMarker() bool { return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 }
+func (f File) IsUnfinishedMarker() bool {
+	return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 && path.Base(f.Path) == UnfinishedMarkerName
+}
 
 // UnfinishedError says that a tree was read while it held only a part of what an upload has for it.
 type UnfinishedError struct {

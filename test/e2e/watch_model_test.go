@@ -232,12 +232,17 @@ func (m *runModel) rewriteOutputInNextJob() {
 	delete(m.deleted, rewrittenOutput)
 	m.waitForScans()
 	name := fmt.Sprint("/data", m.random.Uint32())
-	m.writeFile(rewrittenOutput+".temp/Header", name) // without a common name, the earlier version may be another host's part
-	m.waitUntilSaved(rewrittenOutput+".temp/Header", []byte(name))
-	m.writeFile(rewrittenOutput+".temp"+name, name)
-	m.waitUntilSaved(rewrittenOutput+".temp"+name, []byte(name))
-	m.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
-	m.written[rewrittenOutput+name], m.written[rewrittenOutput+"/Header"] = name, name
+	for index, host := range m.hosts { // the output is not finished before each host has begun its part
+		for _, file := range []string{"/Header", name} { // without a common name, the earlier version may be another host's part
+			file += strings.Repeat("b", index)
+			host.writeFile(rewrittenOutput+".temp"+file, name)
+			host.waitUntilSaved(rewrittenOutput+".temp"+file, []byte(name))
+			m.written[rewrittenOutput+file] = name
+		}
+	}
+	for _, host := range m.hosts {
+		host.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
+	}
 	m.waitUntilSaved(rewrittenOutput+name, []byte(name))
 	harness.WaitUntil(m.t, rewrittenOutput+" is finished", func() bool { return m.runGet(rewrittenOutput).ExitCode == 0 })
 	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))

@@ -128,8 +128,14 @@ func TestWatch(t *testing.T) {
 		"success during slow deletion":                        testSuccessDuringSlowDeletion,
 		"chmod leaves rename a replacement":                   testChmodLeavesRenameAReplacement,
 		"random rewrites never mix":                           testRandomRewritesNeverMix,
-		"model":                                               testRunsAgainstModel,
-		"job chain of the guide":                              testJobChainOfTheGuide,
+		"output waits for slow host":                          testOutputWaitsForSlowHost,
+		"file output of failed run is unfinished":             testFileOutputOfFailedRunIsUnfinished,
+		"removed output does not return empty":                testRemovedOutputDoesNotReturnEmpty,
+		"recreated private output stays private":              testRecreatedPrivateOutputStaysPrivate,
+		"only an import finishes an imported part":            testOnlyAnImportFinishesAnImportedPart,
+		"rewrite of held output stays unfinished":             testRewriteOfHeldOutputStaysUnfinished,
+		"model":                  testRunsAgainstModel,
+		"job chain of the guide": testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

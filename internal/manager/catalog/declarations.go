@@ -94,14 +94,18 @@ func (s *fileSaver) validateDeclaration(path string, update *pb.FileUpdate) erro
 }
 
 func (s *fileSaver) applyExpectation(directory Entry, expectation pb.Expectation) error {
+	isShared := expectation == pb.Expectation_EXPECTATION_SHARED
+	if isShared && s.predatesFormat(4) {
+		return nil
+	}
 	switch expectation {
-	case pb.Expectation_EXPECTATION_OPEN:
+	case pb.Expectation_EXPECTATION_OPEN, pb.Expectation_EXPECTATION_SHARED:
 		if err := s.markUnfinished(s.upload, directory); err != nil {
 			return err
 		}
 		record, err := s.editMark(markID{s.upload.ID, directory.Directory})
 		if err == nil {
-			record.IsDeclared, record.IsClosed = true, false
+			record.IsDeclared, record.IsClosed, record.IsShared = true, false, isShared
 		}
 		return err
 	case pb.Expectation_EXPECTATION_CLOSED:
@@ -172,8 +176,29 @@ func (t *transaction) confirmPath(upload Upload, path string) error {
 
 // completeTree closes what a successful upload has opened, and what the uploads that it covers have opened from the same root.
 func (t *transaction) completeTree(upload Upload) error {
-	root, found, err := t.GetEntry(upload.Root)
-	if err := cmp.Or(err, t.closeAllDirectories(upload.ID)); err != nil || !found || !root.IsDirectory() {
+	isShared, err := t.closeCompletedUpload(upload)
+	if err != nil {
+		return err
+	}
+	err = t.visitRootMarks(upload.Root, func(root Entry, id markID, record *pb.MarkRecord) error {
+		if record.GetIsClosed() || !t.mayClose(upload, root, record) {
+			return nil
+		}
+		other, isOpen, err := t.GetUpload(id.upload)
+		if isOpen && !other.Interrupted { // its client may have just been killed, and a heartbeat takes this back
+			other.IsRepeated = !isShared // the client of a shared root has seen the other one running
+			t.writeUpload(other)
+			return err
+		}
+		return cmp.Or(err, t.supersedeUpload(id.upload))
+	})
+	return cmp.Or(err, t.closeSharedDirectories(upload.Root))
+}
+
+// visitRootMarks is visitMarks for the directory at path, if there is one. It skips the uploads that have marked its parent too.
+func (t *transaction) visitRootMarks(path string, visit func(root Entry, id markID, record *pb.MarkRecord) error) error {
+	root, found, err := t.GetEntry(path)
+	if err != nil || !found || !root.IsDirectory() {
 		return err
 	}
 	var marksAbove []UploadID
@@ -185,16 +210,10 @@ func (t *transaction) completeTree(upload Upload) error {
 		marksAbove = parent.directMarks
 	}
 	return t.visitMarks(root.Directory, func(id markID, record *pb.MarkRecord) error {
-		if record.GetIsClosed() || slices.Contains(marksAbove, id.upload) || !t.mayClose(upload, root, record) {
+		if slices.Contains(marksAbove, id.upload) {
 			return nil
 		}
-		other, isOpen, err := t.GetUpload(id.upload)
-		if isOpen && !other.Interrupted { // its client may have just been killed, and a heartbeat takes this back
-			other.IsRepeated = true
-			t.writeUpload(other)
-			return err
-		}
-		return cmp.Or(err, t.supersedeUpload(id.upload))
+		return visit(root, id, record)
 	})
 }
 

@@ -217,7 +217,7 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		if !replaced.HasSourceMode() || replaced.Owner != t.caller.GetName() {
 			entry.modeSentBy = 0
 		}
-		if !entry.isSourceChmodOf(*replaced) {
+		if !t.isSourceChmodOf(entry, *replaced) {
 			entry = entry.withMode(filemode.LimitReplacement(requestedMode, replaced.Attributes.GetMode(), entry.IsDirectory()))
 		}
 	}
@@ -240,10 +240,12 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 }
 
 // isSourceChmodOf reports whether a difference between two modes can only come from a chmod of
-// their source: it appeared at one local path, during one upload or without a new modification time.
-func (e Entry) isSourceChmodOf(replaced Entry) bool {
+// their source: it appeared at one local path, during one upload or without a new modification time. A directory
+// needs the latter, because one that was created anew would open the saved files of its predecessor.
+func (t *transaction) isSourceChmodOf(e, replaced Entry) bool {
+	isSameUpload := e.modeSentBy == replaced.modeSentBy && (!e.IsDirectory() || t.predatesFormat(4))
 	hasSameTime := e.Attributes.GetModTimeSeconds() == replaced.Attributes.GetModTimeSeconds() && e.Attributes.GetModTimeNanos() == replaced.Attributes.GetModTimeNanos()
-	return e.HasSourceMode() && e.modeSource != 0 && e.modeSource == replaced.modeSource && (e.modeSentBy == replaced.modeSentBy || hasSameTime)
+	return e.HasSourceMode() && e.modeSource != 0 && e.modeSource == replaced.modeSource && (isSameUpload || hasSameTime)
 }
 
 // hasFixedMode reports whether a directory keeps its mode when the caller saves another onto it. Besides another user's,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -90,8 +91,8 @@ func (t *transaction) countMissingName(record *pb.MarkRecord, length int, sign i
 	t.charges.addToAccount(record.GetOwner(), account{catalogBytes: sign * int64(missingNameCost+length)})
 }
 
-func (t *transaction) isMissing(id markID, name string) (bool, error) {
-	_, found, err := rowstore.Get(&t.rows, id.encodeMissingKey(name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
+func (r *reader) isMissing(id markID, name string) (bool, error) {
+	_, found, err := rowstore.Get(&r.rows, id.encodeMissingKey(name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
 	return found, err
 }
 
@@ -236,12 +237,20 @@ func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
 				return nil, err
 			}
 			for _, name := range names {
-				if bytes.HasPrefix(name, []byte(undeclaredRest)) {
-					name = []byte("*")
-				}
-				paths = slices.CompactFunc(append(paths, []byte(joinPath(directory.path, string(name)))), bytes.Equal)
+				paths = slices.CompactFunc(append(paths, []byte(joinPath(directory.path, formatMissingName(string(name))))), bytes.Equal)
 			}
 		}
 	}
 	return paths, nil
+}
+
+// formatMissingName returns a half-written file's own name, and "*" for any other unknown rest.
+func formatMissingName(name string) string {
+	rest, isRest := strings.CutPrefix(name, undeclaredRest)
+	if !isRest {
+		return name
+	} else if fileName, isFile := strings.CutSuffix(rest, "/"); isFile {
+		return fileName
+	}
+	return "*"
 }

@@ -17,7 +17,7 @@ import (
 // would replace it moves it to NAME.~VERSION~ atomically, so no race between clients can lose it.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
-const maxSearchedEntries = 1 << 13
+const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
 
 func isOnlyCopy(entry *Entry) bool {
 	return entry != nil && entry.Size > 0 && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
@@ -157,7 +157,7 @@ func (s *fileSaver) inheritAccess(existing, source Entry) Entry {
 		if source.Group = existing.Group; !existing.HasSourceMode() || existing.Owner != s.caller.GetName() {
 			source.modeSentBy = 0
 		}
-		if !source.isSourceChmodOf(existing) {
+		if !s.isSourceChmodOf(source, existing) {
 			source = source.withMode(filemode.LimitReplacement(source.Attributes.GetMode(), existing.Attributes.GetMode(), source.IsDirectory()))
 		}
 	}
@@ -185,9 +185,12 @@ func (r *reader) mayHoldOnlyCopy(root Entry) (bool, error) {
 	if !root.IsDirectory() {
 		return isOnlyCopy(&root), nil
 	}
-	entryCount := 0
+	entryCount, limit := 0, maxSearchedEntries
+	if r.predatesFormat(4) {
+		limit = maxFormat3SearchedEntries
+	}
 	for entry, err := range r.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
-		if entryCount++; err != nil || entryCount > maxSearchedEntries || isOnlyCopy(&entry) {
+		if entryCount++; err != nil || entryCount > limit || isOnlyCopy(&entry) {
 			return true, err
 		}
 	}

@@ -148,7 +148,7 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 		if !isNew {
 			s.deleteRow(encodePendingKey(s.upload.ID, content.Path))
 		}
-		err = s.recordSavedEntry(Entry{Path: content.Path})
+		err = cmp.Or(s.reopenIfConfirmed(content.Path, update.GetCommit()), s.recordSavedEntry(Entry{Path: content.Path}))
 	case isNew && (err != nil || len(extents) == 0):
 		s.discardContent(content)
 	default:

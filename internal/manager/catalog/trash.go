@@ -213,6 +213,9 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := cmp.Or(t.attachEntry(item.Entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
+	if err := t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath); err != nil {
+		return nil, err
+	}
 	// Uploads may have been granted the space that the trash occupies.
 	err = t.admitChange(t.space, t.charges.space.live)
 	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes, RestrictedEntries: t.restrictedCount}, err

@@ -346,7 +346,7 @@ func (t *transaction) expireUploads() error {
 		case silence > interruptTimeout && upload.RootRemoved:
 			err = t.abortRemovedUpload(upload)
 		case silence > interruptTimeout && upload.IsRepeated && upload.isTree():
-			err = t.supersedeUpload(upload.ID)
+			err = cmp.Or(t.supersedeUpload(upload.ID), t.closeSharedDirectories(upload.Root))
 		case silence > interruptTimeout && upload.IsRepeated:
 			err = t.abortRepeatedStream(upload)
 		case silence > upload.getDropTimeout(t.settings):

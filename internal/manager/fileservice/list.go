@@ -158,7 +158,7 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 	defer page.extentReader.Close()
 	response = &pb.ListResponse{Revision: uint64(page.view.Revision())}
 	if !l.hasSentRoot {
-		if response.Root, err = page.addEntry(l.root, l.request.GetIncludeExtents()); err != nil {
+		if response.Root, err = page.addRoot(l.root, l.request.GetIncludeExtents()); err != nil {
 			return nil, err
 		}
 		l.hasSentRoot = true

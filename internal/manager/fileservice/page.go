@@ -94,6 +94,19 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	return file, err
 }
 
+// addRoot is addEntry for the root of a listing. A file gets its own marks, which a listing of its directory has on that.
+func (p *page) addRoot(entry catalog.Entry, includeExtents bool) (*pb.File, error) {
+	file, err := p.addEntry(entry, includeExtents)
+	if err != nil || !entry.IsFile() {
+		return file, err
+	}
+	marks, err := p.view.ListFileMarks(entry)
+	if len(marks) > 0 {
+		file.Tree = &pb.Tree{Unfinished: encodeMarks(marks)}
+	}
+	return file, err
+}
+
 func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool) (*pb.File, error) {
 	saved, err := p.requireFile(entry)
 	if err != nil {

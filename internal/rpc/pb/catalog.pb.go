@@ -2613,10 +2613,11 @@ type MarkRecord struct {
 	OpenTime      int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
 	FileName      []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`              // set if the upload is of one file in the directory
 	SourceId      []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`              // a digest of the upload's source, if it has one
-	IsDeclared    bool                   `protobuf:"varint,5,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`       // unset in a mark of catalog format 2, which counts as open
+	IsDeclared    bool                   `protobuf:"varint,5,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`       // unset if the missing names are unknown, as in catalog format 2; the mark is then open
 	IsClosed      bool                   `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`             // no more is to come than the missing names
 	MissingCount  int64                  `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"` // of the mark's rows in the table of missing names
 	Selection     []byte                 `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
+	IsShared      bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"` // set on a root by EXPECTATION_SHARED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2705,6 +2706,13 @@ func (x *MarkRecord) GetSelection() []byte {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *MarkRecord) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
 }
 
 type TrashRecord struct {
@@ -3903,7 +3911,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\xfa\x01\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\x97\x02\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -3914,7 +3922,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"isDeclared\x12\x1b\n" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12#\n" +
 	"\rmissing_count\x18\a \x01(\x03R\fmissingCount\x12\x1c\n" +
-	"\tselection\x18\b \x01(\fR\tselection\"\x9b\x02\n" +
+	"\tselection\x18\b \x01(\fR\tselection\x12\x1b\n" +
+	"\tis_shared\x18\t \x01(\bR\bisShared\"\x9b\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +

@@ -2262,7 +2262,9 @@ type RestoreTrashRequest struct {
 	Id          uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`                  // if set, restore from this item instead of the latest
 	// The entry is this deep in a tree that is restored entry by entry. So many
 	// parents of destination, if missing, get the owner, group and mode of those of path.
-	Depth         uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
+	// If set, the caller's tree upload whose root contains destination. The parents stay unfinished until it completes.
+	UploadId      uint64 `protobuf:"varint,40,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2330,13 @@ func (x *RestoreTrashRequest) GetId() uint64 {
 func (x *RestoreTrashRequest) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *RestoreTrashRequest) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
 	}
 	return 0
 }
@@ -2837,14 +2846,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x15last_omitted_removals\x18\x03 \x03(\v26.depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntryR\x13lastOmittedRemovals\x1aF\n" +
 	"\x18LastOmittedRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x01\n" +
 	"\x13RestoreTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05depth\x18\x05 \x01(\rR\x05depth\"u\n" +
+	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x1b\n" +
+	"\tupload_id\x18( \x01(\x04R\buploadId\"u\n" +
 	"\x14RestoreTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12-\n" +

@@ -85,6 +85,8 @@ const (
 	Expectation_EXPECTATION_OPEN     Expectation = 1
 	Expectation_EXPECTATION_CLOSED   Expectation = 2 // also for the other uploads that have opened it
 	Expectation_EXPECTATION_VANISHED Expectation = 3 // its source is gone, so it is deleted if nothing is saved or declared in it
+	// For the upload's root: like OPEN, but the directories below it stay open after the completion, until no upload has the root open.
+	Expectation_EXPECTATION_SHARED Expectation = 4
 )
 
 // Enum value maps for Expectation.
@@ -94,12 +96,14 @@ var (
 		1: "EXPECTATION_OPEN",
 		2: "EXPECTATION_CLOSED",
 		3: "EXPECTATION_VANISHED",
+		4: "EXPECTATION_SHARED",
 	}
 	Expectation_value = map[string]int32{
 		"EXPECTATION_UNSPECIFIED": 0,
 		"EXPECTATION_OPEN":        1,
 		"EXPECTATION_CLOSED":      2,
 		"EXPECTATION_VANISHED":    3,
+		"EXPECTATION_SHARED":      4,
 	}
 )
 
@@ -837,6 +841,7 @@ func (x *FileUpdate) GetClosedBits() uint32 {
 // until any upload saves or confirms it. That of a subdirectory ends in "/", and is missing until the subdirectory has a
 // declaration of its own. The name "./" stands for the rest of a list that takes several requests. "./NAME" stands for
 // all that the source has beside the file NAME. No commit saves it, and an upload that has listed such a source confirms it.
+// "./NAME/" stands likewise for the rest of the file NAME, which may be half written. A listing of that file shows the mark.
 type Declaration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Names          [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -1058,6 +1063,8 @@ type FileCommit struct {
 	// The content with which is_same_content was established. Only if the path still has it is the commit no new
 	// arrival for subscribers, and does it take the place of a file whose source was removed.
 	SameContentId uint64 `protobuf:"varint,30,opt,name=same_content_id,json=sameContentId,proto3" json:"same_content_id,omitempty"`
+	// The upload has declared this name. If another has saved or confirmed it since, the directory stays open until this upload completes.
+	IsDeclared    bool `protobuf:"varint,40,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1202,13 @@ func (x *FileCommit) GetSameContentId() uint64 {
 		return x.SameContentId
 	}
 	return 0
+}
+
+func (x *FileCommit) GetIsDeclared() bool {
+	if x != nil {
+		return x.IsDeclared
+	}
+	return false
 }
 
 type SaveFilesResponse struct {
@@ -2048,7 +2062,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xa1\x05\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xc2\x05\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -2071,7 +2085,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x13preserves_only_copy\x18\r \x01(\bR\x11preservesOnlyCopy\x12\x1d\n" +
 	"\n" +
 	"is_receipt\x18\x0e \x01(\bR\tisReceipt\x12&\n" +
-	"\x0fsame_content_id\x18\x1e \x01(\x04R\rsameContentIdB\r\n" +
+	"\x0fsame_content_id\x18\x1e \x01(\x04R\rsameContentId\x12\x1f\n" +
+	"\vis_declared\x18( \x01(\bR\n" +
+	"isDeclaredB\r\n" +
 	"\v_if_versionB\x17\n" +
 	"\x15_if_only_copy_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
@@ -2142,12 +2158,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"UploadKind\x12\x1b\n" +
 	"\x17UPLOAD_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10UPLOAD_KIND_FILE\x10\x01\x12\x14\n" +
-	"\x10UPLOAD_KIND_TREE\x10\x02*r\n" +
+	"\x10UPLOAD_KIND_TREE\x10\x02*\x8a\x01\n" +
 	"\vExpectation\x12\x1b\n" +
 	"\x17EXPECTATION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10EXPECTATION_OPEN\x10\x01\x12\x16\n" +
 	"\x12EXPECTATION_CLOSED\x10\x02\x12\x18\n" +
-	"\x14EXPECTATION_VANISHED\x10\x03*{\n" +
+	"\x14EXPECTATION_VANISHED\x10\x03\x12\x16\n" +
+	"\x12EXPECTATION_SHARED\x10\x04*{\n" +
 	"\x11DirectoryProgress\x12\"\n" +
 	"\x1eDIRECTORY_PROGRESS_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dDIRECTORY_PROGRESS_UNFINISHED\x10\x01\x12\x1f\n" +

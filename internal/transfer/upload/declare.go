@@ -138,6 +138,9 @@ func (d *declarations) withdrawFile(relativePath string, keepsSiblings bool) {
 		if parent.WithdrawnNames = append(parent.WithdrawnNames, name); !keepsSiblings {
 			parent.WithdrawnNames = append(parent.WithdrawnNames, getSiblingsName(name))
 		}
+		if outputs.IsFileOutput(relativePath) {
+			parent.WithdrawnNames = append(parent.WithdrawnNames, getOpenName(relativePath))
+		}
 	}
 }
 

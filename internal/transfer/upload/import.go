@@ -87,18 +87,27 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
 	reservedBytes, d := int64(0), newDeclarations(map[string]bool{})
 	var unfinished exnode.UnfinishedError
+	// An export does not say what is missing. No source has a file of this name, so only the import of a later export confirms it.
+	restName := getSiblingsName(fmt.Sprintf("export-%x", sha256.Sum256([]byte(u.portable.Root))))
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(remotePath)
 		progress.Bytes += source.skippedBytes
 		reservedBytes += u.scaleReservation(source.comparison, source.size-source.skippedBytes)
 		if node.Type != exnode.TypeDirectory {
 			d.addFile(relativePath, source.saved != nil)
-			return nil
+			if u.options.Partial {
+				return nil
+			}
+			return listing.WrapUnfinished(exnode.UnfinishedError{Path: node.Path, Marks: node.Tree.Unfinished}) // the copy of a lone file could have no mark
 		}
 		u.modes.SetDirectory(relativePath, node.Mode)
 		if d.addDirectory(relativePath, source, true); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
 			unfinished.AddDirectory(node.File)
-			d.addWork(relativePath).HasUnknownNames = true
+			directory := d.addWork(relativePath)
+			directory.Names = append(directory.Names, restName)
+		} else if source.isMarked {
+			directory := d.getDirectory(relativePath)
+			directory.ConfirmedNames = append(directory.ConfirmedNames, restName)
 		}
 		return nil
 	})

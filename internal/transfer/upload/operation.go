@@ -187,6 +187,7 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
 	message := o.options.newCommit(source.attributes, source.size)
 	message.IsSameContent, message.SameContentId = source.sameContent != 0, uint64(source.sameContent)
+	message.IsDeclared = source.parent != nil && !source.hasContent() && o.options.Watch == nil // a watch keeps its directories open
 	if source.saved != nil {
 		message.KeepContentId = uint64(source.saved.Content)
 	} else if source.prefix.getLength() > 0 {

@@ -26,9 +26,11 @@ const maxPassCount = 3
 type pass struct {
 	*pipeline
 	mayRepeat    bool
-	hasRunFailed bool // at the start of the pass
+	hasRunFailed bool             // at the start of the pass
+	otherHosts   []*pb.UploadInfo // of a watch
 	declarations *declarations
-	tasks        []task // the files and symbolic links that need a commit
+	emptied      map[string]bool // the directories that isEmptiedOutput has accepted
+	tasks        []task          // the files and symbolic links that need a commit
 	unchanged    Progress
 	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
 	hasLostCopy atomic.Bool
@@ -50,7 +52,7 @@ func (p *pipeline) saveTree() error {
 			}
 		}
 		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked)}
+		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked), emptied: map[string]bool{}}
 		var err error
 		if needsRepeat, err = current.runStages(); err != nil {
 			return err
@@ -80,7 +82,10 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 	if p.watch != nil {
 		p.watch.recheckDeclared()
 	}
-	if err := p.withdrawVanished(time.Now()); err != nil {
+	if err = p.withdrawVanished(time.Now()); err == nil && p.watch != nil {
+		err = p.watch.holdLastOutputs(p.otherHosts)
+	}
+	if err != nil {
 		return false, err
 	}
 	if p.watch == nil || isComplete && p.checkRunStatus() == nil {
@@ -101,8 +106,10 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	if !t.IsDir() {
 		if d.addFile(t.RelativePath, t.hasContent()); isWalked {
 			d.confirmSiblings(t.RelativePath)
+			d.confirmOpenFile(t.RelativePath)
 			if oldPath, isRenamed := p.formerPaths[t.RelativePath]; isRenamed {
 				d.confirmSiblings(oldPath)
+				d.confirmOpenFile(oldPath)
 			}
 		}
 		return
@@ -153,19 +160,13 @@ func (p *pass) planTree() error {
 	var walkErrs []error
 	hasFiles := len(p.removals.files) > 0
 	for t, err := range p.compareEntries(p.walkTree(&walkErrs), rereadAllBytes) {
-		if err == nil && p.watch != nil {
-			err = p.watch.checkRewrite(t)
+		if err == nil {
+			err = p.planTask(t)
 		}
 		if err != nil {
 			return err
 		}
 		hasFiles = hasFiles || !t.IsDir()
-		p.addTask(p.declarations, t, true)
-		if t.isUnchanged() {
-			p.recordUnchanged(t)
-		} else if !t.IsDir() {
-			p.tasks = append(p.tasks, t)
-		}
 	}
 	for _, err := range walkErrs {
 		if walkErr, _ := errors.AsType[*localsource.WalkError](err); localsource.IsAbsent(err) {
@@ -174,16 +175,43 @@ func (p *pass) planTree() error {
 			p.declarations.addWork(walkErr.Directory).HasUnknownNames = true
 		}
 	}
-	if p.watch != nil {
-		p.watch.setLastExpectations(p.declarations, p.hasRunFailed)
-	}
-	if p.options.Partial {
-		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN
+	if err := p.setExpectations(); err != nil {
+		return err
 	}
 	if hasFiles {
 		return nil // Put reports the patterns that match nothing, after these files are saved
 	}
 	return p.tree.CheckMatches()
+}
+
+// planTask takes one result of the compare stage.
+func (p *pass) planTask(t task) error {
+	if p.isEmptiedOutput(t) {
+		return nil
+	}
+	p.addTask(p.declarations, t, true)
+	if t.isUnchanged() {
+		p.recordUnchanged(t)
+	} else if !t.IsDir() {
+		p.tasks = append(p.tasks, t)
+	}
+	if p.watch == nil {
+		return nil
+	} else if p.hasRunFailed && p.watch.isUnfinishedFile(t.Entry) {
+		p.declarations.addOpenFile(t.RelativePath)
+	}
+	return p.watch.checkRewrite(t)
+}
+
+func (p *pass) setExpectations() (err error) {
+	if p.watch != nil {
+		p.otherHosts, err = p.watch.listOtherHosts()
+		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
+	}
+	if p.options.Partial {
+		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN
+	}
+	return err
 }
 
 func (p *pass) recordUnchanged(t task) {

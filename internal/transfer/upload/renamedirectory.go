@@ -66,7 +66,7 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's
 // part if it has no name in common with this source, or has other files too and is being saved, or gained one since source or this Put began.
 func (p *pipeline) prepareMerge(rename localsource.Rename, source, existing exnode.File, files map[string]listing.Entry, mustMerge bool) (bool, error) {
-	isInUse, err := p.isBeingSaved(existing)
+	isInUse, hasMissingNames, err := p.readSavingState(existing)
 	if err != nil {
 		return false, err
 	}
@@ -81,16 +81,18 @@ func (p *pipeline) prepareMerge(rename localsource.Rename, source, existing exno
 	} else if mustMerge && !isRenameOfOutput(rename) {
 		return true, nil
 	}
-	return true, p.declareUnaccounted(files, func(relativePath string, _ listing.Entry) bool {
-		return p.hasLocalFile(relativePath) || isOtherPart(relativePath)
+	return true, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
+		isDeclared := hasMissingNames && isOtherPart(relativePath) // if it is stale, by the upload that is saving there
+		return p.hasLocalFile(relativePath) || isDeclared || p.isFromOtherHost(relativePath, remote, version)
 	})
 }
 
-// isBeingSaved reports whether a running upload, which may be this one, has a mark in directory.
-func (p *pipeline) isBeingSaved(directory exnode.File) (bool, error) {
+// readSavingState reports whether a running upload, which may be this one, has a mark in directory, and if so whether names are missing there.
+func (p *pipeline) readSavingState(directory exnode.File) (isInUse, hasMissingNames bool, _ error) {
 	if !slices.ContainsFunc(directory.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive }) {
-		return false, nil
+		return false, false, nil
 	}
 	listed, err := p.listSettledUploads(directory.Path)
-	return slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE }), err
+	isInUse = slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE })
+	return isInUse, len(listed.GetMissingPaths()) > 0, err
 }

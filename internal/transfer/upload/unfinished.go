@@ -105,16 +105,3 @@ func (w *watch) recordEarlierUploads() error {
 	}
 	return err
 }
-
-// checkOtherHosts leaves the run unfinished if another upload of its root has failed during the watch. Only a later job continues that one.
-func (w *watch) checkOtherHosts() error {
-	listed, err := w.listSettledUploads(w.root)
-	for _, upload := range listed.GetUploads() {
-		lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
-		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime) {
-			w.leavesRootOpen = true
-			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
-		}
-	}
-	return err
-}

@@ -71,6 +71,11 @@ type watch struct {
 	// formerFiles has every path in a subdirectory that a file has left.
 	formerFiles map[string]bool
 	rewrites    map[string]rewriteState // by output
+	// heldOutputs has the IDs of the uploads for which each finished output is still open; see otherhosts.go.
+	heldOutputs   map[string][]uint64
+	heldCheckedAt time.Time
+	// openFiles has the file outputs that the catalog may have as unfinished; see fileoutputs.go.
+	openFiles map[string]bool
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
 	removing map[string]bool
 	// These are the changes that the catalog has not been told of.
@@ -91,6 +96,7 @@ type watch struct {
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
+	w.heldOutputs, w.openFiles = map[string][]uint64{}, map[string]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
@@ -136,7 +142,7 @@ func (w *watch) followUntilEnd() error {
 		if hasEnded, _ := w.untilFile.readStatus(); hasEnded { // finishRun reads the status again
 			return nil
 		}
-		for _, runStep := range []func() error{w.scanTree, w.saveReadyFiles, w.finishOutputs} {
+		for _, runStep := range []func() error{w.scanTree, w.saveReadyFiles, w.finishOutputs, w.releaseHeldOutputs} {
 			if err := runStep(); err != nil {
 				return err
 			}
@@ -162,13 +168,13 @@ func (w *watch) recheckDeclared() {
 }
 
 // setLastExpectations leaves the outputs open that only the success of the run can finish. After a failure, that must be a run that has their sources.
-func (w *watch) setLastExpectations(d *declarations, hasRunFailed bool) {
+func (w *watch) setLastExpectations(d *declarations, hasRunFailed, hasOtherHosts bool) {
 	d.openDirectories()
 	for _, directory := range d.ordered {
 		output := outputs.FindDirectoryOutput(directory.relativePath)
-		if w.outputs.IsFinished(output) {
+		if isFinished := w.outputs.IsFinished(output); isFinished && !hasOtherHosts {
 			directory.Expectation = pb.Expectation_EXPECTATION_CLOSED
-		} else if hasRunFailed && (directory.hasWork || d.marked[directory.relativePath]) {
+		} else if !isFinished && hasRunFailed && (directory.hasWork || d.marked[directory.relativePath]) {
 			directory.expectMore(w.options.Watch.ByAge)
 			// The output may have no file yet.
 			directory.HasUnknownNames = directory.HasUnknownNames || output != "" && output == directory.relativePath && !w.options.Watch.ByAge
@@ -224,7 +230,7 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 		w.undeclared[entry.RelativePath] = true
 		w.recordOutputWrite(directoryOutput)
 	}
-	if directoryOutput == "" && !w.options.RemoveSource {
+	if directoryOutput == "" && !w.options.RemoveSource && !outputs.IsFileOutput(entry.RelativePath) {
 		return // nothing depends on whether the file is finished
 	}
 	change := outputs.Change{RelativePath: entry.RelativePath, Time: entry.ChangeTime(), IsNew: isNew, IsInherited: !w.hasScanned}
@@ -239,6 +245,7 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
 	w.hasChanged = true
 	delete(w.removing, relativePath)
+	delete(w.openFiles, relativePath)
 	if isDirectory {
 		if w.marked[relativePath] && relativePath != "" {
 			w.vanishedDirectories = append(w.vanishedDirectories, relativePath)

@@ -132,6 +132,7 @@ func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tas
 			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
 		}
 		w.addTask(d, t, false)
+		w.addReadyFile(d, t.Entry)
 		tasks = append(tasks, t)
 	}
 	return tasks, nil

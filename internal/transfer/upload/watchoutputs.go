@@ -33,6 +33,9 @@ func (w *watch) finishOutputs() error {
 		return nil
 	}
 	w.hasChanged = false
+	if err := w.closeFinishedFiles(); err != nil {
+		return err
+	}
 	if err := w.closeFinishedDirectories(); err != nil || !w.options.RemoveSource || w.mustDeferRemovals() {
 		return err
 	}
@@ -95,18 +98,35 @@ func (w *watch) closeFinishedDirectories() error {
 			w.scanner.Retry(t.RelativePath, 0)
 		}
 	}
-	for directory := range w.marked {
-		if isWhole[findUnit(directory)] {
-			d.getDirectory(directory).Expectation = pb.Expectation_EXPECTATION_CLOSED
-		}
-	}
-	if err := w.startDeclarations(d)(w.recordDirectory); err != nil {
+	if err := w.closeWholeUnits(d, isWhole, findUnit); err != nil {
 		return err
 	}
 	w.reportUnaccounted(func(output string) bool { return isWhole[output] })
 	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
 	maps.DeleteFunc(w.openOutputs, func(directory string, _ *openOutput) bool { return isWhole[directory] })
 	return nil
+}
+
+// closeWholeUnits sends d, and closes the directories of each unit that is whole, unless another host may add to it.
+func (w *watch) closeWholeUnits(d *declarations, isWhole map[string]bool, findUnit func(relativePath string) string) (err error) {
+	var hosts []*pb.UploadInfo
+	if len(isWhole) > 0 {
+		if hosts, err = w.listOtherHosts(); err != nil {
+			return err
+		}
+	}
+	for directory := range w.marked {
+		if isWhole[findUnit(directory)] && len(hosts) == 0 {
+			d.getDirectory(directory).Expectation = pb.Expectation_EXPECTATION_CLOSED
+		}
+	}
+	err = w.startDeclarations(d)(w.recordDirectory)
+	for output := range isWhole {
+		if err == nil && isWhole[output] && len(hosts) > 0 {
+			err = w.holdOutput(output, selectUploadIDs(hosts, w.isOtherActiveUpload))
+		}
+	}
+	return err
 }
 
 // listClosableEntries returns what must be compared before a marked directory is closed, or nil if it stays open.

@@ -47,6 +47,13 @@ func (t *Tracker) FindOutput(relativePath string) string {
 	return ""
 }
 
+// IsFileOutput reports whether the file at a relative path is a numbered output by itself, and may be written in place.
+// A name of only digits and dots is that of a chunk, which zarr renames into place too quickly for a scan.
+func IsFileOutput(relativePath string) bool {
+	directory, name := path.Split(relativePath)
+	return FindDirectoryOutput(directory) == "" && hasNumber(name) && strings.Trim(name, digits+".") != ""
+}
+
 func hasNumber(fileName string) bool {
 	return strings.ContainsAny(fileName, digits) && strings.ContainsAny(formatPattern.ReplaceAllString(fileName, ""), digits)
 }

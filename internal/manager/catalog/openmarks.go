@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// This file keeps a tree unfinished during the changes that no missing name covers.
+
+// openUndeclared opens an upload's marks from the parent of path up to its root, so that only an upload of the same source closes them.
+func (t *transaction) openUndeclared(upload Upload, path string) error {
+	for directory := (Entry{Path: path}); directory.Path != upload.Root; {
+		var err error
+		if directory, err = t.access.getParent(directory); err == nil {
+			err = t.markUnfinished(upload, directory)
+		}
+		if err != nil {
+			return err
+		}
+		record, err := t.editMark(markID{upload.ID, directory.Directory})
+		if err != nil {
+			return err
+		}
+		record.IsDeclared, record.IsClosed = false, false
+	}
+	return nil
+}
+
+// reopenIfConfirmed follows a commit, before its name is confirmed. If another upload has confirmed the name
+// already, it may have done so for the files that this one has yet to replace, and nothing else marks the mix.
+func (s *fileSaver) reopenIfConfirmed(path string, commit *pb.FileCommit) error {
+	if !commit.GetIsDeclared() || s.predatesFormat(4) || !s.upload.isTree() || path == s.upload.Root {
+		return nil
+	}
+	parent, err := s.access.getParent(Entry{Path: path})
+	if err != nil {
+		return err
+	}
+	_, name := splitPath(path)
+	if isMissing, err := s.isMissing(markID{s.upload.ID, parent.Directory}, name); err != nil || isMissing {
+		return err
+	}
+	return s.openUndeclared(s.upload, path)
+}
+
+// markRestoredPart takes the destination of a restore that has an upload_id.
+func (t *transaction) markRestoredPart(id UploadID, path string) error {
+	if id == 0 || t.predatesFormat(4) {
+		return nil
+	}
+	upload, found, err := t.GetUpload(id)
+	switch {
+	case err != nil || !found:
+		return cmp.Or(err, reject(connect.CodeAborted, "upload %d has ended: the directory that it restores was moved or removed, or it was aborted", id))
+	case upload.Owner != t.caller.GetName() || !upload.isTree() || !exnode.IsWithin(path, upload.Root):
+		return reject(connect.CodeInvalidArgument, "upload_id %d is not the caller's upload of a tree that contains %q", id, path)
+	}
+	upload.LastHeartbeat = t.time
+	t.setInterrupted(upload, false)
+	return t.openUndeclared(upload, path)
+}
+
+// closeSharedDirectories closes what the completed uploads of a root have left open for the others, once none has that root open.
+func (t *transaction) closeSharedDirectories(path string) error {
+	if t.predatesFormat(4) {
+		return nil
+	}
+	var completed []UploadID
+	isOpen := false
+	err := t.visitRootMarks(path, func(_ Entry, id markID, record *pb.MarkRecord) error {
+		if isOpen = isOpen || !record.GetIsClosed() && len(record.GetFileName()) == 0; record.GetIsShared() {
+			completed = append(completed, id.upload)
+		}
+		return nil
+	})
+	for _, id := range completed {
+		if err == nil && !isOpen {
+			err = t.closeAllDirectories(id)
+		}
+	}
+	return err
+}
+
+// closeCompletedUpload closes all directories of an upload, or only its root if that is shared.
+func (t *transaction) closeCompletedUpload(upload Upload) (isShared bool, _ error) {
+	if t.predatesFormat(4) {
+		return false, t.closeAllDirectories(upload.ID)
+	}
+	root, _, err := t.GetEntry(upload.Root)
+	if err == nil && root.IsDirectory() {
+		var record *pb.MarkRecord
+		if record, err = t.editMark(markID{upload.ID, root.Directory}); record.GetIsShared() {
+			record.IsClosed = true
+			return true, err
+		}
+	}
+	return false, cmp.Or(err, t.closeAllDirectories(upload.ID))
+}
+
+// ListFileMarks describes the uploads that have declared that a file may be half written.
+func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
+	candidates, err := r.listDirectMarks(file.parent)
+	for _, mark := range candidates {
+		if isMissing, err := r.isMissing(markID{mark.Upload, file.parent}, undeclaredRest+file.name+"/"); err != nil {
+			return nil, err
+		} else if isMissing {
+			marks = append(marks, mark)
+		}
+	}
+	return marks, err
+}

@@ -1,0 +1,10 @@
+package localsource
+
+// IsOnSharedFilesystem reports whether a process on another host may write the entry.
+func (e *Entry) IsOnSharedFilesystem() bool { return e.getFilesystem().isShared }
+
+// IsModifiedSinceCreation reports false if the filesystem keeps no creation times. For an empty directory, it means that it has had entries.
+func (e *Entry) IsModifiedSinceCreation() bool {
+	birthTime := readBirthTime(e.Path)
+	return birthTime > 0 && e.version.ModificationTime > birthTime
+}

@@ -1,0 +1,146 @@
+package upload
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// Each other watch of the root may have a part of an output. So a watch that has finished its own part holds the output open until
+// all the others have begun theirs and no name is missing, or until they have ended. The last one to finish closes it for all.
+
+// heldOutputsInterval is the period in which a watch with held outputs looks for hosts that have ended.
+const heldOutputsInterval = time.Second
+
+// listOtherHosts returns the other uploads of the root that have a mark on it, in any state.
+func (w *watch) listOtherHosts() ([]*pb.UploadInfo, error) {
+	if w.options.Watch.ByAge { // each file is an output of its own
+		return nil, nil
+	}
+	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
+	hosts := slices.DeleteFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return w.isOwnUpload(upload) || string(upload.GetRoot()) != w.root })
+	if len(hosts) == 0 {
+		return nil, err
+	}
+	roots, err := w.statPaths(w.ctx, []string{""}, false)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(hosts, func(upload *pb.UploadInfo) bool {
+		return !slices.ContainsFunc(roots[0].Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return uint64(mark.Upload) == upload.GetId() })
+	}), nil
+}
+
+func selectUploadIDs(uploads []*pb.UploadInfo, isSelected func(*pb.UploadInfo) bool) (ids []uint64) {
+	for _, upload := range uploads {
+		if isSelected(upload) {
+			ids = append(ids, upload.GetId())
+		}
+	}
+	return ids
+}
+
+// hasStoppedDuringWatch tells a host that has failed from an earlier job.
+func (w *watch) hasStoppedDuringWatch(upload *pb.UploadInfo) bool {
+	lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
+	return upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && (!isEarlier || getLastRequestTime(upload) > lastRequestTime)
+}
+
+func (w *watch) mayHaveUnsavedPart(upload *pb.UploadInfo) bool {
+	return w.isOtherActiveUpload(upload) || w.hasStoppedDuringWatch(upload)
+}
+
+// holdOutput takes an output whose own part is finished and confirmed. It closes it unless it must wait for one of awaitedIDs.
+func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
+	if w.heldOutputs[output] = awaitedIDs; len(awaitedIDs) > 0 {
+		listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.getRemotePath(output)), IncludeMissing: true})
+		begunIDs := selectUploadIDs(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return slices.Contains(awaitedIDs, upload.GetId()) })
+		if err != nil || len(begunIDs) < len(awaitedIDs) || len(listed.GetMissingPaths()) > 0 {
+			return ignoreInaccessible(err)
+		}
+	}
+	d := newDeclarations(map[string]bool{})
+	for remote, err := range w.reader.List(w.ctx, w.getRemotePath(output), listing.Options{Brief: true, Recursive: true, IncludeRoot: true}) {
+		if ignoreInaccessible(err) != nil {
+			return err
+		} else if remote.Type == exnode.TypeDirectory && len(remote.Tree.GetDirectMarks()) > 0 {
+			d.getDirectory(w.getRelativePath(remote.Path)).Expectation = pb.Expectation_EXPECTATION_CLOSED
+		}
+	}
+	err := w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // a rejection only leaves a mark
+	if err == nil {
+		delete(w.heldOutputs, output)
+	}
+	return err
+}
+
+func ignoreInaccessible(err error) error {
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
+		return nil
+	}
+	return err
+}
+
+// releaseHeldOutputs stops waiting for the hosts that have ended.
+func (w *watch) releaseHeldOutputs() error {
+	if len(w.heldOutputs) == 0 || time.Since(w.heldCheckedAt) < heldOutputsInterval {
+		return nil
+	}
+	hosts, err := w.listOtherHosts()
+	if w.heldCheckedAt = time.Now(); err != nil {
+		return err
+	}
+	for output, earlierIDs := range w.heldOutputs {
+		awaitedIDs := selectUploadIDs(hosts, func(host *pb.UploadInfo) bool {
+			return w.mayHaveUnsavedPart(host) && slices.Contains(earlierIDs, host.GetId())
+		})
+		if w.marked[output] { // it is being written again
+			delete(w.heldOutputs, output)
+		} else if len(awaitedIDs) == 0 || len(awaitedIDs) < len(earlierIDs) {
+			if err := w.holdOutput(output, awaitedIDs); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// holdLastOutputs follows the last pass of a watch that has other hosts, and takes the place of closing its finished outputs.
+func (w *watch) holdLastOutputs(hosts []*pb.UploadInfo) error {
+	for directory := range w.marked {
+		if len(hosts) > 0 && w.outputs.IsFinished(directory) {
+			if err := w.holdOutput(directory, selectUploadIDs(hosts, w.mayHaveUnsavedPart)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkOtherHosts leaves the run unfinished if another upload of its root has failed during the watch. Only a later job continues
+// that one. If another is running, the open outputs outlast this watch.
+func (w *watch) checkOtherHosts() error {
+	listed, err := w.listSettledUploads(w.root)
+	if err != nil {
+		return err
+	}
+	d := newDeclarations(map[string]bool{})
+	for _, upload := range listed.GetUploads() {
+		switch {
+		case string(upload.GetRoot()) != w.root:
+		case w.hasStoppedDuringWatch(upload):
+			w.leavesRootOpen = true
+			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
+		case w.isOtherActiveUpload(upload) && w.tree.IsDirectory():
+			d.getDirectory("").Expectation = pb.Expectation_EXPECTATION_SHARED
+		}
+	}
+	return w.startDeclarations(d)(w.recordDirectory)
+}
