@@ -30,6 +30,8 @@ type SiteSpace struct {
 	FreeBytes     int64
 	// SlackBytes of the capacity may be unusable, because an extent cannot be split between depots.
 	SlackBytes int64
+	// DeficitBytes would have to be freed before FreeBytes rises, as when another program has filled a disk.
+	DeficitBytes int64
 }
 
 // Pool is the space of a cluster and all that is promised from it.

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -28,6 +29,17 @@ func (t *DepotTable) Select(selection *pb.DepotSelection) ([]Depot, error) {
 	default:
 		return nil, reject(connect.CodeNotFound, "no depot is at site %q", selection.GetSite())
 	}
+}
+
+// CountUndrainedBySite counts the depots of each site that are neither draining nor in omitted.
+func (t *DepotTable) CountUndrainedBySite(omitted ...Depot) map[exnode.Site]int64 {
+	counts := map[exnode.Site]int64{}
+	for _, depot := range t.List() {
+		if !depot.Draining && !slices.Contains(omitted, depot) {
+			counts[depot.Site]++
+		}
+	}
+	return counts
 }
 
 // setDraining lets an admin drain any depot, and a depot itself. If the command has

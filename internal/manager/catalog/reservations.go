@@ -18,12 +18,16 @@ import (
 func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
 	pool, err := r.readPoolWithoutTrash(space)
 	// The trash has at most one replica of each byte at a site, and is purged as uploads need its space.
-	trashBytes := r.ledger.trash.CountBytes()
+	trashBytes := r.CountTrashBytes()
 	for index, site := range pool.Sites {
-		pool.Sites[index].FreeBytes += min(trashBytes, site.CapacityBytes-site.FreeBytes)
+		purgeableBytes := min(trashBytes, site.CapacityBytes-site.FreeBytes)
+		pool.Sites[index].FreeBytes += purgeableBytes - min(site.DeficitBytes, max(0, purgeableBytes))
 	}
 	return pool, err
 }
+
+// CountTrashBytes returns the size of the trash before replication.
+func (r *reader) CountTrashBytes() int64 { return r.ledger.trash.CountBytes() }
 
 // ReadPoolWithTrash is like ReadPool, but counts the trash as stored data.
 func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, error) {
@@ -34,18 +38,18 @@ func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, erro
 
 func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, error) {
 	pool, listedBytes := admission.Pool{DefaultReplicas: r.settings.DefaultReplicas, Stored: r.ledger.live}, r.SumBytesBySite()
-	isUsable := map[exnode.Site]bool{} // a concurrent drain may have taken a site since the estimate
-	for _, depot := range r.depots.List() {
-		isUsable[depot.Site] = isUsable[depot.Site] || !depot.Draining
-	}
+	depotCounts := r.depots.CountUndrainedBySite() // a concurrent drain may have taken depots since the estimate
 	for _, estimate := range space.GetSites() {
 		site := exnode.Site(estimate.GetSite())
-		if !isUsable[site] {
+		if depotCounts[site] == 0 {
 			continue
 		}
 		addedBytes := max(0, listedBytes[site]-estimate.GetListedBytes())
+		drainedCount := max(0, int64(estimate.GetDepotCount())-depotCounts[site]) // estimates before format 4 have no count and no deficit
 		pool.Sites = append(pool.Sites, admission.SiteSpace{
-			Site: site, CapacityBytes: estimate.GetCapacityBytes(), FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), SlackBytes: estimate.GetSlackBytes(),
+			Site: site, SlackBytes: estimate.GetSlackBytes(), DeficitBytes: estimate.GetDeficitBytes(),
+			CapacityBytes: max(0, estimate.GetCapacityBytes()-drainedCount*estimate.GetMaxDepotCapacityBytes()),
+			FreeBytes:     max(0, estimate.GetFreeBytes()-addedBytes-drainedCount*estimate.GetMaxDepotFreeBytes()),
 		})
 	}
 	for upload, err := range r.ScanActiveUploads() {

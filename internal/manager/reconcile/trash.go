@@ -55,7 +55,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	if err != nil {
 		return err
 	}
-	items, isExhausted, err := selectTrash(current.view, append(needs, uploadNeeds...))
+	items, isExhausted, err := selectTrash(current, append(needs, uploadNeeds...))
 	if isExhausted {
 		p.nextSearchAt = time.Now().Add(pauseFactor * time.Since(startedAt))
 	}
@@ -92,8 +92,8 @@ func (p *trashPurger) purgeItems(ctx context.Context, items []catalog.TrashSpace
 }
 
 // selectTrash returns, for each need in turn, the oldest items that lessen it. isExhausted means that it has read the whole trash.
-func selectTrash(view *catalog.View, needs []spaceNeed) (selected []catalog.TrashSpace, isExhausted bool, _ error) {
-	readNext, stop := iter.Pull2(view.ScanTrashSpace())
+func selectTrash(current *snapshot, needs []spaceNeed) (selected []catalog.TrashSpace, isExhausted bool, _ error) {
+	readNext, stop := iter.Pull2(current.view.ScanTrashSpace())
 	defer stop()
 	var unselected []catalog.TrashSpace // of the items that were read
 	freed := siteBytes{}
@@ -110,11 +110,8 @@ func selectTrash(view *catalog.View, needs []spaceNeed) (selected []catalog.Tras
 				}
 				unselected = append(unselected, item)
 			}
-			item, next := unselected[index], maps.Clone(tentative)
-			for number, byteCount := range item.BytesByDepot {
-				depot, _ := view.Depots().Get(number)
-				next[depot.Site] += byteCount
-			}
+			item := unselected[index]
+			next := current.addFreedBytes(tentative, item)
 			if nextMissingBytes := need.countMissing(next); nextMissingBytes < missingBytes {
 				missingBytes, tentative, useful = nextMissingBytes, next, append(useful, item)
 			} else {
@@ -126,6 +123,18 @@ func selectTrash(view *catalog.View, needs []spaceNeed) (selected []catalog.Tras
 		}
 	}
 	return selected, isExhausted, nil
+}
+
+// addFreedBytes returns a copy of freed with the space of item. It leaves out the depots whose deficit the whole trash would not cover.
+func (s *snapshot) addFreedBytes(freed siteBytes, item catalog.TrashSpace) siteBytes {
+	freed = maps.Clone(freed)
+	for number, byteCount := range item.BytesByDepot {
+		depot, _ := s.view.Depots().Get(number)
+		if s.resolver.Directory.Get(depot.ID).DeficitBytes < min(s.view.CountTrashBytes(), s.view.GetDepotUsage(number).Bytes) {
+			freed[depot.Site] += byteCount
+		}
+	}
+	return freed
 }
 
 // newSiteNeed returns the need for missingBytes at any of sites, toward which pending counts.

@@ -12,6 +12,7 @@ import (
 // EstimateSpace describes the sites that accept new replicas, for the admission rule. It leaves out omittedDepots.
 func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.Depot) *pb.ClusterSpace {
 	space, sites, siteBytes := &pb.ClusterSpace{}, map[exnode.Site]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
+	depotCounts := view.Depots().CountUndrainedBySite(omittedDepots...)
 	for _, depot := range view.Depots().List() {
 		if !r.AddsSpace(view, depot) || slices.Contains(omittedDepots, depot) {
 			continue
@@ -20,7 +21,7 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		// space. Without the site, the rule would keep room for too few losses.
 		site := sites[depot.Site]
 		if site == nil {
-			site = &pb.ClusterSpace_Site{Site: string(depot.Site), ListedBytes: siteBytes[depot.Site]}
+			site = &pb.ClusterSpace_Site{Site: string(depot.Site), ListedBytes: siteBytes[depot.Site], DepotCount: uint32(depotCounts[depot.Site])}
 			sites[depot.Site], space.Sites = site, append(space.Sites, site)
 		}
 		// The catalog knows of new replicas before the next heartbeat does.
@@ -30,6 +31,8 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		site.FreeBytes += freeBytes
 		site.CapacityBytes += listedBytes + freeBytes
 		site.SlackBytes += min(placement.GetExtentLimit(entry.CapacityBytes), listedBytes+freeBytes)
+		site.DeficitBytes += min(entry.DeficitBytes, listedBytes)
+		site.MaxDepotFreeBytes, site.MaxDepotCapacityBytes = max(site.MaxDepotFreeBytes, freeBytes), max(site.MaxDepotCapacityBytes, listedBytes+freeBytes)
 	}
 	return space
 }

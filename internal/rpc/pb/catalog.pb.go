@@ -3324,10 +3324,16 @@ type ClusterSpace_Site struct {
 	CapacityBytes int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// What the proposer's catalog listed on all of the site's depots. The state machine
 	// corrects free_bytes by what has been listed since.
-	ListedBytes   int64 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
-	SlackBytes    int64 `protobuf:"varint,5,opt,name=slack_bytes,json=slackBytes,proto3" json:"slack_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ListedBytes  int64 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	SlackBytes   int64 `protobuf:"varint,5,opt,name=slack_bytes,json=slackBytes,proto3" json:"slack_bytes,omitempty"`
+	DeficitBytes int64 `protobuf:"varint,6,opt,name=deficit_bytes,json=deficitBytes,proto3" json:"deficit_bytes,omitempty"` // that a purge of the trash would free without adding to free_bytes
+	// The depots that the proposer took as not draining. For each that has begun to drain
+	// since, the state machine subtracts the most that one depot adds to the totals.
+	DepotCount            uint32 `protobuf:"varint,7,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`
+	MaxDepotFreeBytes     int64  `protobuf:"varint,8,opt,name=max_depot_free_bytes,json=maxDepotFreeBytes,proto3" json:"max_depot_free_bytes,omitempty"`
+	MaxDepotCapacityBytes int64  `protobuf:"varint,9,opt,name=max_depot_capacity_bytes,json=maxDepotCapacityBytes,proto3" json:"max_depot_capacity_bytes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterSpace_Site) Reset() {
@@ -3391,6 +3397,34 @@ func (x *ClusterSpace_Site) GetListedBytes() int64 {
 func (x *ClusterSpace_Site) GetSlackBytes() int64 {
 	if x != nil {
 		return x.SlackBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetDeficitBytes() int64 {
+	if x != nil {
+		return x.DeficitBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetDepotCount() uint32 {
+	if x != nil {
+		return x.DepotCount
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetMaxDepotFreeBytes() int64 {
+	if x != nil {
+		return x.MaxDepotFreeBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetMaxDepotCapacityBytes() int64 {
+	if x != nil {
+		return x.MaxDepotCapacityBytes
 	}
 	return 0
 }
@@ -3780,9 +3814,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xea\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x9a\x03\n" +
 	"\fClusterSpace\x123\n" +
-	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x1a\xa4\x01\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x1a\xd4\x02\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
@@ -3790,7 +3824,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12!\n" +
 	"\flisted_bytes\x18\x04 \x01(\x03R\vlistedBytes\x12\x1f\n" +
 	"\vslack_bytes\x18\x05 \x01(\x03R\n" +
-	"slackBytes\"\xfa\x01\n" +
+	"slackBytes\x12#\n" +
+	"\rdeficit_bytes\x18\x06 \x01(\x03R\fdeficitBytes\x12\x1f\n" +
+	"\vdepot_count\x18\a \x01(\rR\n" +
+	"depotCount\x12/\n" +
+	"\x14max_depot_free_bytes\x18\b \x01(\x03R\x11maxDepotFreeBytes\x127\n" +
+	"\x18max_depot_capacity_bytes\x18\t \x01(\x03R\x15maxDepotCapacityBytes\"\xfa\x01\n" +
 	"\fFormat1Space\x123\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.Format1Space.SiteR\x05sites\x12!\n" +
 	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1a\x91\x01\n" +

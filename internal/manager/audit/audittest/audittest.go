@@ -41,6 +41,8 @@ type Cluster struct {
 	DepotClient *depotclient.Client
 	Logger      *slog.Logger
 	Depots      map[catalog.DepotNumber]*depottest.Depot // depot n is at site n
+	// DeficitBytes, if set, has the deficit that each depot's heartbeats report.
+	DeficitBytes map[catalog.DepotNumber]int64
 
 	t testing.TB
 }
@@ -76,7 +78,7 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
-		DamagedAllocations: status.Damage.Count,
+		DamagedAllocations: status.Damage.Count, DeficitBytes: c.DeficitBytes[number],
 	})
 	require.NoError(c.t, err)
 }
