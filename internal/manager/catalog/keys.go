@@ -26,6 +26,7 @@ const (
 	tablePrincipal    = 'P' // name -> Principal
 	tableToken        = 'T' // secret hash -> TokenRecord
 	tableRevoked      = 'V' // name
+	tableWorkDebt     = 'Y' // user -> time at which the user's large commands are paid off
 	tableUsage        = 'a' // owner -> bytes stored
 	tableDepotUsage   = 'b' // depot -> DepotUsage
 	tableContent      = 'c' // content -> ContentRecord

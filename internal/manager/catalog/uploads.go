@@ -343,6 +343,8 @@ func (t *transaction) expireUploads() error {
 	for upload, err := range t.ScanUploads() {
 		switch silence := t.time.Sub(upload.LastHeartbeat); {
 		case err != nil:
+		case silence > interruptTimeout && (upload.RootRemoved || upload.IsRepeated) && t.hasTooManyMarks(upload.ID):
+			err = t.abortUpload(upload) // its directories stay unfinished
 		case silence > interruptTimeout && upload.RootRemoved:
 			err = t.abortRemovedUpload(upload)
 		case silence > interruptTimeout && upload.IsRepeated && upload.isTree():

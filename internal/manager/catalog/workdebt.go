@@ -18,8 +18,6 @@ const (
 	fullCommandDebt = 12 * time.Second
 )
 
-const tableWorkDebt = 'Y'
-
 // errWorkDebt is not stored as a result, so that a retry can succeed.
 var errWorkDebt = wrapUnavailable(errors.New("this user's requests on large trees have taken their share of the catalog's time; retry in a few seconds"))
 

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -68,6 +70,14 @@ var errBatchFull = errors.New("the command's batch is full")
 // isBatchFull reports whether a command that is repeated until its work is done must stop here. One that has only read must not.
 func (t *transaction) isBatchFull() bool {
 	return !t.predatesFormat(4) && t.budget.byteCount > 0 && t.budget.exceedsFraction(batchDivisor)
+}
+
+// hasTooManyMarks reports whether the changes of clearing an upload's marks could exceed half of maxCommandBytes.
+func (t *transaction) hasTooManyMarks(upload UploadID) bool {
+	marks := rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload)), decodeMarkedDirectoryID)
+	_, hasMore, err := Collect(marks, maxCommandBytes/2/exnode.MaxPathLength)
+	t.writeErr = cmp.Or(t.writeErr, err)
+	return hasMore && !t.predatesFormat(4)
 }
 
 // executeWithinBudget calls execute, and rejects a user's command as soon as it exceeds a limit.

@@ -133,3 +133,24 @@ func TestMarkWithMoreMissingNamesThanTheLimitCanBeAborted(t *testing.T) {
 	require.Empty(t, s.listMarks("/run"))
 	require.NoError(t, s.Store.VerifyRows(t.Context(), 1))
 }
+
+func TestTickLeavesTheMarksOfASupersededUploadIfTheyAreTooMany(t *testing.T) {
+	for _, directoryCount := range []int{5, 50} {
+		catalog.SetWorkLimits(t, 1<<22, 256<<10)
+		s := startSession(t).startDeclaredTree("/run", "killed", "").declare("/run", opened)
+		for index := range directoryCount {
+			s.declare(fmt.Sprint("/run/", index), &pb.Declaration{Names: splitNames("missing")})
+		}
+		repeat := s.startDeclaredTree("/run", "repeat", "")
+		repeat.completeUpload()
+		s.AdvanceTime(time.Minute)
+		_, err := s.GetView().RequireUpload(s.token, "alice")
+		require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+		s = s.startDeclaredTree("/run", "rest", "some")
+		for index := range directoryCount {
+			s.mustSaveFile(catalogtest.NewFile(fmt.Sprint("/run/", index, "/missing"), 0))
+		}
+		s.completeUpload()
+		require.Equal(t, directoryCount == 50, len(s.listUnfinished()) > 0, "%d directories", directoryCount)
+	}
+}
