@@ -77,7 +77,7 @@ type File struct {
 	HasSourceMode bool
 	// Tree is set for a directory that the caller may list.
 	Tree Tree
-	// Checksums are those that are stored for a regular file. A brief listing and a portable exNode omit them.
+	// Checksums are those that are stored for a regular file. A brief listing omits them, and a portable exNode has only the MD5.
 	Checksums Checksums
 }
 

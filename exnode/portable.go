@@ -46,6 +46,7 @@ type entryRecord struct {
 	LinkTarget     byteString        `json:"link_target,omitempty"`
 	Metadata       map[string]string `json:"metadata,omitempty"`
 	Size           int64             `json:"size,omitempty"`
+	MD5            string            `json:"md5,omitempty"`
 	ExtentCount    int64             `json:"extent_count,omitempty"`
 	MinReplicas    int               `json:"min_replicas,omitempty"`
 	Unfinished     []UnfinishedMark  `json:"unfinished,omitempty"` // only the direct marks
@@ -74,7 +75,7 @@ func encodeEntry(file File) *entryRecord {
 		Path: byteString(file.Path), Type: file.Type, Mode: file.Mode.Perm(),
 		ModTimeSeconds: file.ModTime.Unix(), ModTimeNanos: int64(file.ModTime.Nanosecond()),
 		LinkTarget: byteString(file.LinkTarget), Metadata: file.Metadata,
-		Size: file.Size, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas, Unfinished: file.Tree.GetDirectMarks(),
+		Size: file.Size, MD5: file.Checksums.MD5, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas, Unfinished: file.Tree.GetDirectMarks(),
 	}
 }
 
@@ -92,7 +93,7 @@ func (r *entryRecord) decode() File {
 			Type: r.Type, Mode: r.Mode.Perm(), ModTime: time.Unix(r.ModTimeSeconds, r.ModTimeNanos),
 			LinkTarget: string(r.LinkTarget), Metadata: r.Metadata,
 		},
-		Size: r.Size, ExtentCount: r.ExtentCount, Tree: tree,
+		Size: r.Size, Checksums: Checksums{MD5: r.MD5}, ExtentCount: r.ExtentCount, Tree: tree,
 		Policy: Policy{MinReplicas: r.MinReplicas, TargetReplicas: r.MinReplicas},
 	}
 }

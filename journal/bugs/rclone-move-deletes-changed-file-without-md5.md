@@ -6,7 +6,7 @@
 
 **Cause.** `put` gave up an MD5 that trailed the upload by 200 MiB, and that of any longer stream.
 
-**Fix.** The MD5 is always completed. Imported files, and those that earlier releases saved, still need `depotfs checksum`.
+**Fix.** The MD5 is always completed. A copy keeps it, and so does an import, from the new optional `md5` of a portable exNode. Files that earlier releases saved or exported without one still need `depotfs checksum`.
 
 **Test.** `TestMD5FollowsASlowUploadAndOutlastsAFastOne`, `TestRemovalRestsOnSavedContent`.
 

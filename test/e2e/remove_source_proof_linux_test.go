@@ -71,6 +71,33 @@ func TestRemovalRestsOnSavedContent(t *testing.T) {
 		require.Equal(t, map[string]string{"best/state": "state", "chk1/state": "state", "tables/eos": "eos"}, downloadFiles(t, run.user, "/links"))
 		require.Equal(t, map[string]string{"tables/eos": "eos"}, readFiles(t, run.source))
 	})
+	t.Run("name of a symlink is used again", func(t *testing.T) {
+		run := newWatchedRun(t, cluster.ForTest(t), "/relinked")
+		for _, linkTarget := range []string{"first", "first", "second"} {
+			require.NoError(t, os.Symlink(linkTarget, run.source+"/best"))
+			runPut(run.user, run.source, run.remotePath, "--remove-source")
+		}
+		run.user.MustRun("get", run.remotePath, run.source)
+		links, err := os.ReadDir(run.source)
+		require.NoError(t, err)
+		var linkTargets []string
+		for _, link := range links {
+			linkTarget, err := os.Readlink(run.source + "/" + link.Name())
+			require.NoError(t, err)
+			linkTargets = append(linkTargets, linkTarget)
+		}
+		require.Equal(t, []string{"second", "first"}, linkTargets)
+	})
+	t.Run("import has the MD5 that rclone compares", func(t *testing.T) {
+		run := newWatchedRun(t, cluster.ForTest(t), "/exported")
+		run.writeFile("result", "result")
+		runPut(run.user, run.source+"/result", run.remotePath)
+		run.user.MustRun("export", run.remotePath, run.source+"/exnode")
+		run.user.MustRun("import", run.source+"/exnode", "/imported")
+		imported, err := cluster.NewClient("site-01").Stat(t.Context(), "/imported")
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte("result"))), imported.Checksums.MD5)
+	})
 	t.Run("long stream has the MD5 that rclone compares", func(t *testing.T) {
 		c, content := cluster.NewClient("site-01"), strings.Repeat("x", 200<<20+1)
 		_, err := c.PutStream(t.Context(), strings.NewReader(content), "/dump", client.PutStreamOptions{Options: client.PutOptions{Replicas: 1}})

@@ -33,7 +33,7 @@ func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (target,
 	if err == nil && commit.IfVersion != nil {
 		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfVersion()))
 	}
-	if err == nil && commit.IfOnlyCopyVersion != nil && isOnlyCopy(destination.existing) {
+	if err == nil && commit.IfOnlyCopyVersion != nil && t.isOnlyCopy(destination.existing) {
 		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfOnlyCopyVersion()))
 	}
 	return destination, err
@@ -79,7 +79,9 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 		return err
 	}
 	entry, existing := Entry{Attributes: commit.GetAttributes()}, destination.existing
-	if !entry.IsFile() {
+	if entry.isSymlink() && !s.predatesFormat(4) {
+		return s.commitSymlink(destination, commit)
+	} else if !entry.IsFile() {
 		if err := s.preserveOnlyCopy(&destination, commit); err != nil {
 			return err
 		}

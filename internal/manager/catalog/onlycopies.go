@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -13,14 +14,39 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// An only copy is a saved file whose source has been removed. A receipt makes it one. A command that
+// An only copy is a saved file or symlink whose source has been removed. A receipt makes it one. A command that
 // would replace it moves it to NAME.~VERSION~ atomically, so no race between clients can lose it.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
 const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
 
-func isOnlyCopy(entry *Entry) bool {
-	return entry != nil && entry.Size > 0 && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
+func (s *state) isOnlyCopy(entry *Entry) bool {
+	return entry != nil && (entry.Size > 0 || entry.isSymlink() && !s.predatesFormat(4)) && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
+}
+
+func (e Entry) isSymlink() bool { return e.Attributes.GetType() == pb.FileType_FILE_TYPE_SYMLINK }
+
+// commitSymlink saves a symlink, or issues a receipt for one. It applies from format 4 on.
+func (s *fileSaver) commitSymlink(destination target, commit *pb.FileCommit) error {
+	existing, linkTarget := destination.existing, commit.GetAttributes().GetLinkTarget()
+	hasSameTarget := existing != nil && existing.isSymlink() && bytes.Equal(existing.Attributes.GetLinkTarget(), linkTarget)
+	switch {
+	case commit.GetIsReceipt() && hasSameTarget:
+		return s.issueReceipt(*existing, Content{}, commit.GetAttributes().GetSourceFingerprint())
+	case commit.GetIsReceipt():
+		return reject(connect.CodeAborted, "%q is no longer a symlink to %q", destination.path, linkTarget)
+	case hasSameTarget:
+		commit = s.inheritOnlyCopy(commit, existing)
+	default:
+		if err := s.preserveOnlyCopy(&destination, commit); err != nil {
+			return err
+		}
+	}
+	entry, err := s.putEntry(destination, Entry{Attributes: commit.GetAttributes()})
+	if err != nil {
+		return err
+	}
+	return s.recordSavedEntry(entry)
 }
 
 // issueReceipt stores the fingerprint of a file that is known to have the expected content. Readers see no change.
@@ -40,7 +66,7 @@ func (s *fileSaver) issueReceipt(file Entry, content Content, sourceFingerprint 
 // preserveOnlyCopy makes destination unused if it has an only copy that commit must not replace.
 func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommit) error {
 	isImplied := !t.predatesFormat(4) && commit.IfVersion == nil // a version condition names the file to replace
-	if !commit.GetPreservesOnlyCopy() && !isImplied || !isOnlyCopy(destination.existing) {
+	if !commit.GetPreservesOnlyCopy() && !isImplied || !t.isOnlyCopy(destination.existing) {
 		return nil
 	}
 	err := t.moveToNumberedName(*destination.existing)
@@ -50,7 +76,7 @@ func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommi
 
 // inheritOnlyCopy returns commit, as that of an only copy if predecessor is one. The committed file has the bytes of predecessor, which may be nil.
 func (t *transaction) inheritOnlyCopy(commit *pb.FileCommit, predecessor *Entry) *pb.FileCommit {
-	if t.predatesFormat(4) || !isOnlyCopy(predecessor) {
+	if t.predatesFormat(4) || !t.isOnlyCopy(predecessor) {
 		return commit
 	}
 	commit = proto.CloneOf(commit)
@@ -60,7 +86,7 @@ func (t *transaction) inheritOnlyCopy(commit *pb.FileCommit, predecessor *Entry)
 
 // discardOverwrittenFile takes a file or symlink out of the way of a move.
 func (t *transaction) discardOverwrittenFile(file Entry) error {
-	if !t.predatesFormat(4) && isOnlyCopy(&file) {
+	if !t.predatesFormat(4) && t.isOnlyCopy(&file) {
 		return t.moveToNumberedName(file)
 	}
 	return t.moveToTrash(file, true)
@@ -183,14 +209,14 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 
 func (r *reader) mayHoldOnlyCopy(root Entry) (bool, error) {
 	if !root.IsDirectory() {
-		return isOnlyCopy(&root), nil
+		return r.isOnlyCopy(&root), nil
 	}
 	entryCount, limit := 0, maxSearchedEntries
 	if r.predatesFormat(4) {
 		limit = maxFormat3SearchedEntries
 	}
 	for entry, err := range r.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
-		if entryCount++; err != nil || entryCount > limit || isOnlyCopy(&entry) {
+		if entryCount++; err != nil || entryCount > limit || r.isOnlyCopy(&entry) {
 			return true, err
 		}
 	}

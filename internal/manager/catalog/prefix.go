@@ -32,7 +32,7 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 	if replaced.ID == 0 || replaced.ID != exnode.ContentID(commit.GetPrefixContentId()) || !t.mayModify(existing.Owner) {
 		return nil, reject(connect.CodeFailedPrecondition, "the prefix, content %d, is not the caller's file at this path", commit.GetPrefixContentId())
 	}
-	if !t.predatesFormat(4) && (isOnlyCopy(existing) || t.outlivesRetention(replaced, retention)) {
+	if !t.predatesFormat(4) && (t.isOnlyCopy(existing) || t.outlivesRetention(replaced, retention)) {
 		return nil, reject(connect.CodeFailedPrecondition, "the prefix, content %d, has no source or would outlive the new content", replaced.ID)
 	}
 	prefix, hasMore, err := Collect(t.scanPrefix(commit), maxConcatenatedExtents)

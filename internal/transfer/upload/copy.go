@@ -6,6 +6,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -50,6 +51,7 @@ func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *
 		return source
 	}
 	source.size, source.skippedBytes = node.Size, resumed.intactBytes
+	source.checksums = pbconv.EncodeChecksums(node.Checksums)
 	source.extents = func(yield func(*replicate.Extent, error) bool) {
 		for extent, err := range node.CheckedExtents() {
 			copied := &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}

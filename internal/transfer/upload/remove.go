@@ -105,19 +105,21 @@ func (p *pipeline) removeSource(t task) error {
 	case t.saved == nil:
 		return errNoLongerSaved
 	}
-	remotePath := p.getRemotePath(t.RelativePath)
-	if isFile {
-		err := p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, fingerprint.MarkForRemoval(t.Fingerprint()))
-		if connect.CodeOf(err) == connect.CodeAborted {
-			return errNoLongerSaved
-		} else if err != nil {
-			return err
-		}
+	attributes, err := readAttributes(t.Entry)
+	if err != nil {
+		return err
+	}
+	remotePath, marked := p.getRemotePath(t.RelativePath), attributes
+	marked.SourceFingerprint = fingerprint.MarkForRemoval(t.Fingerprint())
+	if err := p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, marked); connect.CodeOf(err) == connect.CodeAborted {
+		return errNoLongerSaved
+	} else if err != nil {
+		return err
 	}
 	if err := p.unlinkSource(t); err != nil {
-		if isFile && !t.saved.isOnlyCopy && (errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed)) {
+		if !t.saved.isOnlyCopy && (errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed)) {
 			// The source stays, so its next version may replace this one. If the request fails, both are kept.
-			_ = p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, t.Fingerprint())
+			_ = p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, attributes)
 		}
 		return err
 	}

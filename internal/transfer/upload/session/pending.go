@@ -5,6 +5,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 // FilterPendingFiles discards the files that an earlier client of this upload left uncommitted,
@@ -42,10 +43,11 @@ func (s *Session) Rename(ctx context.Context, oldPath, newPath string, mergesDir
 	return err
 }
 
-// RequestReceipt stores a source fingerprint with the file at path, at k sites. It fails with CodeAborted unless that file has content.
-func (s *Session) RequestReceipt(ctx context.Context, path string, content exnode.ContentID, sourceFingerprint []byte) error {
+// RequestReceipt stores the fingerprint of source with the entry at path, at k sites. It fails with CodeAborted unless
+// that is a file with content, or a symlink with the target of source.
+func (s *Session) RequestReceipt(ctx context.Context, path string, content exnode.ContentID, source exnode.Attributes) error {
 	s.completion.addUpdate()
-	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, SourceFingerprint: sourceFingerprint}
+	attributes := pbconv.EncodeAttributes(source)
 	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{IsReceipt: true, KeepContentId: uint64(content), Attributes: attributes}}, 0)
 	return err
 }
