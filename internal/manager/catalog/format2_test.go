@@ -32,21 +32,27 @@ func TestFormat2CommandsHaveTheirReleasedEffect(t *testing.T) {
 		snapshot, err := fs.ReadFile(archive, name+".snapshot")
 		require.NoError(t, errors.Join(logErr, err))
 		replayed := catalogtest.New(t)
-		for reader := bufio.NewReader(bytes.NewReader(log)); ; {
-			command, expected := &pb.Command{}, &pb.CommandResult{}
-			if err = protodelim.UnmarshalFrom(reader, command); errors.Is(err, io.EOF) {
-				break
-			}
-			require.NoError(t, errors.Join(err, protodelim.UnmarshalFrom(reader, expected)))
-			encoded, err := proto.Marshal(command)
-			require.NoError(t, err)
-			applied, err := replayed.Log.Propose(t.Context(), encoded)
-			require.NoError(t, err)
-			actual := applied.Value.(*pb.CommandResult)
-			actual.ErrorMessage = expected.GetErrorMessage()
-			require.True(t, proto.Equal(expected, actual), "%s: %v gave %v, expected %v", name, command, actual, expected)
-		}
+		replayRecordedLog(t, replayed, name, log)
 		require.Equal(t, describeNamespace(t, restoreSnapshot(t, snapshot)), describeNamespace(t, replayed), name)
+	}
+}
+
+// replayRecordedLog applies the commands in log, each of which is followed by its expected result.
+func replayRecordedLog(t *testing.T, replayed *catalogtest.Fixture, name string, log []byte) {
+	for reader := bufio.NewReader(bytes.NewReader(log)); ; {
+		command, expected := &pb.Command{}, &pb.CommandResult{}
+		err := protodelim.UnmarshalFrom(reader, command)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, errors.Join(err, protodelim.UnmarshalFrom(reader, expected)))
+		encoded, err := proto.Marshal(command)
+		require.NoError(t, err)
+		applied, err := replayed.Log.Propose(t.Context(), encoded)
+		require.NoError(t, err)
+		actual := applied.Value.(*pb.CommandResult)
+		actual.ErrorMessage = expected.GetErrorMessage()
+		require.True(t, proto.Equal(expected, actual), "%s: %v gave %v, expected %v", name, command, actual, expected)
 	}
 }
 
