@@ -25,6 +25,7 @@ func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast 
 // ResolveEntry is ResolvePath, and also reports whether the caller can see an entry at the result.
 func (r Reader) ResolveEntry(ctx context.Context, remotePath string, followsLast bool) (resolved string, exists bool, _ error) {
 	resolved, exists, remaining := "/", true, splitPath(remotePath)
+	isDirectory := true // of resolved
 	for symlinkCount := 0; len(remaining) > 0; {
 		// A ".." applies to what precedes it only after that has been resolved, so each prefix is looked up in order.
 		request, prefix := &pb.StatBatchRequest{}, resolved
@@ -38,9 +39,12 @@ func (r Reader) ResolveEntry(ctx context.Context, remotePath string, followsLast
 		}
 		for _, file := range response.GetFiles() {
 			name := remaining[0]
+			if name == ".." && !isDirectory {
+				return "", false, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist, because %q is not a directory", remotePath, resolved))
+			}
 			remaining, exists = remaining[1:], file.GetAttributes() != nil
 			if file.GetAttributes().GetType() != pb.FileType_FILE_TYPE_SYMLINK || len(remaining) == 0 && !followsLast {
-				resolved = path.Join(resolved, name)
+				resolved, isDirectory = path.Join(resolved, name), file.GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
 				continue
 			}
 			symlinkCount++
