@@ -118,6 +118,9 @@ func (c *Client) GetManagerGroup(ctx context.Context) (ManagerGroup, error) {
 		}
 		group.addManager(manager)
 	}
+	if !group.HasLeader {
+		_, group.HasLeader = survey.FindServingFollower(ctx, httpClient, replies, min(c.config.Timeout, managerReplyTimeout))
+	}
 	return group, nil
 }
 

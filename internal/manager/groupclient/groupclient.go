@@ -64,12 +64,15 @@ func FindLeader(replies []survey.Reply) (survey.Reply, bool) {
 	return survey.Reply{}, false
 }
 
-// WaitForLeader surveys the managers until one leads, for up to c.Timeout.
+// WaitForLeader surveys the managers until one leads, for up to c.Timeout. If this host cannot reach that one, it returns a ready follower.
 func (c Client) WaitForLeader(ctx context.Context) (survey.Reply, error) {
 	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
 		replies := c.SurveyManagers(ctx)
 		if leader, hasLeader := FindLeader(replies); hasLeader {
 			return leader, nil
+		}
+		if follower, found := survey.FindServingFollower(ctx, c.HTTP, replies, min(c.Timeout, maxStatusTimeout)); found {
+			return follower, nil
 		}
 		var err error = ErrNoLeader
 		if FindMostAdvanced(replies) == nil {
