@@ -182,7 +182,10 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {
-			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate && h.target.ID == id })
+			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool {
+				// The depots of a site may share the storage that hangs, and the timeout allows for only a few attempts.
+				return h.isLate && (h.target.ID == id || worstCondition == link.Healthy && h.target.Site == s.known[id].Site && s.isHopStalled(b, h, now))
+			})
 			return !isLate && s.health.GetCondition(s.known[id].Depot) <= worstCondition
 		}
 		if target, err = s.pool.ChooseTarget(now, request); err == nil {

@@ -64,9 +64,13 @@ func (s *Scheduler) cancelStalledFills(b *batch, now time.Time) {
 	}
 }
 
+func (s *Scheduler) computeAttemptTimeout() time.Duration {
+	return max(s.config.Timeout/minAttemptCount, link.BaseStallTimeout)
+}
+
 // computeIdleTimeout returns how long the fill of h may receive no byte.
 func (s *Scheduler) computeIdleTimeout(b *batch, h *hop) time.Duration {
-	timeout := max(s.config.Timeout/minAttemptCount, link.BaseStallTimeout)
+	timeout := s.computeAttemptTimeout()
 	if h.method == methodPull {
 		return min(timeout, s.computeStallTimeout(b))
 	}

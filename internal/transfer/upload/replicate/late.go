@@ -41,13 +41,20 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			if h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
 				isSlow = isSlow && now.Sub(h.startedAt) > factor*s.hopTime // the other depots' disks may be as slow
 			}
-			if h.isCounted() && (isSilent || isSlow) && s.markLate(b, h, now) {
+			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now)) && s.markLate(b, h, now) {
 				if unsentBytes += b.byteCount; isSilent {
 					s.probeSite(h.target.Site)
 				}
 			}
 		}
 	}
+}
+
+// isHopStalled reports whether h has used up its share of Config.Timeout without progress, as on a depot whose disk hangs. The batch
+// would otherwise fail before any estimate from the goodput made the hop late. A hop that waits for its upstream or in a queue is not stalled.
+func (s *Scheduler) isHopStalled(b *batch, h *hop, now time.Time) bool {
+	return now.Sub(h.progressedAt) > s.computeAttemptTimeout() &&
+		(h.receivedBytes == b.byteCount || h.upstream == nil && !s.pool.IsSaturated(now, h.target.ID))
 }
 
 // countUnsentBytes returns the work ahead of the writer's link. A duplicate counts too, so each makes the next less attractive.

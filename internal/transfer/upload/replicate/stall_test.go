@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
+)
+
+// hungSyncClient has the depots of its own site receive each transfer and keep reporting, but never finish it.
+type hungSyncClient struct{ fakeClient }
+
+func (c hungSyncClient) Fill(ctx context.Context, request depotclient.FillRequest) ([]depotclient.FillResult, error) {
+	results, err := c.fakeClient.Fill(ctx, request)
+	if err != nil || request.Target.Site != c.site {
+		return results, err
+	}
+	for sleep(ctx, wire.ProgressInterval) == nil {
+		request.OnProgress(request.Items[0].Length)
+	}
+	return nil, ctx.Err()
+}
+
+func (c hungSyncClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
+	results, err := c.fakeClient.Store(ctx, request)
+	if err != nil || request.Chain[0].Site != c.site {
+		return results, err
+	}
+	for sleep(ctx, wire.ProgressInterval) == nil {
+		request.OnProgress(depotclient.HopProgress{ReceivedBytes: request.Items[0].Length})
+	}
+	results[0].Hops[0].Err = depotclient.ErrUnknown
+	return results, ctx.Err()
+}
+
+func TestDepotWithHungSyncsIsReplacedWithinTheTimeout(t *testing.T) {
+	for _, test := range []struct{ depotsPerSite, size int }{{1, 3 << 20}, {8, 3 << 20}, {8, 8 << 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(6, test.depotsPerSite)
+			scheduler := depots.startScheduler(t)
+			scheduler.update(func() { scheduler.config.Depots = hungSyncClient{fakeClient{depots, "site-0"}} })
+			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, int64(test.size))), testTimeout/2, "%+v", test)
+		})
+	}
+}
