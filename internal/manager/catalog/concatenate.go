@@ -35,6 +35,9 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err != nil {
 		return nil, err
 	}
+	if sources := request.GetSources(); len(sources) == 1 && string(sources[0].GetPath()) == path && !t.predatesFormat(4) {
+		return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.updateSoleSource(command, confirmed)
+	}
 	content, commit := Content{ID: t.allocateContentID(), Path: path, Owner: t.caller.GetName()}, request.GetCommit()
 	for index, message := range request.GetSources() {
 		sourceEntry, source, err := t.unlinkSource(message)
@@ -57,11 +60,8 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 			return nil, err
 		}
 	}
-	if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), content.Policy); err != nil {
+	if err := checkConcatenated(command, content); err != nil {
 		return nil, err
-	}
-	if size := request.GetCommit().GetSize(); size != content.Size {
-		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
 	}
 	if err := cmp.Or(t.publishContent(&content, commit, destination, Content{}), t.propagateChanges()); err != nil {
 		return nil, err
@@ -69,8 +69,62 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.admitChange(t.space, t.charges.space.live)
 }
 
+// updateSoleSource gives a file that is concatenated onto itself new attributes and no retention. Its content keeps its ID, so readers and subscribers see no new file.
+func (t *transaction) updateSoleSource(command *pb.ConcatenateCommand, confirmed *confirmation) error {
+	entry, content, err := t.requireSource(command.GetRequest().GetSources()[0])
+	if err != nil {
+		return err
+	}
+	commit, health := t.inheritOnlyCopy(command.GetRequest().GetCommit(), &entry), confirmed.newHealthCheck(content.Policy)
+	for extent, err := range t.ScanExtents(content.ID, 0) {
+		if err != nil {
+			return err
+		} else if err := checkSourceExtent(health, content, extent); err != nil {
+			return err
+		}
+	}
+	if err := checkConcatenated(command, content); err != nil {
+		return err
+	}
+	content.Version = t.revision
+	t.setRetention(&content, 0, content)
+	t.writeContent(&content)
+	_, err = t.updateAttributes(entry, chooseAttributes(commit, &entry))
+	if err := cmp.Or(err, t.propagateChanges()); err != nil {
+		return err
+	}
+	return t.admitChange(t.space, t.charges.space.live)
+}
+
+// checkConcatenated rejects a result that lacks the requested size, or enough manager sites.
+func checkConcatenated(command *pb.ConcatenateCommand, content Content) error {
+	if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), content.Policy); err != nil {
+		return err
+	} else if size := command.GetRequest().GetCommit().GetSize(); size != content.Size {
+		return reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", content.Path, size, content.Size)
+	}
+	return nil
+}
+
+func checkSourceExtent(health *healthCheck, source Content, extent Extent) error {
+	if health.addExtent(extent); len(health.deficient) > 0 {
+		return reject(connect.CodeResourceExhausted, "the extent of %q at offset %d is confirmed at fewer than %d sites", source.Path, extent.Offset, health.minReplicas)
+	}
+	return nil
+}
+
 // unlinkSource deletes the entry and the content record of a source, but not its extents.
 func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Entry, Content, error) {
+	entry, content, err := t.requireSource(source)
+	if err != nil {
+		return Entry{}, Content{}, err
+	}
+	t.removeRow(entry)
+	t.deleteContent(content)
+	return entry, content, t.recordRemoval(entry, "")
+}
+
+func (t *transaction) requireSource(source *pb.ConcatenateRequest_Source) (Entry, Content, error) {
 	entry, err := t.access.RequireEntry(string(source.GetPath()))
 	if err != nil {
 		return Entry{}, Content{}, err
@@ -86,9 +140,7 @@ func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Entry,
 		return Entry{}, Content{}, err
 	}
 	content.Path = entry.Path
-	t.removeRow(entry)
-	t.deleteContent(content)
-	return entry, content, t.recordRemoval(entry, "")
+	return entry, content, nil
 }
 
 // appendExtents moves the extents of source to the end of content.
@@ -101,9 +153,8 @@ func (t *transaction) appendExtents(content *Content, source Content, confirmed 
 		if err != nil {
 			return err
 		}
-		health.addExtent(extent)
-		if len(health.deficient) > 0 {
-			return reject(connect.CodeResourceExhausted, "the extent of %q at offset %d is confirmed at fewer than %d sites", source.Path, extent.Offset, health.minReplicas)
+		if err := checkSourceExtent(health, source, extent); err != nil {
+			return err
 		}
 		t.deleteExtent(extent)
 		extent.ExtentID = ExtentID{Content: content.ID, Offset: content.Size}

@@ -137,3 +137,20 @@ func TestPrefixIsNotTakenFromAnOnlyCopyOrALongerLivedFile(t *testing.T) {
 
 	s.requireRejected(connect.CodeFailedPrecondition, newAppend(&pb.FileResult{ContentId: uint64(s.saveLogAsOnlyCopy().Content)}, 2, 2))
 }
+
+func TestConcatenationOntoItselfChangesOnlyAttributesAndRetention(t *testing.T) {
+	s := startSession(t)
+	s.token = s.MustOpenUpload(s.ctx, pbconv.EncodePolicy(exnode.Policy{Retention: time.Hour}))
+	update := catalogtest.NewFile("/log", 2)
+	update.Commit.Attributes.ModTimeSeconds = 42
+	s.mustSaveFile(update)
+	before := s.getLogEntry()
+	s.concatenateToLog("/log")
+	after := s.getLogEntry()
+	require.Equal(t, before.Content, after.Content)
+	require.Equal(t, before.LinkRevision, after.LinkRevision)
+	require.NotEqualValues(t, 42, after.Attributes.GetModTimeSeconds())
+	content, err := s.GetView().RequireContent(after.Content)
+	require.NoError(t, err)
+	require.Zero(t, content.ExpiresAt)
+}
