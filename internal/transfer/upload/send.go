@@ -143,5 +143,5 @@ func (p *pipeline) retrySend(request sendRequest, version sentVersion, err error
 // isSourceConflict reports whether err is due to another process's use of the source file.
 func isSourceConflict(err error) bool {
 	return errors.Is(err, localsource.ErrChanged) || errors.Is(err, replicate.ErrDataChanged) ||
-		errors.Is(err, localsource.ErrLeased) || errors.Is(err, localsource.ErrHasWriter)
+		errors.Is(err, localsource.ErrLeased) || errors.Is(err, localsource.ErrHasWriter) || localsource.IsStale(err)
 }

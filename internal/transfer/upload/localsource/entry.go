@@ -219,13 +219,17 @@ func (e *Entry) CheckUnchanged() error {
 func (e *Entry) IsCurrent() bool { return !e.getFilesystem().cachesStatus || e.CheckUnchanged() == nil }
 
 func (e *Entry) checkVersion(info fs.FileInfo, statErr error) error {
-	if IsAbsent(statErr) || statErr == nil && getFileVersion(info) != e.version {
+	if IsAbsent(statErr) || IsStale(statErr) || statErr == nil && getFileVersion(info) != e.version {
 		return fmt.Errorf("%s: %w", e.Path, ErrChanged)
 	}
 	return statErr
 }
 
+// IsStale reports whether a file server has rejected a handle. The entry may have been removed on another host, or be
+// unreadable: only a new lookup of its path tells.
+func IsStale(err error) bool { return errors.Is(err, syscall.ESTALE) }
+
 // IsAbsent reports whether err means that a path no longer leads to an entry.
 func IsAbsent(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ESTALE)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }

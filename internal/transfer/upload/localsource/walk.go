@@ -1,6 +1,7 @@
 package localsource
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"iter"
@@ -122,7 +123,10 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 				return
 			}
 		}
-		if !errors.Is(err, io.EOF) {
+		if IsStale(err) {
+			_, lookupErr := os.Stat(directoryPath)
+			yield(nil, cmp.Or(lookupErr, err))
+		} else if !errors.Is(err, io.EOF) {
 			yield(nil, err)
 		}
 	}
