@@ -8,10 +8,12 @@ import (
 	"iter"
 	"path"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // maxSymlinkCount is the number of symlinks that Linux follows in one path.
@@ -21,7 +23,7 @@ var errSymlinkEscapes = errors.New("a symlink points outside the file system")
 
 // FS returns the remote directory root as a read-only file system, whose
 // operations fail once ctx ends. It implements [fs.StatFS] and [fs.ReadLinkFS],
-// and follows relative symlinks that stay within root. Regular files are of
+// and follows relative symlinks that stay within root. Those in root itself are resolved once. Regular files are of
 // type *[File], and the Sys method of a FileInfo returns its [Entry].
 //
 // An unfinished directory has an entry named [exnode.UnfinishedMarkerName], and opening that fails with an
@@ -34,6 +36,19 @@ type fileSystem struct {
 	ctx    context.Context
 	client *Client
 	root   string
+	// resolvedRoot is set once root has been found, so that a symlink to it selects one tree for good.
+	resolvedRoot atomic.Pointer[string]
+}
+
+func (f *fileSystem) resolveRoot() (string, error) {
+	if resolved := f.resolvedRoot.Load(); resolved != nil {
+		return *resolved, nil
+	}
+	resolved, exists, err := listing.Reader{Files: f.client.files}.ResolveEntry(f.ctx, f.root, true)
+	if exists && !f.resolvedRoot.CompareAndSwap(nil, &resolved) {
+		return *f.resolvedRoot.Load(), nil
+	}
+	return resolved, classifyError(err)
 }
 
 func (f *fileSystem) Open(name string) (fs.File, error) {
@@ -90,10 +105,14 @@ func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, er
 }
 
 func (f *fileSystem) statEntry(name string) (Entry, error) {
-	if marker, found, err := f.client.StatMarker(f.ctx, path.Join(f.root, name)); found || err != nil {
+	root, err := f.resolveRoot()
+	if err != nil {
+		return Entry{}, err
+	}
+	if marker, found, err := f.client.StatMarker(f.ctx, path.Join(root, name)); found || err != nil {
 		return marker, err
 	}
-	return f.client.Stat(f.ctx, path.Join(f.root, name))
+	return f.client.Stat(f.ctx, path.Join(root, name))
 }
 
 // walkPath resolves name one element at a time.
@@ -135,10 +154,10 @@ func newPathError(operation, name string, err error) error {
 
 // directoryFile implements [fs.ReadDirFile], listing one page at a time.
 type directoryFile struct {
-	entry    Entry
-	next     func() (Entry, error, bool)
-	stop     func()
-	isClosed bool
+	entry Entry
+	next  func() (Entry, error, bool)
+	stop  func()
+	err   error // ends the listing for good
 }
 
 func (d *directoryFile) Stat() (fs.FileInfo, error) { return fileInfo{d.entry}, nil }
@@ -148,12 +167,13 @@ func (d *directoryFile) Read([]byte) (int, error) {
 }
 
 func (d *directoryFile) ReadDir(limit int) (entries []fs.DirEntry, _ error) {
-	if d.isClosed {
-		return nil, newPathError("readdir", d.entry.Path, fs.ErrClosed)
+	if d.err != nil {
+		return nil, newPathError("readdir", d.entry.Path, d.err)
 	}
 	for limit <= 0 || len(entries) < limit {
 		switch entry, err, ok := d.next(); {
 		case err != nil:
+			d.err = err
 			return entries, newPathError("readdir", d.entry.Path, err)
 		case !ok && limit > 0 && len(entries) == 0:
 			return nil, io.EOF
@@ -168,7 +188,7 @@ func (d *directoryFile) ReadDir(limit int) (entries []fs.DirEntry, _ error) {
 
 func (d *directoryFile) Close() error {
 	d.stop()
-	d.isClosed = true
+	d.err = fs.ErrClosed
 	return nil
 }
 

@@ -6,12 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/frontend/agent"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
@@ -35,7 +35,7 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 		return err
 	}
 	// The agent outlives its parent, and must not keep that one's file system busy.
-	if a.configPath, err = filepath.Abs(configPath); err != nil {
+	if a.configPath, err = platform.MakeAbsolute(configPath); err != nil {
 		return err
 	}
 	if err := os.Chdir("/"); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/frontend/mount"
 )
@@ -29,7 +30,11 @@ A directory that an upload has not finished shows what is saved, and a file name
   h5ls ~/run-42/chk_0001`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			config.Client, config.RemotePath, config.Directory = c, arguments[0], arguments[1]
+			directory, err := platform.MakeAbsolute(arguments[1])
+			if err != nil {
+				return err
+			}
+			config.Client, config.RemotePath, config.Directory = c, arguments[0], directory
 			budget.ReduceGarbage()
 			return mount.Run(ctx, config)
 		}),

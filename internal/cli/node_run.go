@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -60,7 +61,7 @@ func (f *nodeFlags) buildConfig(stored node.Config) (_ node.Config, err error) {
 	config.Address = cmp.Or(f.config.Address, stored.Address, net.JoinHostPort(hostname, defaultPorts[config.Role]))
 	config.ListenAddress = cmp.Or(f.config.ListenAddress, stored.ListenAddress)
 	if f.config.DataDirectory != "" {
-		if config.DataDirectory, err = filepath.Abs(f.config.DataDirectory); err != nil {
+		if config.DataDirectory, err = platform.MakeAbsolute(f.config.DataDirectory); err != nil {
 			return node.Config{}, err
 		}
 	}

@@ -43,7 +43,7 @@ func (d Directory) loadDiskRecord() (record diskRecord, err error) {
 // An empty directory on a mounted file system, or another data_dir, becomes a new depot without a wait.
 func (d Directory) waitForDisk(ctx context.Context, config Config, logger *slog.Logger) error {
 	record, err := d.loadDiskRecord()
-	dataDirectory, pathErr := filepath.Abs(d.resolveDataDirectory(config))
+	dataDirectory, pathErr := platform.MakeAbsolute(d.resolveDataDirectory(config))
 	if err := errors.Join(err, pathErr); err != nil || record.MountPoint == "" || record.DataDirectory != dataDirectory {
 		return err
 	}
@@ -68,7 +68,7 @@ func (d Directory) waitForDisk(ctx context.Context, config Config, logger *slog.
 // updateDiskRecord stores where the depot that has just opened keeps its data, and logs a change of its ID.
 func (n *runningNode) updateDiskRecord(id exnode.DepotID) error {
 	previous, err := n.directory.loadDiskRecord()
-	dataDirectory, pathErr := filepath.Abs(n.directory.resolveDataDirectory(n.config))
+	dataDirectory, pathErr := platform.MakeAbsolute(n.directory.resolveDataDirectory(n.config))
 	if err := errors.Join(err, pathErr); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (n *runningNode) updateDiskRecord(id exnode.DepotID) error {
 
 // findMountPoint returns the highest directory above path, or path itself, that is on the same device.
 func findMountPoint(path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := platform.MakeAbsolute(path)
 	if err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}

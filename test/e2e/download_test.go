@@ -77,6 +77,8 @@ func (f downloadFixture) testFileSystem(t *testing.T) {
 	content, err := fs.ReadFile(c.FS(t.Context(), "/run"), "steps/1.log")
 	require.NoError(t, err)
 	harness.RequireFileContent(t, f.source+"/steps/1.log", content)
+	_, err = fs.Stat(c.FS(t.Context(), "/run/steps"), "1.log")
+	require.NoError(t, err, "the root is a symlink")
 	_, err = fs.Stat(c.FS(t.Context(), "/run"), "steps/absent")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }

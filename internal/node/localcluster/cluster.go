@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -74,7 +75,7 @@ func Open(options Options) (*Cluster, error) {
 
 func newCluster(options Options) (_ *Cluster, err error) {
 	options.Timeout = cmp.Or(options.Timeout, client.DefaultTimeout)
-	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+	if options.Directory, err = platform.MakeAbsolute(options.Directory); err != nil {
 		return nil, err
 	}
 	if options.Binary == "" {

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // ErrFollowedLink reports that an argument is a symbolic link, which stands for an entry elsewhere.
@@ -37,12 +39,9 @@ func (t *Tree) detectAliases() error {
 
 // resolvePath returns the absolute form of path, without symbolic links.
 func resolvePath(path string) (string, error) {
-	if !filepath.IsAbs(path) { // filepath.Abs would resolve ".." lexically
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = workingDirectory + "/" + path
+	path, err := platform.MakeAbsolute(path)
+	if err != nil {
+		return "", err
 	}
 	return filepath.EvalSymlinks(path)
 }
