@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -83,8 +82,8 @@ func (a *app) newUserRevokeCommand() *cobra.Command {
 	device, revokeUser := command.Flags().String("device", "", `revoke only this one of "depotfs user devices"`), command.RunE
 	revokeDevice := a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
 		name := arguments[0]
-		// This also keeps the request from a manager that knows no devices, and would revoke the whole user.
-		if reports, err := listDevices(ctx, connection, name); !slices.ContainsFunc(reports, func(report deviceReport) bool { return report.Device == *device }) {
+		// This keeps the request from a manager that knows no devices, and would revoke the whole user.
+		if _, err := listDevices(ctx, connection, name); err != nil || *device == "" {
 			return cmp.Or(err, fmt.Errorf(`%w: %s has no device named %q; see "depotfs user devices"`, client.ErrNotFound, name, *device))
 		}
 		if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, Device: *device, ExpectedRoles: pbconv.ConvertStrings[string](userRoles)}); err != nil {

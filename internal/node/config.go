@@ -25,6 +25,8 @@ const (
 	configFile      = "node.json"
 	credentialsFile = "credentials.pem"
 	lockFile        = "node.pid"
+	joinKeyFile     = "join.key"      // until a join is complete
+	retirementFile  = "retiring"      // depots only; empty
 	authorityFile   = "authority.pem" // managers only
 	membershipFile  = "membership"    // managers only
 	adminConfigFile = "admin.json"    // managers only, after a restore or recovery

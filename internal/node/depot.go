@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/version"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/depot/cache"
 	"github.com/suvela/depotfs/internal/manager/directory"
@@ -74,7 +75,18 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sender.Go(func() { n.newHeartbeatSender(server, known, revocations, managerList.announcements).Run(ctx) })
+	heartbeats, newEpochs := n.newHeartbeatSender(server, known, revocations, managerList.announcements), make(chan struct{}, 1)
+	heartbeats.OnEpoch = func(epoch uint64) {
+		isNew, err := n.directory.raiseEpoch(epoch)
+		if err != nil {
+			n.logger.Warn("cannot store the catalog's epoch", "error", err)
+		}
+		if isNew {
+			wait.Notify(newEpochs)
+		}
+	}
+	sender.Go(func() { heartbeats.Run(ctx) })
+	sender.Go(func() { n.repeatRetirements(ctx, newEpochs) })
 	sender.Go(func() { logExcess(ctx, server, n.logger) })
 	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) { return n.listNodes(ctx) })
 	return server.Serve(ctx, n.listener)
@@ -113,11 +125,6 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 		OnManagersChanged: func(addresses []string) {
 			known.Managers = addresses
 			savePeers()
-		},
-		OnEpoch: func(epoch uint64) {
-			if err := n.directory.raiseEpoch(epoch); err != nil {
-				n.logger.Warn("cannot store the catalog's epoch", "error", err)
-			}
 		},
 		OnRevocations: func(names []string) {
 			revocations.Add(names...)

@@ -24,11 +24,11 @@ func (d Directory) loadEpoch() (uint64, error) {
 	return record.Epoch, err
 }
 
-func (d Directory) raiseEpoch(epoch uint64) error {
+func (d Directory) raiseEpoch(epoch uint64) (isNew bool, _ error) {
 	if stored, err := d.loadEpoch(); err != nil || stored >= epoch {
-		return err
+		return false, err
 	}
-	return jsonfile.Write(d.resolvePath(epochFile), epochRecord{Version: formatVersion, Epoch: epoch})
+	return true, jsonfile.Write(d.resolvePath(epochFile), epochRecord{Version: formatVersion, Epoch: epoch})
 }
 
 // managerListService implements pbconnect.ManagerListServiceHandler for a depot.

@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
@@ -14,14 +17,15 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
-const retirementPollInterval = 500 * time.Millisecond
+const retirementPollInterval, retirementRetryInterval = 500 * time.Millisecond, 5 * time.Second
 
 // Retirement moves a depot's replicas to other depots, with the depot's own credentials.
 // The depot should be running, so that it can serve as a source. The caller must call Close.
 type Retirement struct {
-	managers *managerclient.Client
-	service  pbconnect.RetirementServiceClient
-	timeout  time.Duration
+	directory Directory
+	managers  *managerclient.Client
+	service   pbconnect.RetirementServiceClient
+	timeout   time.Duration
 }
 
 // OpenRetirement prepares the retirement of the depot in d. timeout limits every wait without progress.
@@ -37,7 +41,7 @@ func (d Directory) OpenRetirement(timeout time.Duration) (*Retirement, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Retirement{managers: connection.Managers, service: managerclient.NewService(connection.Managers, pbconnect.NewRetirementServiceClient), timeout: timeout}, nil
+	return &Retirement{directory: d, managers: connection.Managers, service: managerclient.NewService(connection.Managers, pbconnect.NewRetirementServiceClient), timeout: timeout}, nil
 }
 
 // Close closes the connections to the managers.
@@ -46,7 +50,42 @@ func (r *Retirement) Close() { r.managers.Close() }
 // SetRetiring starts or cancels the retirement, which continues without this process.
 func (r *Retirement) SetRetiring(ctx context.Context, isRetiring bool) error {
 	_, err := r.service.SetRetiring(ctx, &pb.SetRetiringRequest{RequestId: managerclient.NewRequestID(), Retiring: isRetiring})
-	return err
+	switch path := r.directory.resolvePath(retirementFile); {
+	case err != nil:
+		return err
+	case isRetiring:
+		_ = os.WriteFile(path, nil, 0o600) // a depot must be able to retire from a disk that fails
+		return nil
+	default:
+		return os.RemoveAll(path)
+	}
+}
+
+// repeatRetirements requests the depot's retirement again after each value from newEpochs, because
+// a restore or recovery may have lost it. It returns when ctx ends.
+func (n *runningNode) repeatRetirements(ctx context.Context, newEpochs <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-newEpochs:
+		}
+		for err := n.repeatRetirement(ctx); err != nil && wait.Sleep(ctx, retirementRetryInterval) == nil; err = n.repeatRetirement(ctx) {
+			n.logger.Warn("cannot repeat the retirement", "error", err)
+		}
+	}
+}
+
+func (n *runningNode) repeatRetirement(ctx context.Context) error {
+	if _, err := os.Stat(n.directory.resolvePath(retirementFile)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	retirement, err := n.directory.OpenRetirement(client.DefaultTimeout)
+	if err != nil {
+		return err
+	}
+	defer retirement.Close()
+	return retirement.SetRetiring(ctx, true)
 }
 
 // WaitUntilEmpty returns once no replica is listed on the depot. onProgress receives what remains whenever that changes.

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -97,9 +100,13 @@ func (d Directory) Join(ctx context.Context, options JoinOptions) error {
 	if err := d.prepareDirectories(config); err != nil {
 		return err
 	}
+	key, err := d.ensureJoinKey()
+	if err != nil {
+		return err
+	}
 	membership, err := access.Enroll(ctx, access.Enrollment{
 		Token: options.Token, ExpectedRoles: []identity.Role{config.Role}, Name: options.Name,
-		Address: config.Address, SourceAddress: config.SourceAddress, Timeout: options.Timeout,
+		Address: config.Address, SourceAddress: config.SourceAddress, Timeout: options.Timeout, Key: key,
 	})
 	if err != nil {
 		return fmt.Errorf("join the cluster: %w", err)
@@ -112,7 +119,30 @@ func (d Directory) Join(ctx context.Context, options JoinOptions) error {
 	if err := errors.Join(err, d.writeSecret(credentialsFile, membership.Bundle)); err != nil {
 		return err
 	}
-	return d.SaveConfig(config) // last, because it marks the node as set up
+	if err := d.SaveConfig(config); err != nil { // it marks the node as set up
+		return err
+	}
+	return os.Remove(d.resolvePath(joinKeyFile))
+}
+
+// ensureJoinKey stores the node's key before the token is used, so that a join that fails afterwards can be repeated.
+func (d Directory) ensureJoinKey() (crypto.Signer, error) {
+	if encoded, err := os.ReadFile(d.resolvePath(joinKeyFile)); !errors.Is(err, os.ErrNotExist) {
+		stored, parseErr := x509.ParsePKCS8PrivateKey(encoded)
+		if key, isSigner := stored.(crypto.Signer); isSigner {
+			return key, nil
+		}
+		return nil, fmt.Errorf("read %s: %w", d.resolvePath(joinKeyFile), cmp.Or(err, parseErr, errors.ErrUnsupported))
+	}
+	key, err := identity.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return key, d.writeSecret(joinKeyFile, encoded)
 }
 
 // prepareDirectories finds local mistakes before a token is used up or a cluster is created.

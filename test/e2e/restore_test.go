@@ -53,6 +53,7 @@ func TestRestoreInAnOldNodeDirectory(t *testing.T) {
 	require.Contains(t, lateAdmin.Run("catalog", "backup", backupPath).RequireExitCode(1).Stderr, "new token")
 	harness.NewUser(t, report["client_config"]).LogInNewUser("deputy", "--admin").MustRun("user", "list")
 	lateAdmin.Run("user", "list").RequireExitCode(1)
+	c.MustRun("user", "revoke", "deputy", "--device", "lost-laptop")
 }
 
 func TestRepeatedRestoreReusesNoEpoch(t *testing.T) {

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"crypto"
 	"crypto/x509"
 	"fmt"
 	"net/netip"
@@ -40,9 +41,11 @@ type Enrollment struct {
 	Name, Address string
 	SourceAddress netip.Addr
 	Timeout       time.Duration
+	// Key, if set, makes the call repeatable: for an hour, the same key, name and token get the same identity.
+	Key crypto.Signer
 }
 
-// Enroll exchanges a token for a certificate. The private key is generated here and is never sent.
+// Enroll exchanges a token for a certificate. The private key is never sent.
 func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	token := enrollment.Token
 	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(token.authority), SourceAddress: enrollment.SourceAddress}
@@ -52,9 +55,10 @@ func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	managers := managerclient.New(dialer, decodeManagers(token.managers), "", enrollment.Timeout)
 	defer managers.Close()
 	service := managerclient.NewService(managers, pbconnect.NewEnrollmentServiceClient)
-	return obtainCertificate(token.authority, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+	requestID := fmt.Append(nil, enrollment.ExpectedRoles, enrollment.Name) // the manager adds the token and the key
+	return obtainCertificate(token.authority, enrollment.Key, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
 		return service.Enroll(ctx, &pb.EnrollRequest{
-			RequestId: managerclient.NewRequestID(), Secret: token.secret,
+			RequestId: requestID, Secret: token.secret,
 			ExpectedRoles: pbconv.ConvertStrings[string](enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
 		})
 	})
@@ -63,7 +67,7 @@ func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 // RenewCertificate returns a new key and certificate for the connection's identity.
 // address is the host:port of a node, and empty for a user.
 func (c *Connection) RenewCertificate(ctx context.Context, address string) (Membership, error) {
-	return obtainCertificate(c.Dialer.Credentials.Authority, address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+	return obtainCertificate(c.Dialer.Credentials.Authority, nil, address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
 		return c.Service.RenewCertificate(ctx, request)
 	})
 }
@@ -73,10 +77,12 @@ func IsRenewalDue(credentials *identity.Credentials) bool {
 	return credentials.Certificate().Leaf.NotAfter.Sub(clock.Wall()) < identity.CertificateValidity/3*2
 }
 
-func obtainCertificate(authority *x509.Certificate, address string, sendRequest func(*pb.CertificateRequest) (*pb.IssuedCertificate, error)) (Membership, error) {
-	key, err := identity.GenerateKey()
-	if err != nil {
-		return Membership{}, err
+// obtainCertificate generates a key if key is nil.
+func obtainCertificate(authority *x509.Certificate, key crypto.Signer, address string, sendRequest func(*pb.CertificateRequest) (*pb.IssuedCertificate, error)) (_ Membership, err error) {
+	if key == nil {
+		if key, err = identity.GenerateKey(); err != nil {
+			return Membership{}, err
+		}
 	}
 	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
