@@ -39,7 +39,7 @@ func (c Config) handleFault(err error) {
 		kind = failstop.Damaged
 	case errors.Is(err, failstop.ErrUnreadable):
 		kind = failstop.Unreadable
-	case !failstop.IsDiskError(err):
+	case !errors.Is(err, failstop.ErrUnwritable) && !failstop.IsDiskError(err):
 		return
 	}
 	slog.Error("the data directory is "+string(kind)+"; this manager only renews leases until it has recovered", "directory", c.DataDirectory, "error", err.Error())

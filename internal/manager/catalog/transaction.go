@@ -65,6 +65,7 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 
 // commitTransaction stores the writes of t and its revision atomically. It
 // does not sync: the replicated log is durable, and is replayed after a crash.
+// Only a change of the depots is synced, because a manager that only renews does not replay.
 func (s *Store) commitTransaction(t *transaction) error {
 	t.flushDepotUsage()
 	t.flushFrees()
@@ -75,7 +76,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	if err := cmp.Or(chargeErr, rowstore.WrapError(t.writeErr)); err != nil {
 		return err
 	}
-	if err := t.batch.Commit(pebble.NoSync); err != nil {
+	if err := t.batch.Commit(&pebble.WriteOptions{Sync: t.ownsDepots}); err != nil {
 		return rowstore.WrapError(err)
 	}
 	hasTicked := t.time != s.state.time

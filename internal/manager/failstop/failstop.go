@@ -19,18 +19,24 @@ import (
 	"github.com/suvela/depotfs/internal/base/platform"
 )
 
-var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
+var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.ESTALE, syscall.ENOTCONN, syscall.ENODEV}
 
-// ErrUnreadable marks the disk error of a read.
-var ErrUnreadable = errors.New("unreadable data")
+// ErrUnreadable and ErrUnwritable mark the failed system call of a read, and that of a write or sync.
+var (
+	ErrUnreadable = errors.New("unreadable data")
+	ErrUnwritable = errors.New("write failed")
+)
+
+// harmlessReadErrors say nothing about the disk.
+var harmlessReadErrors = []syscall.Errno{syscall.ENOENT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
 
 // IsDiskError reports whether err comes from a disk that is full, over quota, read-only or broken.
 func IsDiskError(err error) bool {
 	return slices.ContainsFunc(diskErrors, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
 }
 
-// WrapFileSystem returns inner, except that it calls exit with the error of a read, write or sync that failed because
-// of the disk, or of a write that finds its file or directory missing. exit must not return, and may be called from several goroutines.
+// WrapFileSystem returns inner, except that it calls exit with the error of any failed write or sync, or of
+// a read that failed because of the disk. exit must not return, and may be called from several goroutines.
 func WrapFileSystem(inner vfs.FS, exit func(error)) vfs.FS { return &fileSystem{FS: inner, exit: exit} }
 
 type fileSystem struct {
@@ -39,14 +45,14 @@ type fileSystem struct {
 }
 
 func (s *fileSystem) checkError(err error) error {
-	if IsDiskError(err) {
-		s.exit(err)
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		s.exit(fmt.Errorf("%w: %w", ErrUnwritable, err))
 	}
 	return err
 }
 
 func (s *fileSystem) checkReadError(err error) error {
-	if IsDiskError(err) {
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !slices.Contains(harmlessReadErrors, errno) {
 		s.exit(fmt.Errorf("%w: %w", ErrUnreadable, err))
 	}
 	return err
@@ -63,8 +69,8 @@ func (s *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 func (s *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		s.exit(fmt.Errorf("%w: %w", ErrDamaged, err))
-	}
-	if err != nil {
+		return nil, err
+	} else if err != nil {
 		return nil, s.checkError(err)
 	}
 	return &file{File: inner, owner: s}, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyDiskErrorsCauseAnExit(t *testing.T) {
+func TestOnlySystemErrorsCauseAnExit(t *testing.T) {
 	var injectedErr, exitErr error
 	failing := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return injectedErr }))
 	wrapped := WrapFileSystem(failing, func(err error) { exitErr = err })
@@ -28,7 +28,7 @@ func TestOnlyDiskErrorsCauseAnExit(t *testing.T) {
 		"sync range":     func() error { return getError(log.SyncTo(1)) },
 		"sync directory": directory.Sync,
 	} {
-		for cause, expected := range map[error]error{syscall.ENOSPC: syscall.ENOSPC, syscall.EIO: syscall.EIO, syscall.EMFILE: nil} {
+		for cause, expected := range map[error]error{syscall.ENOSPC: syscall.ENOSPC, syscall.EIO: syscall.EIO, syscall.EMFILE: syscall.EMFILE, syscall.ESTALE: syscall.ESTALE, errorfs.ErrInjected: nil} {
 			injectedErr, exitErr = cause, nil
 			require.ErrorIs(t, operation(), cause, name)
 			require.ErrorIs(t, exitErr, expected, name)
