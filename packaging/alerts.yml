@@ -74,7 +74,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: Manager {{ $labels.instance }} only renews leases, because its disk is full or its catalog is damaged.
+          summary: Manager {{ $labels.instance }} only renews leases, because its disk is full or failing, or its catalog is damaged.
 
       - alert: DepotfsCatalogFull
         expr: max(depotfs_manager_refusing_growth) == 1

@@ -17,7 +17,7 @@ func (m *manager) describeHealth() *pb.ManagerHealth {
 		Version:           version.Get(),
 		WallTimeUnixNanos: clock.Wall().UnixNano(),
 		DescriptorLimit:   uint64(platform.GetDescriptorLimit()),
-		StorageFault:      m.fault.String(),
+		StorageFault:      m.describeFault(),
 		DiskFreeBytes:     usage.FreeBytes,
 		DiskSizeBytes:     usage.SizeBytes,
 		DiskReserveBytes:  usage.GetReserve(),
@@ -37,8 +37,8 @@ func (m *manager) registerHealthMetrics() {
 		promauto.With(m.registry).NewGaugeFunc(options, func() float64 { return map[bool]float64{true: 1}[isTrue()] })
 	}
 	addIndicator("info", "Always 1.", prometheus.Labels{"version": version.Get()}, func() bool { return true })
-	addIndicator("storage_fault", "1 while this manager only renews leases, because its data directory is unwritable, unreadable or damaged.", nil,
-		func() bool { return m.fault.Kind != "" })
+	addIndicator("storage_fault", "1 while this manager only renews leases, because its data directory is unwritable, unreadable, stalled or damaged.", nil,
+		func() bool { return m.describeFault() != "" })
 	addIndicator("refusing_growth", "1 while changes that enlarge the catalog are refused for lack of disk space.", nil,
 		func() bool { return m.node.CheckDiskSpace() != nil })
 	addIndicator("blocked", "1 while a site's running depots and this manager cannot connect in both directions.", nil, func() bool {

@@ -51,7 +51,8 @@ type Config struct {
 	MembershipPath string
 
 	fault  failstop.Fault
-	logger *slog.Logger // of the consensus node; nil selects slog.Default()
+	files  *failstop.Monitor // nil for a stopped manager
+	logger *slog.Logger      // of the consensus node; nil selects slog.Default()
 }
 
 // manager is the set of running components.
@@ -199,6 +200,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		},
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		func(ctx context.Context) { m.runDigestComparison(ctx, config) },
+		func(ctx context.Context) { m.runFileCheck(ctx, config) },
 		m.runRowVerification,
 		m.recoverer.Run,
 		metrics.Run,

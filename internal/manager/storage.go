@@ -1,12 +1,14 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,11 +37,15 @@ type storage struct {
 	leases  *lease.Table
 	disk    *diskspace.Monitor
 	fault   failstop.Fault
+	files   *failstop.Monitor
+
+	deletionErr atomic.Pointer[error]
 }
 
 // openStorage loads the data directory. The caller must run the node and then close the store.
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
 	leases := lease.NewTable()
+	config.files = &failstop.Monitor{FS: vfs.Default}
 	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
 	store, err := catalog.OpenStore(storeConfig)
 	if err != nil && config.fault.Kind != "" {
@@ -56,8 +62,8 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	if err != nil {
 		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
-	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, fault: config.fault}
-	stored.catalog.GuardDiskSpace(node.CheckDiskSpace)
+	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, fault: config.fault, files: config.files}
+	stored.catalog.GuardDiskSpace(func() error { return cmp.Or(stored.checkNoDeletion(), node.CheckDiskSpace()) })
 	return stored, nil
 }
 
@@ -66,7 +72,7 @@ func (c Config) newFileSystem() vfs.FS {
 	if c.fault.Kind != "" {
 		return failstop.WithoutLocks(vfs.Default)
 	}
-	return failstop.WrapFileSystem(vfs.Default, func(err error) {
+	return failstop.WrapFileSystem(cmp.Or(c.files, &failstop.Monitor{FS: vfs.Default}), func(err error) {
 		c.handleFault(err)
 		slog.Error("the data directory cannot be read or written; free space or repair the disk", "directory", c.DataDirectory, "error", err.Error())
 		os.Exit(1)

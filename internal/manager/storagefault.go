@@ -58,7 +58,7 @@ func (m *manager) recoverStorage(ctx context.Context, config Config) {
 		}
 		// A start reads every row, so a bad sector fails again. Without a replacement, an unreadable copy is tried again.
 		needsReplacement := config.fault.Kind == failstop.Damaged || config.fault.Kind == failstop.Unreadable && config.fault.Count > 1
-		if needsReplacement && slices.ContainsFunc(m.surveyManagers(ctx), m.hasReplacementCatalog) {
+		if needsReplacement && m.hasReplacementCatalog(ctx) {
 			if err := moveDataAside(config.DataDirectory); err != nil {
 				slog.Error("cannot move the damaged catalog aside", "directory", config.DataDirectory, "error", err)
 				continue
@@ -71,10 +71,12 @@ func (m *manager) recoverStorage(ctx context.Context, config Config) {
 	}
 }
 
-// hasReplacementCatalog reports whether the manager that sent reply is intact, and has every entry that this one knows to be committed.
-func (m *manager) hasReplacementCatalog(reply survey.Reply) bool {
+// hasReplacementCatalog reports whether another manager is intact, and has every entry that this one knows to be committed.
+func (m *manager) hasReplacementCatalog(ctx context.Context) bool {
 	committedIndex := max(m.store.AppliedIndex(), m.node.Status().CommitIndex, 1)
-	return reply.Status.GetHealth().GetStorageFault() == "" && reply.Status.GetLast().GetIndex() >= committedIndex
+	return slices.ContainsFunc(m.surveyManagers(ctx), func(reply survey.Reply) bool {
+		return reply.Status.GetHealth().GetStorageFault() == "" && reply.Status.GetLast().GetIndex() >= committedIndex
+	})
 }
 
 // moveDataAside moves the catalog first, because a log without its catalog is discarded at the next start.

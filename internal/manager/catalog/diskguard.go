@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -20,9 +21,14 @@ type diskGuard struct {
 }
 
 // GuardDiskSpace makes Propose refuse the commands that enlarge the catalog while
-// checkSpace returns an error. Call it before the first Propose.
+// checkSpace returns an error, and all users' changes while that is damage. Call it before the first Propose.
 func (c *Catalog) GuardDiskSpace(checkSpace func() error) {
 	c.diskGuard = &diskGuard{checkSpace: checkSpace, limiter: rate.NewLimiter(lowDiskCommandRate, lowDiskCommandRate)}
+}
+
+func (g *diskGuard) isSpaceLow() bool {
+	err := g.checkSpace()
+	return err != nil && !failstop.IsDamage(err)
 }
 
 func enlargesCatalog(command *pb.Command) bool {
@@ -41,6 +47,9 @@ func (c *Catalog) checkDiskSpace(ctx context.Context, command *pb.Command) error
 	spaceErr := c.diskGuard.checkSpace()
 	if spaceErr == nil {
 		return nil
+	}
+	if failstop.IsDamage(spaceErr) && command.GetRevalidate() == nil {
+		return wrapUnavailable(spaceErr)
 	}
 	if !enlargesCatalog(command) {
 		if command.GetCaller().GetAdmin() {

@@ -61,7 +61,7 @@ const minLargeTrashEntries = 100_000
 // CountExcessTrashBytes returns an argument for PurgeTrash. It is zero unless writes are being refused for the
 // managers' disks while the trash has a fifth of the catalog's entries, and otherwise a small part of the trash.
 func (c *Catalog) CountExcessTrashBytes(view *View) (int64, error) {
-	if c.diskGuard == nil || c.diskGuard.checkSpace() == nil {
+	if c.diskGuard == nil || !c.diskGuard.isSpaceLow() {
 		return 0, nil
 	}
 	trash, trashErr := view.GetTree(newRootEntry(trashDirectory))

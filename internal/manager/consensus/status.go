@@ -62,7 +62,7 @@ func (n *Node) Members() []Member { return n.members.load() }
 // believe so at once, so safety must not depend on the answer.
 func (n *Node) IsLeader() bool { return n.Status().Leader == n.config.Self.Name }
 
-// LiveSites returns the number of sites with a live manager, as seen by this
+// LiveSites returns the number of sites with a live manager that has not failed, as seen by this
 // node or by the leader, whichever sees more.
 func (n *Node) LiveSites() int { return n.Status().liveSiteCount }
 
@@ -139,7 +139,7 @@ func (l *eventLoop) publishStatus() {
 
 		isLeaderBlocked: l.isLeaderBlocked(),
 	}
-	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live })
+	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live && !member.hasFailed })
 	if leader := l.peers[basic.Lead]; leader != nil {
 		status.Leader = leader.member.Name
 		status.liveSiteCount = max(status.liveSiteCount, int(leader.status.GetLiveSiteCount()))

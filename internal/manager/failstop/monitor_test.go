@@ -1,0 +1,52 @@
+package failstop
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMonitorReportsOnlyFilesThatAnotherProgramDeletes(t *testing.T) {
+	for _, pattern := range []string{"*.log", "*.sst", "MANIFEST-*", "marker.manifest.*"} {
+		monitor, directory := &Monitor{FS: vfs.Default}, t.TempDir()
+		db, err := OpenDatabase(directory, &pebble.Options{FS: monitor})
+		require.NoError(t, err)
+		for range 4 {
+			require.NoError(t, db.Set([]byte("key"), nil, pebble.NoSync))
+			require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+			require.NoError(t, monitor.CheckFiles())
+		}
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		require.ErrorIs(t, monitor.CheckFiles(), ErrDamaged, pattern)
+		require.NoError(t, db.Close())
+	}
+}
+
+func TestMonitorReportsASyncOnlyWhileItIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &Monitor{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(2 * stallTimeout)
+			}
+			return nil
+		}))}
+		log, err := monitor.Create("log", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		go func() { _ = log.SyncData() }()
+		for _, isStalled := range []bool{false, true, false} {
+			time.Sleep(stallTimeout * 3 / 4)
+			require.Equal(t, isStalled, monitor.CheckWrites() != nil)
+		}
+	})
+}
