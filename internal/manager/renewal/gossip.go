@@ -43,6 +43,8 @@ type Gossip struct {
 	polling map[string]bool            // by peer name
 	// peerRevision is the highest catalog revision that a peer has reported.
 	peerRevision catalog.Revision
+
+	unrenewedByPeer sync.Map // peer name to its last unrenewed_depot_ids
 }
 
 // NewGossip returns a Gossip. The caller must call Run.
@@ -112,6 +114,7 @@ func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb
 			break
 		}
 		cursor, more = response.GetCursor(), response.GetMore()
+		g.unrenewedByPeer.Store(peer.Name, response.GetUnrenewedDepotIds())
 		g.recordRevision(catalog.Revision(response.GetRevision()))
 	}
 	return cursor

@@ -34,6 +34,7 @@ func NewLeaseService(leases *lease.Table) *LeaseService {
 // PollLeases returns one page of the observations after the request's cursor.
 func (s *LeaseService) PollLeases(_ context.Context, request *pb.PollLeasesRequest) (*pb.PollLeasesResponse, error) {
 	response := &pb.PollLeasesResponse{Cursor: &pb.LeaseCursor{Incarnation: s.incarnation}, Revision: uint64(s.leases.GetRevision())}
+	response.UnrenewedDepotIds = s.leases.ListUnrenewedDepots()
 	if request.GetCursor().GetIncarnation() == s.incarnation {
 		response.Cursor.Sequence = request.GetCursor().GetSequence()
 	}

@@ -18,6 +18,8 @@ type stallDetector struct {
 	lastRevision catalog.Revision
 	advancedAt   time.Time // when lastRevision was first recorded
 	isStalled    bool
+
+	lastLocalRevision catalog.Revision // see renewForPeersIfFrozen
 }
 
 // recordRevision takes the highest revision that this manager knows of, and reports whether isStalled has changed.
@@ -41,8 +43,9 @@ func (r *Renewer) renewAllIfStalled(ctx context.Context, workers *sync.WaitGroup
 	if detector.recordRevision(r.config.Resolver.Gossip.getLatestRevision()) {
 		r.config.Logger.Info("renewal of unlisted allocations changed", "is_catalog_stalled", detector.isStalled, "revision", detector.lastRevision)
 	}
-	if !detector.isStalled {
+	if r.publishUnrenewedDepots(); !detector.isStalled {
 		r.stallDuration.Store(0)
+		r.renewForPeersIfFrozen(ctx, workers, detector)
 		return
 	}
 	view := r.config.Catalog.OpenLocalView()

@@ -118,13 +118,14 @@ func (x *PollLeasesRequest) GetCursor() *LeaseCursor {
 }
 
 type PollLeasesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Observations  []*LeaseObservation    `protobuf:"bytes,1,rep,name=observations,proto3" json:"observations,omitempty"`
-	Cursor        *LeaseCursor           `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	Revision      uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"` // of the sender's copy of the catalog
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Observations      []*LeaseObservation    `protobuf:"bytes,1,rep,name=observations,proto3" json:"observations,omitempty"`
+	Cursor            *LeaseCursor           `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	More              bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Revision          uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`                                             // of the sender's copy of the catalog
+	UnrenewedDepotIds [][]byte               `protobuf:"bytes,5,rep,name=unrenewed_depot_ids,json=unrenewedDepotIds,proto3" json:"unrenewed_depot_ids,omitempty"` // the depots whose sweeps the sender is repeating in vain
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PollLeasesResponse) Reset() {
@@ -183,6 +184,13 @@ func (x *PollLeasesResponse) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *PollLeasesResponse) GetUnrenewedDepotIds() [][]byte {
+	if x != nil {
+		return x.UnrenewedDepotIds
+	}
+	return nil
 }
 
 // LeaseObservation bounds the leases of the replicas on one depot that were
@@ -281,12 +289,13 @@ const file_depotfs_v1_renewal_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"D\n" +
 	"\x11PollLeasesRequest\x12/\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\xb7\x01\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\xe7\x01\n" +
 	"\x12PollLeasesResponse\x12@\n" +
 	"\fobservations\x18\x01 \x03(\v2\x1c.depotfs.v1.LeaseObservationR\fobservations\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xf8\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12.\n" +
+	"\x13unrenewed_depot_ids\x18\x05 \x03(\fR\x11unrenewedDepotIds\"\xf8\x01\n" +
 	"\x10LeaseObservation\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\fR\adepotId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +

@@ -73,6 +73,7 @@ type Table struct {
 	epochStart uint64
 	revision   exnode.Version // of the local catalog
 	onLease    func(exnode.DepotID, time.Time)
+	unrenewed  [][]byte
 }
 
 // NewTable returns a table for an empty catalog.
