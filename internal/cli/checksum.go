@@ -18,7 +18,7 @@ const incompleteListName = "!INCOMPLETE"
 
 // checksumReport is the JSON form of one line.
 type checksumReport struct {
-	Path      string `json:"path"`
+	pathReport
 	Size      int64  `json:"size"`
 	Algorithm string `json:"algorithm"`
 	Checksum  string `json:"checksum"`
@@ -48,7 +48,7 @@ If the command fails, the list ends in a line for "!INCOMPLETE", which fails its
 		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			digitCount := 0 // of the digests that have been printed
 			result, err := c.Checksum(a.withWaitNotices(ctx), arguments[0], options, func(file exnode.File) error {
-				report := checksumReport{Path: file.Path, Size: file.Size, Algorithm: algorithm, Checksum: file.Checksums.SHA256}
+				report := checksumReport{pathReport: newPathReport(file.Path), Size: file.Size, Algorithm: algorithm, Checksum: file.Checksums.SHA256}
 				if options.OnlyMD5 {
 					report.Checksum = file.Checksums.MD5
 				}
@@ -57,7 +57,7 @@ If the command fails, the list ends in a line for "!INCOMPLETE", which fails its
 			})
 			if err != nil && digitCount > 0 && !a.json {
 				// A pipeline has the status of "sha256sum --check", which would accept the lines so far.
-				_ = a.printChecksum("/", checksumReport{Path: "/" + incompleteListName, Checksum: strings.Repeat("0", digitCount)})
+				_ = a.printChecksum("/", checksumReport{pathReport: newPathReport("/" + incompleteListName), Checksum: strings.Repeat("0", digitCount)})
 			}
 			if result.UnstoredFiles > 0 {
 				a.printProgress("The checksums of %s were not stored, because that needs permission to write them", terminal.FormatCount(result.UnstoredFiles, "file"))

@@ -79,7 +79,10 @@ matches nothing is an error.`,
 
 func (a *app) printDryRunDownload(remotePath string, size int64) {
 	// A failure of standard output shows when the result is printed.
-	_ = a.printResult(jsonObject{"path": remotePath, "size": size}, "would download %s", remotePath)
+	_ = a.printResult(struct {
+		pathReport
+		Size int64 `json:"size"`
+	}{newPathReport(remotePath), size}, "would download %s", remotePath)
 }
 
 func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, options client.GetOptions) error {

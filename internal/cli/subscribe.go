@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"syscall"
 	"time"
@@ -43,7 +44,9 @@ not read and what was removed before it arrived.`,
 		},
 		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			if program != "" {
-				options.Process = func(ctx context.Context, localPath string) error { return a.runProgram(ctx, program, localPath) }
+				options.Process = func(ctx context.Context, localPath string) error {
+					return a.runProgramAlone(ctx, program, arguments[1], localPath)
+				}
 			}
 			return c.Subscribe(ctx, arguments[0], arguments[1], options)
 		}),
@@ -58,7 +61,10 @@ not read and what was removed before it arrived.`,
 }
 
 func (a *app) printDelivery(localPath string) error {
-	return a.printResult(jsonObject{"event": "delivered", "path": localPath}, "Delivered %s", localPath)
+	return a.printResult(struct {
+		Event string `json:"event"`
+		pathReport
+	}{"delivered", newPathReport(localPath)}, "Delivered %s", localPath)
 }
 
 // printSubscriptionNotice ignores --quiet, because a subscription has no exit code by which to report an omission.
@@ -67,12 +73,13 @@ func (a *app) printSubscriptionNotice(message string) {
 }
 
 // runProgram fails only if program could not start or was interrupted. One that fails on some output must not hold up the later ones.
-func (a *app) runProgram(ctx context.Context, program, localPath string) error {
+func (a *app) runProgram(ctx context.Context, program, localPath string, lockFile *os.File) error {
 	// A signal to the whole process group can end the program before it cancels ctx.
 	const signalDelay = 200 * time.Millisecond
 	command := exec.CommandContext(ctx, program, localPath)
 	command.Stdout, command.Stderr = a.stderr, a.stderr // standard output has only the deliveries
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, transferCleanupTimeout
+	command.ExtraFiles, command.SysProcAttr = append(make([]*os.File, programLockIndex), lockFile), &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel, command.WaitDelay = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }, transferCleanupTimeout
 	err := command.Run()
 	if errors.As(err, new(*exec.ExitError)) && wait.Sleep(ctx, signalDelay) == nil {
 		a.printSubscriptionNotice(fmt.Sprintf("%s failed on %s: %v", program, localPath, err))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,6 +104,7 @@ func TestSubscribe(t *testing.T) {
 			"replaced":      testProgramGetsOutputsOfAReplacedRun,
 			"follower":      testFollowerRepeatsRename,
 			"below a watch": testFollowerBelowAWatchWaitsForIt,
+			"orphan":        testInterruptedProgramEndsBeforeItsRepetition,
 			"watched run":   testSubscriptionToWatchedRun,
 			"refusals":      testSubscriptionRefusals,
 			"guide":         testSubscriptionRecipe,
@@ -235,6 +237,7 @@ func testProgramRunsAtLeastOnce(t *testing.T, user harness.User) {
 	s.waitForNotice("later: exit status 3")
 	require.Equal(t, 2, strings.Count(s.readLog("stderr"), "1 "+s.localDirectory+"/"+name+"\n"))
 	require.Len(t, s.listDelivered(), 2)
+	require.Contains(t, s.readLog("stdout"), base64.StdEncoding.EncodeToString([]byte(s.localDirectory+"/"+name)))
 }
 
 func testProgramGetsOutputsOfAReplacedRun(t *testing.T, user harness.User) {

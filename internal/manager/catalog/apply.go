@@ -181,6 +181,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 
 // beginCommand selects the rules of a command's format.
 func (t *transaction) beginCommand(command *pb.Command) error {
+	t.proposeTime = command.GetProposeTimeUnixNanos()
 	t.space, t.isFormat1Command = command.GetSpace(), command.GetFormat() == 0
 	switch {
 	case command.GetFormat() > FormatVersion:

@@ -20,6 +20,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/fairqueue"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -81,7 +82,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
-	command.Format = FormatVersion
+	command.Format, command.ProposeTimeUnixNanos = FormatVersion, clock.Wall().UnixNano()
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)

@@ -1,6 +1,13 @@
 package catalog
 
-import "sort"
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+)
 
 // ChangeKind says what a Change records.
 type ChangeKind uint8
@@ -28,11 +35,12 @@ const (
 type Change struct {
 	Kind ChangeKind
 	// HasNewData describes an EntryWritten that brought a file, a symlink or a tree to Path.
-	HasNewData bool
-	Revision   Revision
-	Path       string
-	Extent     ExtentID
-	Removal    *Removal // set for an EntryRemoved
+	HasNewData  bool
+	Revision    Revision
+	Path        string
+	Extent      ExtentID
+	Removal     *Removal // set for an EntryRemoved
+	proposeTime int64    // as in [pb.Command]
 }
 
 // Removal describes an entry as it was when it left its path.
@@ -59,9 +67,10 @@ const maxRetainedChanges = 1 << 18
 // changeLog holds the latest changes in memory. Views share its array, of
 // which each sees a part that is never written again.
 type changeLog struct {
-	changes   []Change
-	horizon   Revision // every change after this revision is retained
-	pathBytes int      // of changes; at most a quarter of maxCommandBytes
+	changes     []Change
+	horizon     Revision // every change after this revision is retained
+	horizonTime int64    // no other change has a later proposeTime
+	pathBytes   int      // of changes; at most a quarter of maxCommandBytes
 }
 
 func (l *changeLog) append(changes []Change) {
@@ -70,6 +79,7 @@ func (l *changeLog) append(changes []Change) {
 		l.pathBytes += len(change.Path)
 	}
 	for len(l.changes) > maxRetainedChanges || l.pathBytes > maxCommandBytes/4 {
+		l.horizonTime = l.changes[0].proposeTime
 		l.horizon, l.pathBytes, l.changes = l.changes[0].Revision, l.pathBytes-len(l.changes[0].Path), l.changes[1:]
 	}
 }
@@ -77,7 +87,7 @@ func (l *changeLog) append(changes []Change) {
 // ListChanges returns the changes after a revision, up to that of the view, or
 // false if some are no longer known. The caller must not modify the slice.
 func (v *View) ListChanges(after Revision) ([]Change, bool) {
-	if after < v.changeLog.horizon || after > v.revision {
+	if after < v.changeLog.horizon || after > v.revision || uint64(after) < consensus.GetEpochStart(uint64(v.revision)) {
 		return nil, false
 	}
 	changes := v.changeLog.changes
@@ -86,6 +96,17 @@ func (v *View) ListChanges(after Revision) ([]Change, bool) {
 
 func (t *transaction) recordChange(change Change) {
 	t.budget.chargeWork(0, changeBytes+len(change.Path))
-	change.Revision = t.revision
+	change.Revision, change.proposeTime = t.revision, t.proposeTime
 	t.changes = append(t.changes, change)
+}
+
+// FindPastRevision returns a revision that has the changes that are older than age. Unless isExact, it may have later ones too.
+func (v *View) FindPastRevision(age time.Duration) (_ Revision, isExact bool) {
+	log, pastTime := v.changeLog, clock.Wall().Add(-age).UnixNano()
+	index := slices.IndexFunc(log.changes, func(change Change) bool { return change.proposeTime > pastTime })
+	isExact = log.horizonTime <= pastTime || len(log.changes) > 0 && index != 0
+	if index < 0 {
+		return v.revision, isExact
+	}
+	return log.changes[index].Revision - 1, isExact
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -141,7 +142,7 @@ func (s *Store) reloadState() error {
 		return cmp.Or(residentErr, loadErr)
 	}
 	s.verification = &verification{residentErr: residentErr, done: make(chan struct{})}
-	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
+	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision, horizonTime: clock.Wall().UnixNano()}
 	if err := s.loadReadLeases(&loader); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type transaction struct {
 	writeErr error            // the first failed write, which commit returns
 	budget   workBudget
 
+	proposeTime       int64   // as in [pb.Command]
 	ownsDepots        bool    // the depot table is already a private copy
 	access            *Access // of the caller
 	isFormat1Command  bool    // see format1.go

@@ -30,13 +30,22 @@ func (r *reader) checkVersionCondition(path string, changed, expected exnode.Ver
 	if changed > expected {
 		return reject(connect.CodeAborted, "%q changed at version %d, after version %d", path, changed, expected)
 	}
-	if uint64(expected) >= consensus.GetEpochStart(uint64(r.revision)) {
-		return nil
-	}
-	keys := rowstore.WithPrefix(newKey(tableDiscarded)).StartAfter(newKey(tableDiscarded).withUint64(uint64(expected)))
-	lastKept, found, err := rowstore.GetFirst(&r.rows, keys, decodeInt64Value)
-	if found && expected > exnode.Version(lastKept) {
+	lastKept, err := r.FindLastKeptRevision(expected)
+	if lastKept < expected {
 		return reject(connect.CodeAborted, "version %d of %q was discarded when the catalog went back to version %d", expected, path, lastKept)
 	}
 	return err
+}
+
+// FindLastKeptRevision returns revision, unless a restore or recovery has discarded it. It then returns the one that the catalog went back to.
+func (r *reader) FindLastKeptRevision(revision Revision) (Revision, error) {
+	if uint64(revision) >= consensus.GetEpochStart(uint64(r.revision)) {
+		return revision, nil
+	}
+	keys := rowstore.WithPrefix(newKey(tableDiscarded)).StartAfter(newKey(tableDiscarded).withUint64(uint64(revision)))
+	lastKept, found, err := rowstore.GetFirst(&r.rows, keys, decodeInt64Value)
+	if found {
+		revision = min(revision, Revision(lastKept))
+	}
+	return revision, err
 }

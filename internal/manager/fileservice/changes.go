@@ -39,6 +39,10 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 	page := s.newPage(ctx, view)
 	defer page.view.Close()
 	response := &pb.PollChangesResponse{Revision: uint64(view.Revision())}
+	if age := time.Duration(request.GetAgeNanos()); age > 0 {
+		revision, isExact := view.FindPastRevision(age)
+		response.PastRevision, response.IsPastRevisionExact = uint64(revision), isExact
+	}
 	feed := newChangeFeed(page, root, response)
 	feed.outermostWatchRoot = string(request.GetOutermostWatchRoot())
 	if err = feed.countUploads(); err == nil {

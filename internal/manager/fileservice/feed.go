@@ -86,6 +86,12 @@ func (f *changeFeed) addChangesAfter(after catalog.Revision) error {
 	changes, isKnown := f.view.ListChanges(after)
 	if after == 0 || !isKnown {
 		f.response.ChangedTrees, f.response.RecheckRequired = [][]byte{[]byte(f.root)}, true
+		lastKept, err := f.view.FindLastKeptRevision(after)
+		if err != nil {
+			return err
+		} else if lastKept < after {
+			f.response.RestoredRevision = uint64(lastKept)
+		}
 		return f.addUnknownRemovals(after)
 	}
 	f.response.Removals = listRemovals(f.access, f.root, changes)

@@ -85,6 +85,12 @@ func GetKind(err error) error {
 	return nil
 }
 
+// HasNewKind reports whether no member of errs has the kind of err. A bounded list must keep such an error, since it may be the most severe.
+func HasNewKind(err error, errs []error) bool {
+	kind := GetKind(Classify(err))
+	return !slices.ContainsFunc(errs, func(other error) bool { return errors.Is(GetKind(Classify(other)), kind) })
+}
+
 // findRPCErrors returns the outermost Connect error of each branch of err's tree.
 func findRPCErrors(err error) (found []*connect.Error) {
 	switch wrapper := err.(type) { //nolint:errorlint // this walks the tree itself

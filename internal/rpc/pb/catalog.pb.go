@@ -24,11 +24,12 @@ const (
 // Command is one entry of the catalog's replicated log. It takes effect
 // atomically, and once per caller and request_id.
 type Command struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Caller    *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`  // unset if a manager acts on its own behalf
-	Format    uint32                 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"` // the catalog format whose rules apply; zero stands for 1
-	Space     *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`    // set if the command can take depot space; admission is skipped without it
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RequestId            []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Caller               *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`                                                              // unset if a manager acts on its own behalf
+	Format               uint32                 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`                                                             // the catalog format whose rules apply; zero stands for 1
+	Space                *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`                                                                // set if the command can take depot space; admission is skipped without it
+	ProposeTimeUnixNanos int64                  `protobuf:"varint,7,opt,name=propose_time_unix_nanos,json=proposeTimeUnixNanos,proto3" json:"propose_time_unix_nanos,omitempty"` // by the proposer's wall clock; no lease or timeout depends on it
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Configure
@@ -128,6 +129,13 @@ func (x *Command) GetSpace() *ClusterSpace {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *Command) GetProposeTimeUnixNanos() int64 {
+	if x != nil {
+		return x.ProposeTimeUnixNanos
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -3706,13 +3714,14 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xde\x14\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x95\x15\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
 	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12.\n" +
-	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x124\n" +
+	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x125\n" +
+	"\x17propose_time_unix_nanos\x18\a \x01(\x03R\x14proposeTimeUnixNanos\x124\n" +
 	"\tconfigure\x18\n" +
 	" \x01(\v2\x14.depotfs.v1.SettingsH\x00R\tconfigure\x12C\n" +
 	"\fadvance_time\x18\v \x01(\v2\x1e.depotfs.v1.AdvanceTimeCommandH\x00R\vadvanceTime\x12L\n" +

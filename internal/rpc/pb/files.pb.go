@@ -768,6 +768,7 @@ type PollChangesRequest struct {
 	WaitNanos     int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	// If set, a directory above path. A running watch whose root is between the two counts as an active upload.
 	OutermostWatchRoot []byte `protobuf:"bytes,10,opt,name=outermost_watch_root,json=outermostWatchRoot,proto3" json:"outermost_watch_root,omitempty"`
+	AgeNanos           int64  `protobuf:"varint,11,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"` // if positive, asks for past_revision
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -830,6 +831,13 @@ func (x *PollChangesRequest) GetOutermostWatchRoot() []byte {
 	return nil
 }
 
+func (x *PollChangesRequest) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
 // PollChangesResponse describes the changes after after_revision, and names only what a recursive listing would show.
 type PollChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -849,9 +857,12 @@ type PollChangesResponse struct {
 	Unfinished         []*UnfinishedMark `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`                                            // the uploads that the two counts above include
 	Removals           []*Removal        `protobuf:"bytes,9,rep,name=removals,proto3" json:"removals,omitempty"`                                                // in order of revision
 	// An entry may have become readable, or have disappeared, without being in this response.
-	RecheckRequired bool `protobuf:"varint,10,opt,name=recheck_required,json=recheckRequired,proto3" json:"recheck_required,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RecheckRequired     bool   `protobuf:"varint,10,opt,name=recheck_required,json=recheckRequired,proto3" json:"recheck_required,omitempty"`
+	PastRevision        uint64 `protobuf:"varint,11,opt,name=past_revision,json=pastRevision,proto3" json:"past_revision,omitempty"`                          // the revision of age_nanos ago
+	IsPastRevisionExact bool   `protobuf:"varint,12,opt,name=is_past_revision_exact,json=isPastRevisionExact,proto3" json:"is_past_revision_exact,omitempty"` // otherwise the change log is too short, and past_revision may be later
+	RestoredRevision    uint64 `protobuf:"varint,13,opt,name=restored_revision,json=restoredRevision,proto3" json:"restored_revision,omitempty"`              // if a restore or recovery has discarded after_revision, the one that the catalog went back to
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PollChangesResponse) Reset() {
@@ -952,6 +963,27 @@ func (x *PollChangesResponse) GetRecheckRequired() bool {
 		return x.RecheckRequired
 	}
 	return false
+}
+
+func (x *PollChangesResponse) GetPastRevision() uint64 {
+	if x != nil {
+		return x.PastRevision
+	}
+	return 0
+}
+
+func (x *PollChangesResponse) GetIsPastRevisionExact() bool {
+	if x != nil {
+		return x.IsPastRevisionExact
+	}
+	return false
+}
+
+func (x *PollChangesResponse) GetRestoredRevision() uint64 {
+	if x != nil {
+		return x.RestoredRevision
+	}
+	return 0
 }
 
 // Removal says that an entry was removed, expired or moved. The removal of an ancestor has the path of the request.
@@ -2701,14 +2733,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\xa0\x01\n" +
+	"nextCursor\"\xbd\x01\n" +
 	"\x12PollChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x120\n" +
 	"\x14outermost_watch_root\x18\n" +
-	" \x01(\fR\x12outermostWatchRoot\"\xbc\x03\n" +
+	" \x01(\fR\x12outermostWatchRoot\x12\x1b\n" +
+	"\tage_nanos\x18\v \x01(\x03R\bageNanos\"\xc3\x04\n" +
 	"\x13PollChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rchanged_trees\x18\x02 \x03(\fR\fchangedTrees\x12&\n" +
@@ -2722,7 +2755,10 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"unfinished\x12/\n" +
 	"\bremovals\x18\t \x03(\v2\x13.depotfs.v1.RemovalR\bremovals\x12)\n" +
 	"\x10recheck_required\x18\n" +
-	" \x01(\bR\x0frecheckRequired\"\xa1\x02\n" +
+	" \x01(\bR\x0frecheckRequired\x12#\n" +
+	"\rpast_revision\x18\v \x01(\x04R\fpastRevision\x123\n" +
+	"\x16is_past_revision_exact\x18\f \x01(\bR\x13isPastRevisionExact\x12+\n" +
+	"\x11restored_revision\x18\r \x01(\x04R\x10restoredRevision\"\xa1\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12 \n" +

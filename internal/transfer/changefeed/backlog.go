@@ -64,6 +64,9 @@ func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (
 		if e.isPending {
 			admitted = append(admitted, e)
 		} else if f.findScan(e.Path) == scan && !f.isHidden(e.Path) {
+			if scan != nil {
+				after = f.getScanStart(e, scan)
+			}
 			f.admitEntry(e, after)
 			admitted = append(admitted, e)
 		}

@@ -62,6 +62,8 @@ type Consumer interface {
 	ReportLoss(path string, isApproximate bool)
 	// ReportUnreadable is called once for an entry that has stayed unreadable for some seconds.
 	ReportUnreadable(error)
+	// ReportRestore says that a restore of the catalog has undone changes that the consumer was given.
+	ReportRestore()
 }
 
 // Move is a rename within the tree.
@@ -94,6 +96,7 @@ type Feed struct {
 	awaitsRoot      bool                    // nothing has been seen at resolvedRoot yet
 	moves           map[string]followedMove // of the present poll, by destination
 	revision        exnode.Version
+	history         History
 	backlog         map[string]*item
 	scans           map[string]*Scan
 	vacancies       map[string]exnode.Version // by path; see Vacancy
@@ -108,7 +111,7 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 	f := &Feed{
 		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]followedMove{}, vacancies: map[string]exnode.Version{},
 		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals, awaitsRoot: position.AwaitsRoot, retirementRetryTimes: map[string]time.Time{},
-		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, backlog: map[string]*item{}, scans: map[string]*Scan{},
+		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, history: position.History, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
 	for _, stored := range position.Backlog {
 		f.backlog[string(stored.Path)] = &item{Item: stored, dueAt: time.Now()}
@@ -132,16 +135,6 @@ type Status struct {
 	// ActiveUploads may still add to the tree, and InterruptedUploads have left it unfinished. Marks describes both.
 	ActiveUploads, InterruptedUploads int
 	Marks                             []exnode.UnfinishedMark
-}
-
-// SkipExisting makes a feed that has never polled start at the present revision.
-func (f *Feed) SkipExisting(ctx context.Context) error {
-	if f.revision != 0 {
-		return nil
-	}
-	response, err := f.requestChanges(ctx, 0)
-	f.withLock(func() { f.revision = exnode.Version(response.GetRevision()) })
-	return err
 }
 
 // Poll waits up to maxWait for changes, and passes them and the due part of the backlog to consumer. It may be called again after an error.
@@ -196,6 +189,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 	if err != nil {
 		return err
 	}
+	f.applyRestore(exnode.Version(response.GetRestoredRevision()))
 	if slices.ContainsFunc(response.GetRemovals(), func(removal *pb.Removal) bool { return len(removal.GetDestination()) > 0 || f.tookPartOfUnit(removal) }) {
 		f.consumer.WaitForDeliveries()
 	}
@@ -206,6 +200,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 	f.applyRemovals(response.GetRemovals())
 	f.withLock(func() {
 		after := f.revision
+		f.history.recordPoll(after, response)
 		f.revision, f.spans, f.lastConsistent = exnode.Version(response.GetRevision()), nil, nil
 		for _, tree := range response.GetChangedTrees() {
 			f.queueScan(f.decodePath(tree), after)

@@ -38,12 +38,14 @@ func TestNewOutputCostsTheSameInALargeRun(t *testing.T) {
 		f := newFixture(t)
 		f.saveRun(outputCount, 20)
 		f.pollOnce()
+		baseRevision := f.GetView().Revision()
 		f.messageBytes = 0
 		f.saveOutput("/run/new", 20, f.pollOnce)
 		f.pollOnce()
 		f.pollOnce()
 		require.Len(t, f.copies, 20*(outputCount+1))
-		require.Equal(t, Position{ResolvedRoot: "/run", Revision: f.GetView().Revision()}, f.feed.GetPosition())
+		history := History{BaseRevision: baseRevision, LastChange: f.GetView().Revision()}
+		require.Equal(t, Position{ResolvedRoot: "/run", Revision: f.GetView().Revision(), History: history}, f.feed.GetPosition())
 		return f.messageBytes
 	}
 	require.InEpsilon(t, measureBytes(0), measureBytes(100), 0.1)
@@ -124,7 +126,8 @@ func BenchmarkNewOutput(b *testing.B) {
 		b.Run(fmt.Sprint(outputCount*1000, " files"), func(b *testing.B) {
 			f := newFixture(b)
 			f.saveRun(outputCount, 1000)
-			require.NoError(b, f.feed.SkipExisting(b.Context()))
+			_, err := f.feed.SkipExisting(b.Context(), time.Now())
+			require.NoError(b, err)
 			var pollTime time.Duration
 			timePoll := func() {
 				startedAt := time.Now()

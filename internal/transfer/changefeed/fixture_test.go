@@ -123,6 +123,7 @@ func (*fixture) SetWriterSites([]exnode.Site)                  {}
 func (*fixture) AddDirectory(context.Context, listing.Entry)   {}
 func (*fixture) Prefetch(context.Context, listing.Entry, bool) {}
 func (*fixture) WaitForDeliveries()                            {}
+func (*fixture) ReportRestore()                                {}
 func (*fixture) DiscardUnit(string)                            {}
 func (f *fixture) ReportLoss(lostPath string, _ bool)          { f.losses = append(f.losses, lostPath) }
 func (f *fixture) ReportUnreadable(err error)                  { f.unreadable = append(f.unreadable, err) }

@@ -19,6 +19,7 @@ type Position struct {
 	UnnamedRemovals []Path         `json:"unnamed_removals,omitempty"`
 	AwaitsRoot      bool           `json:"awaits_root,omitempty"`
 	Moves           []StoredMove   `json:"moves,omitempty"`
+	History
 }
 
 // StoredMove is a rename that the copy has followed, and whose destination may still be in a Scan.
@@ -44,6 +45,8 @@ type Scan struct {
 	After exnode.Version `json:"after"`
 	// Cursor is the manager's sort key up to which the entries have been admitted.
 	Cursor Path `json:"cursor"`
+	// DeliveredRevision is set after a restore. A unit that was saved up to it is repeated only if it still has a copy.
+	DeliveredRevision exnode.Version `json:"delivered_revision,omitempty"`
 }
 
 // Span is the range of the manager's sort keys that one page of a scan has listed at a revision. It
@@ -79,6 +82,7 @@ func (f *Feed) GetPosition() Position {
 		return *f.lastConsistent
 	}
 	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, Vacancies: f.listLatestVacancies(), UnnamedRemovals: f.unnamedRemovals}
+	position.History = f.history
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
 	}

@@ -17,11 +17,12 @@ import (
 
 // queueScan replaces any scan of the same tree. The caller holds the mutex.
 func (f *Feed) queueScan(tree string, after exnode.Version) {
+	scan := &Scan{Path: Path(tree), After: after}
 	if queued := f.scans[tree]; queued != nil {
-		after = min(after, queued.After)
+		scan.After, scan.DeliveredRevision = min(after, queued.After), min(after, queued.DeliveredRevision)
 	}
 	if f.consumer.IsRequired(tree, true) {
-		f.scans[tree] = &Scan{Path: Path(tree), After: after}
+		f.scans[tree] = scan
 	}
 }
 

@@ -84,7 +84,10 @@ func (f *Feed) retireVacated(entryPath string) bool {
 		return false
 	}
 	delete(f.retirementRetryTimes, vacated)
-	f.withLock(func() { f.deleteVacancies(vacated) })
+	f.withLock(func() {
+		f.history.BaseRevision = max(f.history.BaseRevision, f.vacancies[vacated])
+		f.deleteVacancies(vacated)
+	})
 	return true
 }
 
@@ -97,6 +100,7 @@ func (f *Feed) deleteVacancies(tree string) {
 func (f *Feed) moveVacancies(source, destination string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.history.BaseRevision = max(f.history.BaseRevision, f.vacancies[destination])
 	f.deleteVacancies(destination)
 	for vacated, revision := range f.vacancies {
 		if exnode.IsWithin(vacated, source) {

@@ -115,3 +115,7 @@ func (f *follower) ReportLoss(remotePath string, isApproximate bool) {
 		f.results.addError(connect.NewError(connect.CodeAborted, errors.New(describeLoss(remotePath, isApproximate))))
 	}
 }
+
+func (f *follower) ReportRestore() {
+	f.abort(connect.NewError(connect.CodeAborted, fmt.Errorf("a restore of the catalog has undone changes in %q during the download", f.remoteRoot)))
+}

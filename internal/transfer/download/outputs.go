@@ -436,3 +436,7 @@ func (f *outputFollower) DiscardUnit(output string) {
 func (f *outputFollower) ReportLoss(remotePath string, isApproximate bool) {
 	f.results.reportNotice("Not delivered: " + describeLoss(remotePath, isApproximate))
 }
+
+func (f *outputFollower) ReportRestore() {
+	f.results.reportNotice(fmt.Sprintf("A restore of the catalog has undone changes in %q, so its outputs are checked and announced again", f.remoteRoot))
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 )
 
 // maxReportedErrors bounds the error text when, for example, no file can be written.
@@ -91,7 +92,7 @@ func (c *resultCollector) addError(err error) {
 			return
 		}
 		c.errorCount++
-		if c.errorCount <= maxReportedErrors {
+		if c.errorCount <= maxReportedErrors || errorkind.HasNewKind(err, c.errs) {
 			c.errs = append(c.errs, err)
 		}
 	})

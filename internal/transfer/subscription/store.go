@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/gofrs/flock"
@@ -46,6 +47,8 @@ type progress struct {
 	changefeed.Position
 	// Unprocessed has the local names of the outputs that Config.Process has yet to finish, oldest first.
 	Unprocessed []changefeed.Path `json:"unprocessed"`
+	// StartedAt is the time of the first start.
+	StartedAt time.Time `json:"started_at,omitzero"`
 }
 
 // store is the locked state directory of one subscription.

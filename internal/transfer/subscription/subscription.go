@@ -5,6 +5,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,7 @@ type subscription struct {
 	store                  *store
 	feed                   *changefeed.Feed
 	saveDue, processingDue chan struct{}
+	startedAt              time.Time
 
 	mutex sync.Mutex // guards the fields below, and makes them change together with the feed's position
 	// An output passes through these two queues of local names.
@@ -76,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 	store.reserveSpace()
 	s := &subscription{
 		Config: config, store: store, feed: changefeed.New(config.Files, config.RemoteRoot, stored.Position), unprocessed: stored.Unprocessed,
-		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1), lockCounts: map[string]int{},
+		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1), lockCounts: map[string]int{}, startedAt: cmp.Or(stored.StartedAt, time.Now()),
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.saveUntilCancelled(ctx) })
@@ -103,8 +105,10 @@ func (s *subscription) retryUntilCancelled(ctx context.Context, label string, ru
 
 func (s *subscription) deliverOutputs(ctx context.Context) error {
 	if s.FromNow {
-		if err := s.feed.SkipExisting(ctx); err != nil {
+		if isExact, err := s.feed.SkipExisting(ctx, s.startedAt); err != nil {
 			return err
+		} else if !isExact {
+			s.OnNotice("The manager's change log begins after the first start, so any outputs that were saved between the two are skipped")
 		}
 	}
 	wait.Notify(s.saveDue)
@@ -158,7 +162,7 @@ var errAnnouncement = errors.New("announcing an output")
 func (s *subscription) saveProgress() error {
 	s.mutex.Lock()
 	names := s.unannounced
-	current := progress{Position: s.feed.GetPosition(), Unprocessed: s.unprocessed}
+	current := progress{Position: s.feed.GetPosition(), Unprocessed: s.unprocessed, StartedAt: s.startedAt}
 	s.mutex.Unlock()
 	var queued []changefeed.Path
 	if s.Process != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
@@ -117,5 +118,24 @@ func TestLongPathBlocksNoAnnouncement(t *testing.T) {
 		f, directory := newFixture(t), "/run"+strings.Repeat("/"+strings.Repeat("d", 200), 21)
 		f.subscribeDuring(Config{}, func() { f.saveFiles(directory[:exnode.MaxPathLength-len("/deep")]+"/deep", "/run/ordinary") })
 		require.Equal(t, []string{"deep", "ordinary"}, f.processed)
+	})
+}
+
+func TestFromNowDeliversWhatIsSavedBeforeTheManagersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.saveFiles("/run/before")
+		outageEnd := time.Now().Add(10 * time.Second)
+		f.files.OnMessage = func(proto.Message) error {
+			if time.Now().Before(outageEnd) {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		}
+		f.subscribeDuring(Config{FromNow: true}, func() {
+			time.Sleep(time.Second)
+			f.saveFiles("/run/after")
+		})
+		require.Equal(t, []string{"after"}, f.processed)
 	})
 }

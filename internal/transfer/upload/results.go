@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -135,7 +136,7 @@ func (o *operation) recordError(err error) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
 	o.errorCount++
-	if o.errorCount <= maxReportedErrors {
+	if o.errorCount <= maxReportedErrors || errorkind.HasNewKind(err, o.errs) {
 		o.errs = append(o.errs, err)
 	}
 }

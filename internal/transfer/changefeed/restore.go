@@ -1,0 +1,57 @@
+package changefeed
+
+import (
+	"cmp"
+	"maps"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// History has the revisions that decide how much of the copy a restore of the catalog has outdated.
+type History struct {
+	// SkippedRevision is the one up to which the user has asked for nothing.
+	SkippedRevision exnode.Version `json:"skipped_revision,omitempty"`
+	// LastChange is that of the last poll that had a change, or zero if that is unknown.
+	LastChange exnode.Version `json:"last_change,omitempty"`
+	// BaseRevision is that of the first poll, or of the last retirement. The copy may lack what had left the tree by then.
+	BaseRevision exnode.Version `json:"base_revision,omitempty"`
+}
+
+func (h *History) recordPoll(after exnode.Version, response *pb.PollChangesResponse) {
+	if h.LastChange = cmp.Or(h.LastChange, after); len(response.GetFiles())+len(response.GetChangedTrees())+len(response.GetRemovals()) > 0 {
+		h.LastChange = exnode.Version(response.GetRevision())
+	}
+	if after == 0 {
+		h.BaseRevision = exnode.Version(response.GetRevision())
+	}
+}
+
+// applyRestore queues a scan of the whole tree if the catalog has gone back to a revision before the feed's last change.
+// The entries that it has got back have their old link revisions, so no poll shows them. It ignores a zero revision.
+func (f *Feed) applyRestore(restored exnode.Version) {
+	if restored == 0 || cmp.Or(f.history.LastChange, f.revision) <= restored {
+		return
+	}
+	f.consumer.ReportRestore()
+	f.consumer.WaitForDeliveries()
+	f.uncheckedTrees = append(f.uncheckedTrees, Path(f.root))
+	f.withLock(func() {
+		maps.DeleteFunc(f.vacancies, func(_ string, revision exnode.Version) bool { return revision > restored })
+		scan := &Scan{Path: Path(f.root), After: min(f.history.SkippedRevision, restored)}
+		if f.history.BaseRevision <= restored {
+			scan.DeliveredRevision = restored
+		}
+		f.scans[f.root] = scan
+	})
+}
+
+// getScanStart returns the revision after which a scan takes an entry for new. The caller holds the mutex.
+func (f *Feed) getScanStart(e entry, scan *Scan) exnode.Version {
+	if e.linkRevision <= scan.DeliveredRevision && scan.DeliveredRevision > scan.After {
+		if unit := f.consumer.FindUnit(e.Path, e.isDirectory()); unit == "" || !f.consumer.NeedsAgain(unit, true) {
+			return scan.DeliveredRevision
+		}
+	}
+	return scan.After
+}

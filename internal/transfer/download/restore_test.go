@@ -1,0 +1,93 @@
+package download
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+)
+
+// backUpCatalog returns a function that takes the catalog back to its present state, in a new epoch.
+func (f *scriptFixture) backUpCatalog() (restore func()) {
+	principal := &pb.Principal{Name: "alice", Role: string(identity.RoleUser), Site: "site-01", Devices: []*pb.Device{{Name: identity.InitialDevice}}}
+	f.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: principal}})
+	var backup bytes.Buffer
+	snapshot, err := f.Store.Snapshot()
+	require.NoError(f.t, err)
+	defer snapshot.Close()
+	_, err = snapshot.WriteTo(&backup)
+	require.NoError(f.t, err)
+	return func() {
+		require.NoError(f.t, f.Store.Restore(&backup))
+		_, err := f.Store.Apply([]consensus.Entry{{Index: consensus.EpochLength + 1}})
+		require.NoError(f.t, err)
+	}
+}
+
+func TestFollowerFailsOnlyIfARestoreUndoesWhatItGot(t *testing.T) {
+	for script, isAffected := range map[string]bool{"put /run/a": true, "put /other/a": false} {
+		synctest.Test(t, func(t *testing.T) {
+			f, pendingRestores := newScriptFixture(t), make(chan func(), 1)
+			f.files.OnMessage = func(message proto.Message) error { // a manager serves no request during a restore
+				if _, isPoll := message.(*pb.PollChangesRequest); isPoll && len(pendingRestores) > 0 {
+					(<-pendingRestores)()
+				}
+				return nil
+			}
+			var group errgroup.Group
+			group.Go(func() error {
+				_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{Follow: true, Linger: time.Minute})
+				return err
+			})
+			f.runScript("put /run/a")
+			restore := f.backUpCatalog()
+			f.runScript(script)
+			pendingRestores <- restore
+			if err := group.Wait(); isAffected {
+				require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestSubscriberGetsBackRestoredContentButNoDeletedOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, savedAt := newScriptFixture(t), time.Now()
+		position := f.subscribeDuring("put /run/replaced /run/deleted", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+		restore := f.backUpCatalog()
+		position = f.subscribeDuring("put /run/replaced /run/out/first", position)
+		restore()
+		f.subscribeDuring("wait; put /run/out/second", position)
+		f.requireEntries("replaced out/second out.~replaced-N~/first")
+		info, err := os.Stat(f.localRoot + "/replaced")
+		require.NoError(t, err)
+		require.Equal(t, savedAt.Unix(), info.ModTime().Unix())
+	})
+}
+
+func TestSubscriberThatBeganAfterTheBackupGetsRelistedOutputs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		f.runScript("put /run/kept /run/removed")
+		restore := f.backUpCatalog()
+		f.runScript("rm /run/removed")
+		position := f.subscribeDuring("wait", changefeed.Position{})
+		restore()
+		f.subscribeDuring("wait", position)
+		f.requireEntries("kept removed")
+	})
+}

@@ -1,0 +1,8 @@
+# A restarted subscription ran `--exec` beside its interrupted run
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** After SIGKILL, or SIGTERM with a shell script, two runs wrote one result.
+- **Cause:** Only the direct child was signalled, and the next start could not see a survivor.
+- **Fix:** The program gets its own process group, which a stop signals, and inherits a lock for which the next run waits.
+- **Test:** `testInterruptedProgramEndsBeforeItsRepetition`.
+- **Cost:** The program cannot read the terminal, and a signal to the subscription's process group no longer reaches it directly.
