@@ -57,6 +57,8 @@ type Renewer struct {
 	// scanSlots limits concurrent index scans. A slot is never held during a
 	// request, so stalled depots cannot use them up.
 	scanSlots *semaphore.Weighted
+	// sweepCursors maps an exnode.DepotID to the last catalog.IndexRow that its unfinished sweep has renewed.
+	sweepCursors sync.Map
 	// stallDuration is how long the catalog had been stalled at the last RefreshAll, or zero if it advances.
 	stallDuration atomic.Int64
 

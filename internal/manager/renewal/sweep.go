@@ -19,11 +19,26 @@ const sweepBatchSize = 16384
 // whatever its state. It records a lease bound only if every batch succeeded, and the index is whole.
 // The caller must hold a scan slot, which sweepDepot releases.
 func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTimeout time.Duration) error {
+	// If every attempt began at the first row, a depot that fails often would have only its first batches renewed.
+	if cursor, found := r.sweepCursors.Load(depot.ID); found {
+		if err := r.sweepAfter(ctx, depot, cursor.(catalog.IndexRow), requestTimeout); err != nil {
+			return err
+		}
+		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	return r.sweepAfter(ctx, depot, catalog.IndexRow{}, requestTimeout)
+}
+
+// sweepAfter is one pass of sweepDepot over the rows after cursor. It records nothing unless cursor is zero.
+func (r *Renewer) sweepAfter(ctx context.Context, depot catalog.Depot, cursor catalog.IndexRow, requestTimeout time.Duration) error {
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	sweep := lease.Sweep{Revision: view.Revision(), StartedAt: time.Now()}
 	var failures []replicaFailure
 	batch := newSweepBatch(view.GetDepotUsage(depot.Number).Replicas)
+	batch.rows = append(batch.rows, cursor) // readNext continues after the last row
 	for {
 		err := batch.readNext(view, depot.Number)
 		r.scanSlots.Release(1)
@@ -37,23 +52,18 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 		if err != nil {
 			return err
 		}
-		if sweep.Deadline.IsZero() || result.Deadline.Before(sweep.Deadline) {
-			sweep.Deadline = result.Deadline
-		}
-		for _, exception := range result.Exceptions {
-			// A corrupt allocation was renewed like the others, because its file may yet be restored.
-			failure := replicaFailure{IndexRow: batch.rows[exception.Index], state: exnode.StateCorrupt}
-			if !errors.Is(exception.Err, depotclient.ErrCorrupt) {
-				failure.state, sweep.Absent = exnode.StateAbsent, append(sweep.Absent, failure.Key)
-			}
-			failures = append(failures, failure)
-		}
+		failures = append(failures, batch.recordResult(result, &sweep)...)
 		if len(batch.keys) < sweepBatchSize {
 			break
 		}
+		r.sweepCursors.Store(depot.ID, batch.rows[sweepBatchSize-1])
 		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
+	}
+	r.sweepCursors.Delete(depot.ID)
+	if cursor != (catalog.IndexRow{}) {
+		return nil
 	}
 	if err := view.CheckDepotIndex(depot.Number, batch.totalRowCount); err != nil {
 		return err
@@ -110,4 +120,20 @@ func (b *sweepBatch) readNext(view *catalog.View, depot catalog.DepotNumber) err
 		}
 	}
 	return nil
+}
+
+// recordResult adds the depot's answer for the batch to sweep, and returns the absent and corrupt replicas.
+func (b *sweepBatch) recordResult(result depotclient.RefreshResult, sweep *lease.Sweep) (failures []replicaFailure) {
+	if sweep.Deadline.IsZero() || result.Deadline.Before(sweep.Deadline) {
+		sweep.Deadline = result.Deadline
+	}
+	for _, exception := range result.Exceptions {
+		// A corrupt allocation was renewed like the others, because its file may yet be restored.
+		failure := replicaFailure{IndexRow: b.rows[exception.Index], state: exnode.StateCorrupt}
+		if !errors.Is(exception.Err, depotclient.ErrCorrupt) {
+			failure.state, sweep.Absent = exnode.StateAbsent, append(sweep.Absent, failure.Key)
+		}
+		failures = append(failures, failure)
+	}
+	return failures
 }
