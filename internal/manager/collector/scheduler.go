@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -20,6 +21,8 @@ type freeJob struct {
 	attempt func(context.Context, catalog.Depot) error
 	dequeue *pb.DequeueFreesCommand
 	done    chan struct{}
+	// plannedAt is the revision of the view that has the rows.
+	plannedAt catalog.Revision
 }
 
 type (
@@ -61,7 +64,7 @@ func (s *freeScheduler) startJob(ctx context.Context, view *catalog.View, number
 	if err != nil {
 		return err
 	}
-	job.done = make(chan struct{})
+	job.done, job.plannedAt = make(chan struct{}), view.Revision()
 	s.jobs[number] = job
 	s.workers.Go(func() {
 		if s.runJob(ctx, number, job) {
@@ -76,16 +79,33 @@ func (s *freeScheduler) startJob(ctx context.Context, view *catalog.View, number
 func (s *freeScheduler) runJob(ctx context.Context, number catalog.DepotNumber, job freeJob) bool {
 	start := time.Now()
 	for retryCount := 0; ; retryCount++ {
-		view := s.catalog.OpenLocalView()
-		depot, _ := view.Depots().Get(number) // its address may change between attempts
-		view.Close()
-		if job.attempt(ctx, depot) == nil || time.Since(start) > depot.MaxLease {
+		if s.attemptJob(ctx, number, job, start) {
 			return true
 		}
 		if wait.Sleep(ctx, wait.ComputeBackoff(passInterval, retryCount, maxRetryDelay)) != nil {
 			return false
 		}
 	}
+}
+
+// attemptJob reports whether job has ended. A restored or recovered catalog may list its allocations
+// again, so each attempt needs a linearizable view of the same epoch, with no hold.
+func (s *freeScheduler) attemptJob(ctx context.Context, number catalog.DepotNumber, job freeJob, start time.Time) (hasEnded bool) {
+	viewCtx, cancel := context.WithTimeout(ctx, depotTimeout)
+	defer cancel()
+	view, err := s.catalog.OpenView(viewCtx)
+	if err != nil {
+		return false
+	}
+	depot, _ := view.Depots().Get(number) // its address may change between attempts
+	isHeld, err := view.IsHeld()
+	isSameEpoch := consensus.GetEpochStart(uint64(view.Revision())) == consensus.GetEpochStart(uint64(job.plannedAt))
+	view.Close()
+	if isHeld || err != nil || !isSameEpoch {
+		proto.Reset(job.dequeue) // rows that are still queued get a new job
+		return true
+	}
+	return job.attempt(ctx, depot) == nil || time.Since(start) > depot.MaxLease
 }
 
 // dequeueFinishedJobs commits the finished jobs. If that fails, they are run again.
