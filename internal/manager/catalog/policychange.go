@@ -60,8 +60,8 @@ func (c PolicyChange) augmentPolicy(policy exnode.Policy, completeSites, onlineS
 	return policy, nil
 }
 
-// trimPolicy applies a trim to a file that has replicas at usedSites.
-func (c PolicyChange) trimPolicy(policy exnode.Policy, usedSites, onlineSites []exnode.Site) (exnode.Policy, error) {
+// trimPolicy applies a trim to a file that has replicas at usedSites. awaitedSites count toward its target, but not toward k.
+func (c PolicyChange) trimPolicy(policy exnode.Policy, usedSites, onlineSites, awaitedSites []exnode.Site) (exnode.Policy, error) {
 	newExclusions := exnode.SubtractSites(c.Sites, policy.ExcludedSites)
 	policy.ExcludedSites = slices.Concat(policy.ExcludedSites, newExclusions)
 	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, c.Sites)
@@ -74,7 +74,11 @@ func (c PolicyChange) trimPolicy(policy exnode.Policy, usedSites, onlineSites []
 		target = max(policy.TargetReplicas-vacatedCount, policy.MinReplicas)
 	}
 	if len(newExclusions) > 0 {
-		target = min(target, len(exnode.SubtractSites(onlineSites, policy.ExcludedSites)))
+		siteCount := len(exnode.SubtractSites(onlineSites, policy.ExcludedSites))
+		if siteCount >= policy.MinReplicas {
+			siteCount += len(exnode.SubtractSites(awaitedSites, policy.ExcludedSites))
+		}
+		target = min(target, siteCount)
 	}
 	if target < policy.MinReplicas {
 		return policy, reject(connect.CodeAborted, "the trim would lower the replica count to %d, and the file's minimum is %d", target, policy.MinReplicas)

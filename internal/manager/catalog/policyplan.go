@@ -46,7 +46,12 @@ func (e PolicyEditor) editFile(file File, onlineSites []exnode.Site) (_ Content,
 	var policy exnode.Policy
 	switch isWriter, user := e.mayWrite(file), e.caller.GetName(); {
 	case e.change.IsTrim && isWriter:
-		policy, err = e.change.trimPolicy(file.Policy, usedSites, onlineSites)
+		var awaitedSites []exnode.Site
+		if offlineSites := exnode.SubtractSites(usedSites, onlineSites); len(offlineSites) > 0 && !e.reader.predatesFormat(4) {
+			depotCounts := e.reader.depots.CountUndrainedBySite()
+			awaitedSites = slices.DeleteFunc(offlineSites, func(site exnode.Site) bool { return depotCounts[site] == 0 })
+		}
+		policy, err = e.change.trimPolicy(file.Policy, usedSites, onlineSites, awaitedSites)
 	case e.change.IsTrim:
 		policy, err = e.change.withdrawAddition(file.Content, user)
 	case isWriter:
