@@ -31,6 +31,8 @@ type nodeFlags struct {
 	name      string
 	config    node.Config
 	flagSet   *pflag.FlagSet
+	// isUnsaved means that a full disk has kept updateStoredConfig from storing the flags.
+	isUnsaved bool
 }
 
 func addNodeFlags(flags *pflag.FlagSet, role identity.Role) *nodeFlags {
@@ -125,6 +127,9 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 		if *stopOnEOF {
 			ctx = a.cancelAtEndOfInput(ctx)
 		}
+		if flags.isUnsaved {
+			go flags.directory.RetrySaveConfig(ctx, config, slog.Default())
+		}
 		return flags.directory.Run(ctx, config, slog.Default())
 	}
 	return command
@@ -149,7 +154,11 @@ func (f *nodeFlags) updateStoredConfig() (node.Config, error) {
 	if config.Role == identity.RoleManager && config.Address != stored.Address {
 		return node.Config{}, fmt.Errorf("the cluster knows this manager as %s; to use %s, add a new manager there and remove this one", stored.Address, config.Address)
 	}
-	return config, f.directory.SaveConfig(config)
+	err = f.directory.SaveConfig(config)
+	if f.isUnsaved = node.MayRunUnsaved(stored, config, err); f.isUnsaved {
+		return config, nil
+	}
+	return config, err
 }
 
 func (a *app) joinCluster(ctx context.Context, flags *nodeFlags, tokenText string) (node.Config, error) {
