@@ -182,6 +182,9 @@ type Status struct {
 	Cache           cache.Status
 	DeficitBytes    int64 // see [store.Usage]
 	HasStalledRead  bool
+
+	FileSystemID        uint64
+	FileSystemFreeBytes int64
 }
 
 // GetStatus returns the current status. It does not wait for a disk write.
@@ -201,7 +204,9 @@ func (s *Server) GetStatus() Status {
 		Damage:          usage.Damage,
 		DeficitBytes:    usage.DeficitBytes,
 		HasStalledRead:  usage.HasStalledRead,
-		Cache:           s.cache.GetStatus(),
+
+		FileSystemID: usage.FileSystemID, FileSystemFreeBytes: usage.FileSystemFreeBytes,
+		Cache: s.cache.GetStatus(),
 	}
 }
 

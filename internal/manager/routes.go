@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/fileservice"
@@ -54,6 +55,12 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, ListDepots: m.listDepots, GetMinLease: m.getMinLease, Stopping: stopping,
+		GetRegisteredAddress: func(id exnode.DepotID) string {
+			view := m.catalog.OpenLocalView()
+			defer view.Close()
+			depot, _ := view.Depots().GetByID(id)
+			return depot.Address
+		},
 		GetEpoch: func() uint64 { return m.node.Status().AppliedIndex / consensus.EpochLength },
 	}, small))
 	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))

@@ -123,6 +123,7 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 	}
 	defer b.store.releaseItems(b.items)
 	syncedCount := b.syncData()
+	b.readBackItems()
 
 	s := b.store
 	journalErr := s.addEntries(syncedCount, func() {

@@ -2,9 +2,12 @@ package store
 
 import (
 	"fmt"
+	"hash/fnv"
+	"os"
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
@@ -78,4 +81,12 @@ func (r *diskReserve) endWrite(byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pendingBytes -= byteCount
+}
+
+// computeFileSystemID tells a device from those of other hosts with the same number.
+func computeFileSystemID(boot platform.BootID, device uint64) uint64 {
+	hostname, _ := os.Hostname() // needed only on a platform without a boot ID
+	hash := fnv.New64a()
+	_, _ = fmt.Fprintln(hash, hostname, boot, device)
+	return hash.Sum64()
 }

@@ -64,6 +64,7 @@ type Store struct {
 	config          Config
 	directory       *dataDirectory
 	directoryID     disk.FileID
+	fileSystemID    uint64
 	metadataIDs     atomic.Pointer[metadataIDs]
 	clock           leaseClock
 	readMachineTime func() machineTime
@@ -174,11 +175,15 @@ type Usage struct {
 	// DeficitBytes of the allocations would have to be freed before FreeBytes rises.
 	DeficitBytes   int64
 	HasStalledRead bool
+	// The stores of one host with the same FileSystemID share FileSystemFreeBytes, the free space beyond the reserve.
+	FileSystemID        uint64
+	FileSystemFreeBytes int64
 }
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	diskFreeBytes := s.reserve.readUsableBytes() + s.reserve.getCacheSize()
+	usableBytes := s.reserve.readUsableBytes()
+	diskFreeBytes := usableBytes + s.reserve.getCacheSize()
 	switch fault := s.writeCheck.fault.Load(); {
 	case fault == nil:
 	case errors.Is(classifyWriteError(*fault), depoterr.ErrNoSpace):
@@ -196,6 +201,8 @@ func (s *Store) GetUsage() Usage {
 		Damage:          s.damage.getRecent(),
 		DeficitBytes:    min(max(0, -diskFreeBytes), s.usedBytes),
 		HasStalledRead:  s.stalledReadCount.Load() > 0,
+
+		FileSystemID: s.fileSystemID, FileSystemFreeBytes: usableBytes,
 	}
 }
 

@@ -3,8 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -83,6 +86,24 @@ func (s *Store) writeTestFile(byteCount int64) error {
 	defer file.remove()
 	defer file.close()
 	// A file system may compress zeros to nothing.
-	_, _ = io.CopyN(file, rand.NewChaCha8([32]byte{}), byteCount) // sync returns the error
-	return file.sync()
+	checksum := crc32.NewIEEE()
+	_, _ = io.CopyN(io.MultiWriter(file, checksum), rand.NewChaCha8([32]byte{}), byteCount) // sync returns the error
+	if err := file.sync(); err != nil {
+		return err
+	}
+	return newReadBackError(s.verifyTestFile(path, byteCount, checksum.Sum32()))
+}
+
+func (s *Store) verifyTestFile(path string, byteCount int64, expected uint32) error {
+	file, err := s.directory.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	file.DropCache(0, byteCount)
+	checksum := crc32.NewIEEE()
+	if _, err = io.Copy(checksum, io.NewSectionReader(file, 0, byteCount)); err == nil && checksum.Sum32() != expected {
+		return fmt.Errorf("the checksum of %s is %08x, expected %08x", path, checksum.Sum32(), expected)
+	}
+	return err
 }

@@ -137,7 +137,7 @@ func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, 
 		queries.Go(func() {
 			depot, _ := depots.Get(number)
 			if !a.config.Resolver.Directory.IsRevoked(depot.NodeName) {
-				a.queryDepot(ctx, depot.Depot, depotChecks, ask)
+				a.queryDepot(ctx, depot, depotChecks, ask)
 			}
 			a.recordChanges(ctx, depot.Depot, depotChecks)
 			if slices.ContainsFunc(depotChecks, (*check).isNewlyCorrupt) {
@@ -165,9 +165,12 @@ func (a *Auditor) describeReplica(depots *catalog.DepotTable, answered *check) e
 	return exnode.Replica{Depot: depot.Depot, State: answered.state, LeaseRemaining: max(0, time.Until(deadline))}
 }
 
-func (a *Auditor) queryDepot(ctx context.Context, depot exnode.Depot, checks []*check, ask query) {
+func (a *Auditor) queryDepot(ctx context.Context, depot catalog.Depot, checks []*check, ask query) {
 	for timeout := initialTimeout; timeout <= maxTimeout && ctx.Err() == nil; timeout *= 2 {
-		err := ask(ctx, depot, checks, timeout)
+		err := ask(ctx, depot.Depot, checks, timeout)
+		if err != nil && ctx.Err() == nil {
+			a.getTasks(depot.Number).readCheck.isRequested.Store(true)
+		}
 		timedOut := errors.Is(err, depotclient.ErrStalled) || errors.Is(err, context.DeadlineExceeded)
 		if !timedOut || a.config.Resolver.Directory.Get(depot.ID).IsOffline() {
 			return

@@ -1,6 +1,11 @@
 package audit
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
 
 // CheckSuspects serves readers' reports without the audit cycle, which would find the same damage.
 func (a *Auditor) CheckSuspects(ctx context.Context) { a.checkSuspects(ctx) }
@@ -25,4 +30,12 @@ func (a *Auditor) CountAuditedDepots() (depotCount int) {
 		}
 	}
 	return depotCount
+}
+
+// RunRequestedReadCheck runs the read check of depot, if one is requested, as if loads had been failing for failureDuration.
+func (a *Auditor) RunRequestedReadCheck(ctx context.Context, depot catalog.Depot, failureDuration time.Duration) {
+	if tasks := a.getTasks(depot.Number); tasks.readCheck.isRequested.Load() {
+		tasks.unreadableSince = time.Now().Add(-failureDuration)
+		_ = a.checkReadable(ctx, depot)
+	}
 }

@@ -29,7 +29,9 @@ const (
 // damaged more, so any damage starts two checks of the whole depot. The probe reads nothing and
 // finds missing files within moments. The re-read finds everything else, and may take a day.
 type depotTasks struct {
-	cycle, probe, reread task
+	cycle, probe, reread, readCheck task
+	// unreadableSince is when the failures of readCheck began. Only that task uses it.
+	unreadableSince time.Time
 	// firstPeriod is the earliest period whose shard has not been audited.
 	firstPeriod atomic.Uint64
 	// damage is the report in the depot's heartbeat that last started a check. Only the scheduler uses it.
@@ -78,12 +80,6 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 	if !isLeader || tasks.firstPeriod.Load() == 0 {
 		tasks.firstPeriod.Store(plan.periodNumber)
 	}
-	if entry.IsOffline() {
-		return
-	}
-	if isLeader {
-		tasks.observeHeartbeat(entry)
-	}
 	start := func(name string, task *task, pauseFactor time.Duration, run func() error) {
 		if task.isRequested.Load() && task.isRunning.CompareAndSwap(false, true) {
 			workers.Go(func() {
@@ -92,6 +88,13 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 				}
 			})
 		}
+	}
+	start("read check", &tasks.readCheck, 0, func() error { return a.checkReadable(ctx, depot) })
+	if entry.IsOffline() {
+		return
+	}
+	if isLeader {
+		tasks.observeHeartbeat(entry)
 	}
 	start("probe", &tasks.probe, checkPauseFactor, func() error { return a.checkDepot(ctx, depot, probeBatchLimits, a.probeReplicas) })
 	start("re-read", &tasks.reread, checkPauseFactor, func() error {

@@ -33,14 +33,17 @@ const (
 
 type record struct {
 	Entry
-	incarnation      uint64
-	uptime           time.Duration // in the last heartbeat
-	heartbeatCount   uint64
-	heardAt          time.Duration // in Directory.listeningTime
-	renewalFailing   bool
-	isPortClosed     bool
-	heartbeatAt      time.Duration // in Directory.listeningTime
-	firstLateGrantAt time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
+	incarnation       uint64
+	uptime            time.Duration // in the last heartbeat
+	heartbeatCount    uint64
+	heardAt           time.Duration // in Directory.listeningTime
+	renewalFailing    bool
+	isPortClosed      bool
+	isUnreadable      bool
+	reportedFreeBytes int64 // before shareDiskSpace
+	outages           outageHistory
+	heartbeatAt       time.Duration // in Directory.listeningTime
+	firstLateGrantAt  time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
 	// repliedAt is when the last direct heartbeat was or will be answered. The depot then sends the next.
 	repliedAt time.Time
 	isRelayed bool // the last heartbeat came through another manager
@@ -139,7 +142,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if age < 0 || age > d.getSilenceTimeout() {
 		return
 	}
-	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead {
+	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead && !record.isUnreadable {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
 			return
@@ -210,6 +213,9 @@ func (d *Directory) advanceTick() {
 func (d *Directory) markOnline(id exnode.DepotID) {
 	record := d.ensureRecord(id)
 	if record.IsOffline() {
+		if record.heartbeatCount > 1 { // before its first heartbeat, a depot may not have existed
+			record.outages.endOutage(record.OfflineSince)
+		}
 		d.logger.Info("depot is online", "depot", id, "name", record.NodeName, "address", record.Address)
 	}
 	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
@@ -217,7 +223,7 @@ func (d *Directory) markOnline(id exnode.DepotID) {
 
 func (d *Directory) markOffline(id exnode.DepotID, reason string) {
 	if record := d.ensureRecord(id); !record.IsOffline() {
-		record.Online, record.OfflineSince = false, time.Now()
+		record.Online, record.OfflineSince, record.EarlierDowntime = false, time.Now(), record.outages.startOutage()
 		d.logger.Warn("depot is offline", "depot", id, "name", record.NodeName, "address", record.Address, "reason", reason)
 	}
 }

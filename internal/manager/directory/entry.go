@@ -28,6 +28,9 @@ type Status struct {
 	DeficitBytes int64
 	// HasStalledRead means that a read of its disk does not return. That keeps the depot offline.
 	HasStalledRead bool
+	// FileSystemID is equal for the depots on one file system, or zero if unknown. FileSystemFreeBytes is its free space beyond the reserve.
+	FileSystemID        uint64
+	FileSystemFreeBytes int64
 }
 
 // GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.
@@ -52,6 +55,8 @@ type Entry struct {
 	Online bool
 	// OfflineSince is zero unless the depot is offline.
 	OfflineSince time.Time
+	// EarlierDowntime is, for an offline depot that keeps failing, how much longer it was offline than online before OfflineSince.
+	EarlierDowntime time.Duration
 	// LastHealthyAt is the time of the last heartbeat. It is zero if there was
 	// none, or if no manager could renew the depot's leases at that time.
 	LastHealthyAt time.Time

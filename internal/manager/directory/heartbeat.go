@@ -43,7 +43,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 		return result, nil
 	}
 	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
-	if record.Online && record.Address != beat.depot.Address && d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+	if (record.Online || d.isHeard(record) && !record.isPortClosed) && record.Address != beat.depot.Address && d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
 		return result, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
 	}
 	if (!record.Online && record.getBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
@@ -70,6 +70,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	} else if record.HasStalledRead {
 		d.markOffline(beat.depot.ID, reasonStalledRead)
 	}
+	d.shareDiskSpace(record)
 	return result, nil
 }
 

@@ -24,6 +24,8 @@ func (r *record) getBlocker() string {
 		return fmt.Sprintf("no manager can connect to %s; open the port, or correct --address", r.Address)
 	case r.HasStalledRead:
 		return reasonStalledRead
+	case r.isUnreadable:
+		return "the leading manager receives no data from it; check the firewall and the path MTU"
 	case r.renewalFailing:
 		return reasonRenewalFailing
 	default:
@@ -33,11 +35,20 @@ func (r *record) getBlocker() string {
 
 // SetPortClosed keeps a depot offline, despite its heartbeats, while no manager can connect to it.
 func (d *Directory) SetPortClosed(id exnode.DepotID, isClosed bool) {
+	d.updateBlocker(id, isClosed, func(record *record) { record.isPortClosed = isClosed })
+}
+
+// SetUnreadable keeps a depot offline, despite its heartbeats and grants, while this manager can load no block from it.
+func (d *Directory) SetUnreadable(id exnode.DepotID, isUnreadable bool) {
+	d.updateBlocker(id, isUnreadable, func(record *record) { record.isUnreadable = isUnreadable })
+}
+
+func (d *Directory) updateBlocker(id exnode.DepotID, isBlocked bool, update func(*record)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(id)
-	record.isPortClosed = isClosed
-	if isClosed {
+	update(record)
+	if isBlocked {
 		d.markOffline(id, record.getBlocker())
 	}
 }

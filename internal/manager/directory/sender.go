@@ -210,5 +210,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		OutboundBytes:      status.OutboundBytes,
 		DeficitBytes:       status.DeficitBytes,
 		HasStalledRead:     status.HasStalledRead,
+
+		FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
 	}
 }

@@ -28,6 +28,8 @@ type Service struct {
 	GetEpoch func() uint64
 	// ListDepots returns the depots in the catalog.
 	ListDepots func() []*pb.DepotInfo
+	// GetRegisteredAddress, if set, returns the address of a depot in the catalog, or "".
+	GetRegisteredAddress func(exnode.DepotID) string
 	// GetMinLease returns the lease that an upload needs (T).
 	GetMinLease func() time.Duration
 	// Stopping is closed when the manager stops, which releases the held requests.
@@ -45,6 +47,9 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	beat, err := decodeHeartbeat(request, transport.GetPeer(ctx))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := s.checkFirstAddress(beat.depot); err != nil {
+		return nil, err
 	}
 	cluster := s.describeCluster()
 	beat.direct, beat.isHeld = request, bytes.Equal(cluster.GetDigest(), request.GetClusterDigest())
@@ -67,6 +72,17 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 		s.Directory.recordDisconnect(beat.depot.ID, recorded)
 		return nil, ctx.Err()
 	}
+}
+
+// checkFirstAddress gives the registered address one silence timeout after this manager's start, so that a copy of the depot cannot win by being first.
+func (s *Service) checkFirstAddress(depot exnode.Depot) error {
+	if entry := s.Directory.Get(depot.ID); entry.Address != "" || entry.IsOffline() || s.GetRegisteredAddress == nil {
+		return nil
+	}
+	if registered := s.GetRegisteredAddress(depot.ID); registered != "" && registered != depot.Address {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager has just started, and depot %s may still be online at %s", depot.ID, registered))
+	}
+	return nil
 }
 
 // watchConnection notices a depot that exits after the reply to a heartbeat and before its next one.
@@ -131,6 +147,8 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		OutboundBytes:   request.GetOutboundBytes(),
 		DeficitBytes:    max(0, request.GetDeficitBytes()),
 		HasStalledRead:  request.GetHasStalledRead(),
+
+		FileSystemID: request.GetFileSystemId(), FileSystemFreeBytes: request.GetFileSystemFreeBytes(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

@@ -45,7 +45,7 @@ func readConditions(view *catalog.View, resolver *renewal.Resolver) depotConditi
 
 func classifyOfflineDepot(entry directory.Entry, id exnode.DepotID, view *catalog.View, resolver *renewal.Resolver) condition {
 	leaseAtOutage := resolver.Leases.GetCoverage(id).EarliestDeadline.Sub(entry.OfflineSince)
-	return classifyOutage(time.Since(findOutageStart(entry, resolver.Directory.GetHeartbeatInterval())), leaseAtOutage, view.Settings())
+	return classifyOutage(entry.EarlierDowntime+time.Since(findOutageStart(entry, resolver.Directory.GetHeartbeatInterval())), leaseAtOutage, view.Settings())
 }
 
 // findOutageStart returns when an offline depot's next heartbeat was due, or when it was marked

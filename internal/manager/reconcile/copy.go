@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/placement"
@@ -23,12 +24,17 @@ import (
 // confirmTimeout bounds the requests that confirm a finished batch with its target.
 const confirmTimeout = 15 * time.Second
 
+// errNoCopyProgress ends a batch whose target still answers, but has received and stored nothing for its progressTimeout.
+var errNoCopyProgress = fmt.Errorf("%w: the copy made no progress", depotclient.ErrUnreachable)
+
 // copyBatch is the copies that one depot makes for one request.
 type copyBatch struct {
 	target       placement.Candidate
 	isBackground bool // yield to user transfers on every depot
 	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
 	isTrial bool
+	// progressTimeout keeps a target whose disk hangs from holding the extents for much of the repair window.
+	progressTimeout time.Duration
 	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
 	lease     time.Duration
 	items     []copyItem
@@ -59,7 +65,7 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
-	results, err := r.config.Depots.Fill(ctx, request)
+	results, err := fillUnlessStalled(ctx, r.config.Depots, request, max(batch.progressTimeout, 2*options.StallTimeout))
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		results, err = pushItems(ctx, r.config.Depots, request), nil
 	}
@@ -70,6 +76,25 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	r.copiedBytes.Add(float64(outcome.copiedBytes))
 	r.failedCopies.Add(float64(len(batch.items) - len(outcome.copied)))
 	return outcome
+}
+
+// fillUnlessStalled is Fill, but fails with errNoCopyProgress once the target has received nothing for timeout.
+func fillUnlessStalled(ctx context.Context, depots *depotclient.Client, request depotclient.FillRequest, timeout time.Duration) ([]depotclient.FillResult, error) {
+	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, timeout, errNoCopyProgress)
+	defer stop()
+	onProgress, previousBytes := request.OnProgress, int64(0)
+	request.OnProgress = func(receivedBytes int64) {
+		if receivedBytes != previousBytes {
+			previousBytes = receivedBytes
+			reportProgress()
+		}
+		onProgress(receivedBytes)
+	}
+	results, err := depots.Fill(ctx, request)
+	if err != nil && errors.Is(context.Cause(ctx), errNoCopyProgress) {
+		return nil, errNoCopyProgress
+	}
+	return results, err
 }
 
 func (o *copyOutcome) addResult(item copyItem, result depotclient.FillResult) {

@@ -98,6 +98,7 @@ func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency) *co
 		return nil
 	}
 	batch := &copyBatch{target: targets[0], isBackground: pace.isBackground(), lease: r.snapshot.view.Settings().GetUnlistedLease()}
+	batch.progressTimeout = r.snapshot.view.Settings().RepairWindow / graceDivisor
 	batch.isTrial = slices.Contains(r.snapshot.space.penalizedSites, batch.target.Site)
 	r.copies = append(r.copies, batch)
 	r.pool.StartTransfer(batch.target.ID, 0)

@@ -128,6 +128,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	}
 	d.pool.Update(candidates)
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
+	d.pacer.backlog = d.shortages.sumBacklogs()
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()

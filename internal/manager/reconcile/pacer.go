@@ -33,7 +33,8 @@ func (u urgency) isBackground() bool { return u.priority != priorityLastReplica 
 // transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
 type pacer struct {
 	now          time.Time
-	bytesPerSite int64 // the repair backlog, if it were spread evenly
+	bytesPerSite int64       // the repair backlog, if it were spread evenly
+	backlog      siteBacklog // as of the last complete scans
 	sites        map[exnode.Site]*siteLink
 	// samples is replaced by each update. Any goroutine may read it, with getSamples.
 	samples atomic.Pointer[map[exnode.Site]linkSample]
@@ -134,16 +135,16 @@ func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64
 // startCopy charges target with a copy of length bytes, and each of sources with an equal part of it.
 func (p *pacer) startCopy(sources []exnode.Replica, target exnode.Site, length int64, work urgency) {
 	p.getLink(target).queuedCost.Add(getCopyCost(length))
-	p.chargeRate(target, p.getLink(target).inbound, length, work)
+	p.chargeRate(target, p.getLink(target).inbound, length, p.backlog.inbound[target], work)
 	for _, source := range sources {
-		p.chargeRate(source.Depot.Site, p.getLink(source.Depot.Site).outbound, length/int64(len(sources)), work)
+		p.chargeRate(source.Depot.Site, p.getLink(source.Depot.Site).outbound, length/int64(len(sources)), p.backlog.outbound[source.Depot.Site], work)
 	}
 }
 
-func (p *pacer) chargeRate(site exnode.Site, direction *rate.Limiter, length int64, work urgency) {
+func (p *pacer) chargeRate(site exnode.Site, direction *rate.Limiter, length, backlogBytes int64, work urgency) {
 	if p.isPaced(site, work) {
 		// A link that has more than its share falls behind, and the rate rises as the deadline nears.
-		direction.SetLimitAt(p.now, rate.Limit(max(float64(max(p.bytesPerSite, length))/work.deadline.Sub(p.now).Seconds(), minRepairRate)))
+		direction.SetLimitAt(p.now, rate.Limit(max(float64(max(p.bytesPerSite, backlogBytes, length))/work.deadline.Sub(p.now).Seconds(), minRepairRate)))
 		direction.ReserveN(p.now, int(length))
 	}
 }

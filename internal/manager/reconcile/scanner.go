@@ -47,6 +47,7 @@ type scanResult struct {
 	// hasSavedExtentBelowK leaves out pending files, whose uploads replace missing replicas themselves.
 	hasSavedExtentBelowK bool
 	shortages            []shortage
+	backlog              siteBacklog
 	overloadedSites      []exnode.Site
 	repairBytes          int64
 }
@@ -82,6 +83,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	defer current.Close()
 	d.scans.Inc()
 	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
+	result.backlog = newSiteBacklog()
 	var tasks []task
 	var settled []*pb.ExtentReference
 	shortages, budget := shortageSet{}, newLinkBudget(d.pacer.getSamples(), view.Settings().RepairWindow)
@@ -91,6 +93,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		result.hasSavedExtentBelowK = result.hasSavedExtentBelowK || work.isBelowK() && !extent.content.IsPending()
 		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
 			if work.isBelowK() {
+				result.backlog.addRepair(current.space, work, extent)
 				work.targetSites = budget.selectSites(current.space, work.targetSites, extent.Length)
 			}
 			shortages.addCopies(current.space, work, extent)

@@ -290,12 +290,14 @@ type HeartbeatRequest struct {
 	Cache              *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	LinkRate           int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // the most bytes per second that stores from a distance have lately brought; zero if unknown
 	// File bytes from and to other sites since the process started, before compression.
-	InboundBytes   int64 `protobuf:"varint,40,opt,name=inbound_bytes,json=inboundBytes,proto3" json:"inbound_bytes,omitempty"`
-	OutboundBytes  int64 `protobuf:"varint,41,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"`
-	DeficitBytes   int64 `protobuf:"varint,50,opt,name=deficit_bytes,json=deficitBytes,proto3" json:"deficit_bytes,omitempty"`         // that would have to be freed before free_bytes rises, as when another program has filled the disk
-	HasStalledRead bool  `protobuf:"varint,51,opt,name=has_stalled_read,json=hasStalledRead,proto3" json:"has_stalled_read,omitempty"` // a read of a data file has been blocked for 30 s
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	InboundBytes        int64  `protobuf:"varint,40,opt,name=inbound_bytes,json=inboundBytes,proto3" json:"inbound_bytes,omitempty"`
+	OutboundBytes       int64  `protobuf:"varint,41,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"`
+	DeficitBytes        int64  `protobuf:"varint,50,opt,name=deficit_bytes,json=deficitBytes,proto3" json:"deficit_bytes,omitempty"`                          // that would have to be freed before free_bytes rises, as when another program has filled the disk
+	HasStalledRead      bool   `protobuf:"varint,51,opt,name=has_stalled_read,json=hasStalledRead,proto3" json:"has_stalled_read,omitempty"`                  // a read of a data file has been blocked for 30 s
+	FileSystemId        uint64 `protobuf:"fixed64,52,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`                       // equal for the depots of one host that share a file system; zero if unknown
+	FileSystemFreeBytes int64  `protobuf:"varint,53,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"` // beyond the reserve, and without caches; may be negative
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -466,6 +468,20 @@ func (x *HeartbeatRequest) GetHasStalledRead() bool {
 		return x.HasStalledRead
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetFileSystemFreeBytes() int64 {
+	if x != nil {
+		return x.FileSystemFreeBytes
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -660,7 +676,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\x83\x06\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\xde\x06\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -684,7 +700,9 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\rinbound_bytes\x18( \x01(\x03R\finboundBytes\x12%\n" +
 	"\x0eoutbound_bytes\x18) \x01(\x03R\routboundBytes\x12#\n" +
 	"\rdeficit_bytes\x182 \x01(\x03R\fdeficitBytes\x12(\n" +
-	"\x10has_stalled_read\x183 \x01(\bR\x0ehasStalledRead\"`\n" +
+	"\x10has_stalled_read\x183 \x01(\bR\x0ehasStalledRead\x12$\n" +
+	"\x0efile_system_id\x184 \x01(\x06R\ffileSystemId\x123\n" +
+	"\x16file_system_free_bytes\x185 \x01(\x03R\x13fileSystemFreeBytes\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +

@@ -1,0 +1,34 @@
+package audit_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+)
+
+func TestDepotThatSendsOnlyHeartbeatsIsOfflineUntilABlockArrives(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 3, 1<<20)
+	c.SaveFile("/file", 1, 1, 2)
+	depot, _ := c.Catalog.GetView().Depots().Get(1)
+	isOnlineAfter := func(failureDuration time.Duration) bool {
+		c.Auditor.RunRequestedReadCheck(t.Context(), depot, failureDuration)
+		c.SendHeartbeat(1)
+		c.Resolver.Directory.ReportGrant(depot.ID, time.Now())
+		return c.Resolver.Directory.Get(depot.ID).Online
+	}
+	c.Depots[1].Stop()
+	c.Depots[3].Stop()
+	verifyFile(t, c)
+	require.True(t, isOnlineAfter(time.Hour), "with only one other site readable, the fault may be the leader's")
+
+	c.Depots[3].Restart()
+	require.True(t, isOnlineAfter(time.Second))
+	require.False(t, isOnlineAfter(time.Hour))
+
+	c.Depots[1].Restart()
+	require.True(t, isOnlineAfter(time.Hour))
+}
