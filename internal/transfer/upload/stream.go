@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -75,6 +77,7 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 		}
 		isShort = isWhole
 	}
+	u.addProgress(Progress{TotalFiles: 1, TotalBytes: u.SizeHint})
 	// A shared session cannot tell one caller why it waits, nor be interrupted for one.
 	if isShort && options.OnNotice == nil && !options.FailsFollowers {
 		return e.putInSharedSession(ctx, u)
@@ -91,7 +94,10 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := u.saveStream(ctx, s, true)
+	var result Result
+	if err = s.Reserve(ctx, u.SizeHint); err == nil {
+		result, err = u.saveStream(ctx, s, true)
+	}
 	switch {
 	case err == nil:
 		err = s.Close(session.Completed)
@@ -104,20 +110,25 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	return result, err
 }
 
+// putInSharedSession leaves a stream that has to wait for space to a session of its own, where it delays no other.
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
-	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes}
+	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsShared: true}
+	isRefused := false
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
-		result, err = u.saveStream(ctx, s, false)
+		err = s.TryReserve(ctx, u.SizeHint)
+		if isRefused = connect.CodeOf(err) == connect.CodeResourceExhausted; err == nil {
+			result, err = u.saveStream(ctx, s, false)
+		}
 		return err
 	})
+	if isRefused {
+		return e.putInOwnSession(ctx, u)
+	}
 	return result, err
 }
 
+// saveStream requires that SizeHint bytes are reserved in s.
 func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwnSession bool) (Result, error) {
-	u.addProgress(Progress{TotalFiles: 1, TotalBytes: u.SizeHint})
-	if err := s.Reserve(ctx, u.SizeHint); err != nil {
-		return Result{}, err
-	}
 	file := s.NewFile(ctx, u.path, nil)
 	if isOwnSession {
 		s.ExpectCompletion()

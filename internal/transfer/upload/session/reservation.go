@@ -63,6 +63,9 @@ func (s *Session) claimBytes(ctx context.Context, byteCount int64, mayWait bool)
 		return nil
 	}
 	extraBytes := min(max((claimedBytes-byteCount)/2, minExtraBytes), maxExtraBytes)
+	if s.options.IsShared { // the bytes of earlier callers predict nothing
+		extraBytes = min(extraBytes, s.options.ExpectedBytes)
+	}
 	return s.requestSpace(ctx, extraBytes, mayWait, func(remainingBytes int64) error {
 		err := s.updateUpload(ctx, remainingBytes)
 		if isRefusal(err) {

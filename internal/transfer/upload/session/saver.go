@@ -54,6 +54,9 @@ type queuedUpdate struct {
 	encodedSize int
 	attempt     int // zero for the first
 	reply       chan saveReply
+	// These are set in a shared session.
+	ctx     context.Context
+	failure chan error // of the update's whole request
 }
 
 // saveReply is the catalog's answer for one file.
@@ -73,12 +76,22 @@ func (r saveReply) getSaved() Saved {
 	return Saved{Version: exnode.Version(r.GetVersion()), Content: exnode.ContentID(r.GetContentId()), HasStricterMode: r.FileResult != nil && r.Mode != nil}
 }
 
+func (r saveReply) getRejection() error {
+	if code := r.GetErrorCode(); code != 0 {
+		return connect.NewError(connect.Code(code), errors.New(r.GetErrorMessage()))
+	}
+	return nil
+}
+
 // GetManagerLatency returns the time that the managers took to open the upload.
 func (s *Session) GetManagerLatency() time.Duration { return s.openLatency }
 
 // saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
 func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
 	queued := s.newQueuedUpdate(update, attempt)
+	if s.options.IsShared {
+		return s.saveSharedUpdate(ctx, queued)
+	}
 	if s.saver.enqueue(queued) {
 		go s.sendQueuedUpdates()
 	}
@@ -95,10 +108,7 @@ func (s *Session) newQueuedUpdate(update *pb.FileUpdate, attempt int) *queuedUpd
 func (s *Session) waitForReply(ctx context.Context, queued *queuedUpdate) (saveReply, error) {
 	select {
 	case reply := <-queued.reply:
-		if code := reply.GetErrorCode(); code != 0 {
-			return reply, connect.NewError(connect.Code(code), errors.New(reply.GetErrorMessage()))
-		}
-		return reply, nil
+		return reply, reply.getRejection()
 	case <-ctx.Done():
 		return saveReply{}, context.Cause(ctx)
 	case <-s.ctx.Done():
@@ -174,14 +184,16 @@ func (q *saver) getObservedRevision() uint64 {
 // retried it for the timeout, or the upload is no longer this client's.
 func (s *Session) sendQueuedUpdates() {
 	for batch := s.saver.takeBatch(); len(batch) > 0; batch = s.saver.takeBatch() {
-		if err := s.sendSaveRequest(batch); err != nil {
+		if s.options.IsShared {
+			s.sendSharedRequest(batch)
+		} else if err := s.sendSaveRequest(batch); err != nil {
 			s.fail(err)
 		}
 		s.saver.finishBatch(batch)
 	}
 }
 
-func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
+func (s *Session) newSaveRequest(batch []*queuedUpdate) *pb.SaveFilesRequest {
 	request := &pb.SaveFilesRequest{Token: s.token, ObservedRevision: s.saver.getObservedRevision()}
 	attempt := 0
 	for _, queued := range batch {
@@ -194,6 +206,11 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	if attempt < 2 {
 		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
 	}
+	return request
+}
+
+func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
+	request := s.newSaveRequest(batch)
 	var sentAt time.Time
 	var response *pb.SaveFilesResponse
 	// A commit is refused while managers are live at fewer than k sites.
@@ -207,6 +224,10 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	if err != nil {
 		return err
 	}
+	return s.deliverReplies(batch, request, response, sentAt)
+}
+
+func (s *Session) deliverReplies(batch []*queuedUpdate, request *pb.SaveFilesRequest, response *pb.SaveFilesResponse, sentAt time.Time) error {
 	s.saver.observeRevision(response.GetRevision())
 	if resultCount := len(response.GetResults()); resultCount != len(batch) {
 		return fmt.Errorf("manager returned %d results for %d files", resultCount, len(batch))
@@ -218,7 +239,7 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	for index, queued := range batch {
 		queued.reply <- saveReply{
 			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved, silentNumbers: request.GetSilentDepotNumbers(),
-			sentAt: sentAt, confirmTimeout: confirmTimeout, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
+			sentAt: sentAt, confirmTimeout: time.Duration(request.GetConfirmTimeoutNanos()), leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
 		}
 	}
 	return nil

@@ -67,6 +67,8 @@ type Options struct {
 	ExpectedBytes int64
 	// RequiresNewRoot makes Open fail if Root exists, or an ancestor is a symlink. Open then does not wait for admission either.
 	RequiresNewRoot bool
+	// IsShared means that each File has a caller of its own, whose cancellation or refusal must not affect the others.
+	IsShared bool
 	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
 	OnWait func(reason error)
 }
