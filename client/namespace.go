@@ -69,6 +69,11 @@ type RemoveOptions struct {
 	ExpectedType exnode.FileType
 	// IfVersion is a condition; see the package documentation. It must not be version zero.
 	IfVersion *exnode.Version
+	// IfFinished causes [ErrPrecondition] for a directory that is unfinished, or into which a tree is being saved.
+	IfFinished bool
+	// IfRecreatable causes [ErrPrecondition] for a directory whose permissions a later write below its path might not
+	// restore: one that is another user's or that its group may write, unless it has the mode of an implicit parent.
+	IfRecreatable bool
 	// Purge bypasses the trash, so that nothing can be restored. Depots free the replicas in the background.
 	Purge bool
 	// DryRun checks and counts the removal, but changes nothing.
@@ -88,7 +93,7 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 	}
 	response, err := c.files.Remove(ctx, &pb.RemoveRequest{
 		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Recursive: options.Recursive, Purge: options.Purge, DryRun: options.DryRun,
-		ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion),
+		ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion), IfFinished: options.IfFinished, IfRecreatable: options.IfRecreatable,
 	})
 	return response.GetEntries(), classifyError(err)
 }

@@ -132,6 +132,12 @@ func (r response) requireError(status int, code string) response {
 	return r
 }
 
+// requireErrorCode is requireError for an operation that sends status 200 early if it is slow.
+func (r response) requireErrorCode(code string) {
+	r.t.Helper()
+	require.Contains(r.t, r.body, "<Code>"+code+"</Code>")
+}
+
 func decodeBody[T any](r response) (document T) {
 	r.t.Helper()
 	require.NoError(r.t, xml.Unmarshal([]byte(r.body), &document), r.body)

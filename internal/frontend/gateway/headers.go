@@ -61,7 +61,7 @@ func removeChunkedEncoding(contentEncoding string) string {
 // setStoredHeaders adds an object's headers, and the query's overrides, to the response.
 func (c *call) setStoredHeaders(stored objectstore.Headers) {
 	header := c.response.header
-	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Type", objectstore.DefaultContentType)
 	for name, value := range stored {
 		if strings.HasPrefix(name, userMetadataPrefix) {
 			header[name] = []string{value} // clients expect these names in lower case

@@ -46,12 +46,18 @@ func (c *call) copyObject(headers objectstore.Headers) error {
 	if err != nil {
 		return err
 	}
+	setsHeaders := len(headers) > 0 // s5cmd sends REPLACE and no header with every move
 	switch directive := c.request.Header.Get("X-Amz-Metadata-Directive"); directive {
 	case "", "COPY":
-		headers = source.GetHeadersWithMD5()
+		headers, setsHeaders = source.GetHeadersWithMD5(), false
 	case "REPLACE":
 	default:
 		return s3error.InvalidArgument.Errorf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)
+	}
+	if !setsHeaders {
+		if err := c.getDestination().CheckPlainCopy(source, algorithm); err != nil {
+			return err
+		}
 	}
 	return c.response.sendSlowDocument("CopyObjectResult", func() (any, error) {
 		saved, err := c.store.CopyObject(c.ctx, c.getDestination(), source, headers, algorithm)

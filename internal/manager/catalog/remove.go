@@ -44,7 +44,7 @@ func (a *Access) PlanRemoval(root Entry, request *pb.RemoveRequest) (*pb.RemoveR
 	if err := a.reader.checkRemovalConditions(root, request); err != nil {
 		return nil, err
 	}
-	if err := a.Check(RightUnlink, root); err != nil {
+	if err := cmp.Or(a.Check(RightUnlink, root), a.checkDirectoryConditions(root, request)); err != nil {
 		return nil, err
 	}
 	totals, err := a.reader.countTree(root)

@@ -1578,6 +1578,8 @@ type RemoveRequest struct {
 	IfVersion     uint64                 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`                                   // if set, the request is aborted if the entry at path changed after this version
 	Purge         bool                   `protobuf:"varint,7,opt,name=purge,proto3" json:"purge,omitempty"`                                                            // bypass the trash
 	DryRun        bool                   `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`                                            // check and count, but remove nothing
+	IfFinished    bool                   `protobuf:"varint,9,opt,name=if_finished,json=ifFinished,proto3" json:"if_finished,omitempty"`                                // a directory that has a mark, or that a tree upload is saving, is failed_precondition
+	IfRecreatable bool                   `protobuf:"varint,10,opt,name=if_recreatable,json=ifRecreatable,proto3" json:"if_recreatable,omitempty"`                      // so is one that would get other permissions if one of its writers created it again as a missing parent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1666,20 @@ func (x *RemoveRequest) GetPurge() bool {
 func (x *RemoveRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *RemoveRequest) GetIfFinished() bool {
+	if x != nil {
+		return x.IfFinished
+	}
+	return false
+}
+
+func (x *RemoveRequest) GetIfRecreatable() bool {
+	if x != nil {
+		return x.IfRecreatable
 	}
 	return false
 }
@@ -2810,7 +2826,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
 	"nextCursor\x12-\n" +
-	"\x12restricted_entries\x18\x04 \x01(\x03R\x11restrictedEntries\"\x81\x02\n" +
+	"\x12restricted_entries\x18\x04 \x01(\x03R\x11restrictedEntries\"\xc9\x02\n" +
 	"\rRemoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2821,7 +2837,11 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x06 \x01(\x04R\tifVersion\x12\x14\n" +
 	"\x05purge\x18\a \x01(\bR\x05purge\x12\x17\n" +
-	"\adry_run\x18\b \x01(\bR\x06dryRun\"u\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x1f\n" +
+	"\vif_finished\x18\t \x01(\bR\n" +
+	"ifFinished\x12%\n" +
+	"\x0eif_recreatable\x18\n" +
+	" \x01(\bR\rifRecreatable\"u\n" +
 	"\x0eRemoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x12\n" +

@@ -63,7 +63,7 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 		return Properties{}, err
 	}
 	sum, err := completion.verifyContent(upload, selected)
-	if err != nil {
+	if err := cmp.Or(err, s.checkMultipartCopy(ctx, upload, selected)); err != nil {
 		return Properties{}, err
 	}
 	saved := newProperties(computeMultipartETag(completion.Parts), sum, upload.Headers)

@@ -33,7 +33,8 @@ func (s Store) DeleteObjects(ctx context.Context, bucket string, deletions []Del
 	for index, deletion := range deletions {
 		group.Go(func() error {
 			name := Name{bucket, deletion.Key}
-			if results[index] = s.deleteObject(ctx, Destination{name, deletion.Precondition}); results[index] == nil {
+			var isDeleted bool
+			if isDeleted, results[index] = s.deleteObject(ctx, Destination{name, deletion.Precondition}); isDeleted {
 				directories[index] = path.Dir(name.getSortKey())
 			}
 			return nil
@@ -49,32 +50,31 @@ func (s Store) DeleteObjects(ctx context.Context, bucket string, deletions []Del
 	return results, group.Wait()
 }
 
-func (s Store) deleteObject(ctx context.Context, target Destination) error {
+// deleteObject reports whether the key existed.
+func (s Store) deleteObject(ctx context.Context, target Destination) (isDeleted bool, err error) {
 	if err := target.Validate(); err != nil {
-		return err
+		return false, err
 	}
-	switch {
-	case target.Precondition != nil:
-		return s.writeConditionally(ctx, target, func(ifVersion *exnode.Version) error {
-			if *ifVersion == 0 { // the key was absent
-				return nil
-			}
-			return s.removeFile(ctx, target.getPath(), ifVersion)
-		})
-	case target.isDirectoryMarker():
-		entry, err := s.Client.Stat(ctx, target.getPath())
-		if err != nil || entry.Type != exnode.TypeDirectory || !isObject(entry.File) {
-			return ignoreNotFound(err)
+	err = s.writeConditionally(ctx, target, func(ifVersion *exnode.Version) error {
+		if target.isDirectoryMarker() {
+			return s.removeDirectoryMarker(ctx, target.getPath())
+		} else if ifVersion != nil && *ifVersion == 0 {
+			return client.ErrNotFound
 		}
-		return ignoreNotFound(s.Client.SetDirectoryMetadata(ctx, entry.Path, nil, client.DirectoryOptions{RequiredDirectory: entry.Path}))
-	default:
-		return s.removeFile(ctx, target.getPath(), nil)
-	}
+		_, err := s.Client.Remove(ctx, target.getPath(), client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
+		return err
+	})
+	return err == nil, ignoreNotFound(err)
 }
 
-func (s Store) removeFile(ctx context.Context, remotePath string, ifVersion *exnode.Version) error {
-	_, err := s.Client.Remove(ctx, remotePath, client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
-	return ignoreNotFound(err)
+func (s Store) removeDirectoryMarker(ctx context.Context, directory string) error {
+	entry, err := s.Client.Stat(ctx, directory)
+	if err != nil {
+		return err
+	} else if entry.Type != exnode.TypeDirectory || !isObject(entry.File) {
+		return client.ErrNotFound
+	}
+	return s.Client.SetDirectoryMetadata(ctx, directory, nil, client.DirectoryOptions{RequiredDirectory: directory})
 }
 
 // pruneDirectories removes directory and its ancestors below the bucket, while they are empty and are not markers.
@@ -91,10 +91,10 @@ func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 			}
 			unused = entry.File
 		}
-		if unused.Path == "" { // an interrupted attempt may have left its parent
+		if unused.Path == "" { // a concurrent request has removed it, and may not reach its parent
 			continue
 		}
-		if err := s.removeDirectory(ctx, unused); isDirectoryInUse(err) || errors.Is(err, client.ErrPermission) {
+		if err := s.removeDirectory(ctx, unused, true); isDirectoryInUse(err) || errors.Is(err, client.ErrPermission) {
 			return nil
 		} else if err != nil {
 			return err
@@ -103,9 +103,12 @@ func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 	return nil
 }
 
-// removeDirectory removes a directory if it is empty and has not become a marker since it was listed.
-func (s Store) removeDirectory(ctx context.Context, directory exnode.File) error {
-	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: &directory.Version, Purge: true})
+// removeDirectory removes a directory if it is empty and finished, and has not become a marker since it was listed.
+// ifRecreatable is as in [client.RemoveOptions].
+func (s Store) removeDirectory(ctx context.Context, directory exnode.File, ifRecreatable bool) error {
+	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{
+		ExpectedType: exnode.TypeDirectory, IfVersion: &directory.Version, IfFinished: true, IfRecreatable: ifRecreatable, Purge: true,
+	})
 	return ignoreNotFound(err)
 }
 

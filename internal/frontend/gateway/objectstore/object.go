@@ -31,6 +31,9 @@ const (
 	destinationKey       = "s3.v1.destination"   // of an upload record
 )
 
+// DefaultContentType is the Content-Type of an object that has none stored.
+const DefaultContentType = "application/octet-stream"
+
 // Headers are the HTTP headers that are stored with an object, by lower-case name.
 type Headers map[string]string
 

@@ -129,7 +129,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 	if err != nil {
 		return Properties{}, err
 	}
-	if algorithm != "" && algorithm != source.Checksum.Algorithm || source.Size == 0 || destination.isDirectoryMarker() {
+	if source.lacksChecksum(algorithm) || source.Size == 0 || destination.isDirectoryMarker() {
 		return s.pipeRange(ctx, source, Range{Length: source.Size}, algorithm, func(content *payload.Reader) (Properties, error) {
 			return s.putObjectWithMode(ctx, destination, content, headers, mode)
 		})

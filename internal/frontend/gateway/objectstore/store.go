@@ -121,10 +121,13 @@ func (s Store) DeleteBucket(ctx context.Context, bucket string) error {
 		if entry.Type != exnode.TypeDirectory || isObject(entry.File) {
 			return s3error.BucketNotEmpty.Errorf("bucket %q contains the %s %q", bucket, entry.Type, entry.Path)
 		}
+		if len(entry.Tree.Unfinished) > 0 {
+			return s3error.BucketNotEmpty.Errorf("%v", &client.UnfinishedError{Path: entry.Path, Marks: entry.Tree.Unfinished})
+		}
 		directories = append(directories, entry.File)
 	}
 	for _, directory := range slices.Backward(directories) {
-		if err := s.removeDirectory(ctx, directory); isDirectoryInUse(err) {
+		if err := s.removeDirectory(ctx, directory, false); isDirectoryInUse(err) {
 			return s3error.BucketNotEmpty.Errorf("%v", err)
 		} else if err != nil {
 			return err

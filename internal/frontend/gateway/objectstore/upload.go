@@ -167,8 +167,12 @@ func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source O
 	if err != nil {
 		return Properties{}, err
 	}
+	headers := Headers{sourceModeHeader: strconv.FormatUint(uint64(mode.Perm()), 8)}
+	if source.entry.Path == upload.getPath() {
+		headers[sourcePositionHeader] = formatSourcePosition(source, byteRange.Offset)
+	}
 	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
-		return s.savePart(ctx, upload, number, content, Headers{sourceModeHeader: strconv.FormatUint(uint64(mode.Perm()), 8)})
+		return s.savePart(ctx, upload, number, content, headers)
 	})
 }
 

@@ -1,0 +1,24 @@
+package s3
+
+import "testing"
+
+func testCopyOntoItself(_ *testing.T, f fixture) {
+	c, source := f.plain, f.plain.bucket+"/key"
+	c.mustSend("PUT", "key", "content", "X-Amz-Meta-Step", "1")
+	c.send("PUT", "key", "", "X-Amz-Copy-Source", source).requireError(400, "InvalidRequest")
+	for _, directive := range []string{"COPY", "REPLACE"} {
+		c.send("PUT", "key", "", "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", directive).requireError(400, "InvalidRequest")
+	}
+	c.mustSend("PUT", "key", "", "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "1")
+	c.mustSend("PUT", "key", "", "X-Amz-Copy-Source", source, "X-Amz-Checksum-Algorithm", "SHA256")
+
+	copyInParts := func(byteRange, content, step string) response {
+		_, target := c.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32", "Content-Type", "application/octet-stream", "X-Amz-Meta-Step", step)
+		c.mustSend("PUT", target+"&partNumber=1", "", "X-Amz-Copy-Source", source, "X-Amz-Copy-Source-Range", byteRange)
+		return c.completeUpload(target, formatPart(1, content))
+	}
+	copyInParts("bytes=0-6", "content", "1").requireErrorCode("InvalidRequest")
+	copyInParts("bytes=0-6", "content", "2").requireSuccess()
+	copyInParts("bytes=0-3", "cont", "2").requireSuccess()
+	c.requireContent("key", "cont")
+}
