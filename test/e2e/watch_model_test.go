@@ -340,7 +340,8 @@ func (m *runModel) checkNothingIsLost() {
 
 // checkNoPartReadsAsWhole leaves the outputs of several hosts to the end, since no watch can know of a host that has not begun its part.
 func (m *runModel) checkNoPartReadsAsWhole() {
-	assert.Equal(m.t, 6, m.colleague.Run("export", m.remotePath, "-").ExitCode, "the run is not complete")
+	export := m.colleague.Run("export", m.remotePath, "-")
+	assert.Equal(m.t, 6, export.ExitCode, "the run is not complete: %s", export.Stderr)
 	assert.NotZero(m.t, m.colleague.Run("export", m.remotePath+"/"+m.getCurrentOutput(), "-").ExitCode, "%s is not complete", m.getCurrentOutput())
 	if output := fmt.Sprint("plt", m.outputCount-1-m.random.IntN(2)); len(m.hosts) == 1 && m.deleted[output] == nil {
 		m.checkOutput(output, m.selectWritten(output))

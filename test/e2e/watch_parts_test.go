@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +109,22 @@ func testRewriteOfHeldOutputStaysUnfinished(t *testing.T, user harness.User) {
 	run.renameEntry("plt1.temp", "plt1")
 	idle.endWatch(idleWatch)
 	require.Contains(t, run.endUnfinishedWatch(watch), `["/held-rewritten/plt1/stale"]`)
+}
+
+func testCommitRecreatesNoRenamedDirectory(t *testing.T, user harness.User) {
+	fast, slow := newWatchedRun(t, user, "/renamed-under-commit"), newWatchedRun(t, user, "/renamed-under-commit")
+	fastWatch, slowWatch := fast.startWatch(), slow.startWatch("--bwlimit", "1MB")
+	fast.writeAndWait("plt1.temp/fast")
+	content := harness.WriteRandomFile(t, slow.source+"/plt1.temp/level/slow", 2<<20)
+	harness.WaitUntil(t, "the slow part is declared", func() bool { return user.Run("stat", slow.remotePath+"/plt1.temp/level").ExitCode == 0 })
+	require.NoError(t, slowWatch.Process.Signal(syscall.SIGSTOP))
+	fast.renameEntry("plt1.temp", "plt1")
+	fast.waitUntilSaved("plt1/fast", []byte("plt1.temp/fast"))
+	require.NoError(t, slowWatch.Process.Signal(syscall.SIGCONT))
+	harness.WaitUntil(t, "the slow part is saved", func() bool { return strings.Contains(user.Run("ls", "-r", slow.remotePath).Stdout, "level/slow") })
+	require.NotContains(t, user.MustRun("ls", "-lr", slow.remotePath).Stdout, "drwx------")
+	slow.renameEntry("plt1.temp", "plt1")
+	slow.endWatch(slowWatch)
+	fast.endWatch(fastWatch)
+	requireRemoteContent(t, user, slow.remotePath+"/plt1/level/slow", content)
 }

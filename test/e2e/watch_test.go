@@ -134,8 +134,9 @@ func TestWatch(t *testing.T) {
 		"recreated private output stays private":              testRecreatedPrivateOutputStaysPrivate,
 		"only an import finishes an imported part":            testOnlyAnImportFinishesAnImportedPart,
 		"rewrite of held output stays unfinished":             testRewriteOfHeldOutputStaysUnfinished,
-		"model":                  testRunsAgainstModel,
-		"job chain of the guide": testJobChainOfTheGuide,
+		"commit recreates no renamed directory":               testCommitRecreatesNoRenamedDirectory,
+		"model":                                               testRunsAgainstModel,
+		"job chain of the guide":                              testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -201,7 +201,8 @@ func (w *watch) chooseRetryDelay(entry *localsource.Entry, err error) time.Durat
 	if errors.Is(err, errNoLongerSaved) {
 		w.reportOnce(fmt.Errorf("%s: %w", entry.Path, err))
 		return 0
-	} else if isSourceConflict(err) || localsource.IsAbsent(err) || localsource.IsAbsent(entry.CheckUnchanged()) || errors.Is(err, errRunFailed) || w.session.Err() != nil {
+	} else if isSourceConflict(err) || localsource.IsAbsent(err) || localsource.IsAbsent(entry.CheckUnchanged()) || errors.Is(err, errRunFailed) ||
+		connect.CodeOf(err) == connect.CodeNotFound || w.session.Err() != nil {
 		return w.options.Watch.MinAge
 	}
 	w.reportOnce(fmt.Errorf("%s: %w", entry.Path, err))
