@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/suvela/depotfs/internal/base/logqueue"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/node/access"
@@ -122,7 +123,7 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 		if err != nil {
 			return err
 		}
-		slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, nil)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(&logqueue.Writer{Destination: a.stderr}, nil)))
 		ctx := command.Context()
 		if *stopOnEOF {
 			ctx = a.cancelAtEndOfInput(ctx)
