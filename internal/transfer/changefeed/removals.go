@@ -96,6 +96,8 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOu
 	f.reportDeselectedMove(removal, isIncomplete, undelivered)
 	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
 		f.moveVacancies(source, destination)
+	} else if isDirectory && !removal.GetIsMerge() {
+		f.copyVacancies(source, destination)
 	}
 	if !isMoved || isIncomplete && !f.canTellNewEntries(removal) {
 		return isMoved

@@ -110,6 +110,20 @@ func (f *Feed) moveVacancies(source, destination string) {
 	}
 }
 
+// copyVacancies is for a move that the consumer has not followed. A killed process may have, so the removed directories may be at either path.
+func (f *Feed) copyVacancies(source, destination string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for vacated, revision := range f.vacancies {
+		if vacated != source && exnode.IsWithin(vacated, source) {
+			f.vacancies[listing.ReplaceRoot(vacated, source, destination)] = revision
+		}
+	}
+	if f.overlapsUnnamedRemoval(source) {
+		f.unnamedRemovals = append(slices.Clip(f.unnamedRemovals), Path(destination))
+	}
+}
+
 // listLatestVacancies requires the mutex.
 func (f *Feed) listLatestVacancies() (latest []Vacancy) {
 	for vacated, revision := range f.vacancies {

@@ -91,3 +91,17 @@ func TestRenameAfterASaveRepeatsNoDeletedOutput(t *testing.T) {
 		f.requireEntries("b/sub/plt2/x b/sub/plt2/y b/sub/plt3/x b/moved/plt4/x")
 	})
 }
+
+func TestRepeatedMoveKeepsARemovedSubdirectoryApart(t *testing.T) {
+	for stored, unstored := range map[string]string{"wait": "rm /run/a/out", "rm /run/a/out": "wait"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			position := f.subscribeDuring("put /run/a/out/first /run/a/log;"+stored, changefeed.Position{})
+			f.subscribeDuring(unstored+"; mv /run/a /run/b", position) // it is killed before it stores its position
+			f.subscribeDuring("wait; put /run/b/out/second", position)
+			require.FileExists(t, f.localRoot+"/b/log")
+			require.FileExists(t, f.localRoot+"/b/out/second")
+			require.NoFileExists(t, f.localRoot+"/b/out/first")
+		})
+	}
+}

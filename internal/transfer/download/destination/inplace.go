@@ -22,6 +22,11 @@ const incompleteMarker = "\xff\x00 INCOMPLETE: \"depotfs get\" was interrupted w
 // No system call does that atomically. So the space is checked before the old content is touched, an ending signal
 // waits for the copy, and what a SIGKILL or a power cut leaves begins with incompleteMarker.
 func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) error {
+	if _, err := final.stat(); err == nil && p.tree.isStaging { // it may be a hard link to the published file; see LinkFrom
+		if err := p.tree.changeParent(final, final.remove); err != nil {
+			return err
+		}
+	}
 	// O_NONBLOCK keeps a pipe of that name from blocking the call.
 	output, err := final.open(os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, attributes.Mode)
 	if err != nil {
