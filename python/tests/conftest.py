@@ -28,3 +28,10 @@ def run_url(tmp_path: Path) -> str:
     path = f"/runs/{uuid.uuid4().hex}"
     subprocess.run(["depotfs", "put", str(tmp_path), path], check=True)
     return f"depotfs://{path}"
+
+
+@pytest.fixture
+def file_url(run_url: str) -> str:
+    """The URL of a file in ``run_url`` whose content is ``old``."""
+    subprocess.run(["depotfs", "put", "-", f"{run_url.removeprefix('depotfs://')}/data"], input=b"old", check=True)
+    return f"{run_url}/data"

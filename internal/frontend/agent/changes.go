@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"strconv"
@@ -54,7 +55,8 @@ func (c *call) getSizeHint() int64 {
 	return size
 }
 
-// saveStream applies the query's "mode", which is that of Python's open.
+// saveStream applies the query's "mode", which is that of Python's open. An append requires
+// the content that "handle" names, if the query has one, or no file if that is empty.
 func (c *call) saveStream(destination string, input io.Reader, getAttributes func() (exnode.Attributes, error)) error {
 	c.names.dropTree(destination)
 	mode := c.query.Get("mode")
@@ -63,12 +65,17 @@ func (c *call) saveStream(destination string, input io.Reader, getAttributes fun
 		options.IfVersion = new(exnode.Version)
 	}
 	if mode == "ab" {
+		handle := ""
 		if file, err := c.Client.Open(c.ctx, destination); err == nil {
 			defer file.Close()
 			input, options.IfVersion = io.MultiReader(file, input), new(file.Entry().Version)
 			options.SizeHint += file.Entry().Size
+			handle = c.formatHandle(file.Entry())
 		} else if !errors.Is(err, client.ErrNotFound) {
 			return c.explainTypeConflict(err, destination)
+		}
+		if c.query.Has("handle") && c.query.Get("handle") != handle {
+			return fmt.Errorf("%w: %q has changed since it was opened for appending", client.ErrConflict, c.path)
 		}
 	}
 	_, err := c.Client.PutStream(c.ctx, input, destination, options)
@@ -108,6 +115,7 @@ func (c *call) copyFile() error {
 		if source.Mode, err = c.Client.GetCopyMode(c.ctx, source, destination); err == nil {
 			isPublic := source.Mode&0o004 != 0
 			_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: isPublic})
+			err = refineError(err, client.ErrNotFound, syscall.ESTALE) // the source did exist
 		}
 	}
 	return c.explainTypeConflict(err, destination)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 // handleFormat has a cluster ID, a content ID and a size. A handle names one version of a file to any
@@ -78,14 +79,25 @@ func (c *call) findFile(offset, length int64) (client.Entry, error) {
 			}
 			if errors.Is(err, client.ErrNotFound) {
 				if parent, _ := cache.Stat(c.ctx, path.Dir(c.path)); parent.Type == exnode.TypeDirectory {
-					return entry, err
+					return c.confirmAbsence(c.path, err)
 				}
 			}
 		}
 	}
 	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
-		return c.Client.StatRange(ctx, remotePath, offset, length)
+		entry, err := c.Client.StatRange(ctx, remotePath, offset, length)
+		if errors.Is(err, client.ErrNotFound) {
+			return c.confirmAbsence(path.Clean(remotePath), err)
+		}
+		return entry, err
 	})
+}
+
+func (c *call) confirmAbsence(remotePath string, notFoundErr error) (client.Entry, error) {
+	if c.query.Has("partial") {
+		return client.Entry{}, notFoundErr
+	}
+	return zarrchunk.ConfirmAbsence(c.ctx, c.Client, remotePath, notFoundErr)
 }
 
 // checkReadable opens the entry, which also leaves its extents in the read cache.

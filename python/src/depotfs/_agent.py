@@ -35,7 +35,7 @@ class Agent:
     def __init__(self, executable: str, config: str | os.PathLike[str] | None) -> None:
         program = shutil.which(executable)
         if program is None:
-            raise FileNotFoundError(errno.ENOENT, "The depotfs program is not on the PATH", executable)
+            raise OSError(errno.EIO, "The depotfs program is not on the PATH", executable)
         self._command = [os.path.abspath(program), "agent", "--json"]
         if config := config or os.environ.get("DEPOTFS_CONFIG"):
             self._command += ["--config", os.path.abspath(config)]
@@ -44,6 +44,12 @@ class Agent:
 
     def connect(self) -> socket.socket:
         """Return a new connection. An agent that has died is started again."""
+        try:
+            return self._connect_or_start()
+        except OSError as error:  # callers would take a local ENOENT or EACCES for that of the remote path
+            raise OSError(errno.EIO, f"Cannot connect to depotfs agent: {error}") from error
+
+    def _connect_or_start(self) -> socket.socket:
         with _start_lock:
             for _ in range(MAX_START_ATTEMPTS):
                 try:
@@ -51,7 +57,7 @@ class Agent:
                     return open_private_socket(self.socket_path)
                 except (ConnectionError, FileNotFoundError):
                     self.socket_path = self._start_process()
-        raise OSError(errno.EIO, f"depotfs agent does not accept connections at {self.socket_path}")
+        raise OSError(f"{self.socket_path} does not accept connections")
 
     def _renew_idle_connection(self) -> None:
         if self._idle_connection is None or has_ended(self._idle_connection):
@@ -69,7 +75,7 @@ class Agent:
         """Return the socket's path. The command exits at once if another process has started the agent."""
         # The shell detaches the agent from this process, and the new session from the Ctrl-C of a notebook cell.
         with (
-            tempfile.TemporaryFile("w+") as log,
+            tempfile.TemporaryFile("w+", dir="/tmp") as log,  # a job's $TMPDIR may have been removed
             subprocess.Popen(
                 ["/bin/sh", "-c", '"$@" &', "sh", *self._command],
                 stdin=subprocess.DEVNULL,

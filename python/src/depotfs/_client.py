@@ -5,6 +5,7 @@ import base64
 import errno
 import json
 import os
+import socket
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from http import HTTPStatus
@@ -13,6 +14,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from depotfs._agent import Agent
+from depotfs._cancellation import check_not_cancelled, defer_cancellation
 
 MAX_ATTEMPTS = 3
 TRANSFER_BLOCK_SIZE = 1 << 20
@@ -75,6 +77,7 @@ class Request:
             if self._has_body:
                 with suppress(ConnectionError):
                     self._connection.send(b"0\r\n\r\n")
+                    self._wait_for_outcome()
             with self._connection.getresponse() as response:
                 if response.status != HTTPStatus.OK:
                     failure = json.load(response)
@@ -85,6 +88,15 @@ class Request:
             raise AgentLostError(errno.EIO, message, self._path) from error
         finally:
             self.close()
+
+    def _wait_for_outcome(self) -> None:
+        """Wait for the response, also after one KeyboardInterrupt, so that no later write can overtake this one."""
+        try:
+            self._connection.sock.recv(1, socket.MSG_PEEK)
+        except BaseException:
+            with suppress(ConnectionError):
+                self._connection.sock.recv(1, socket.MSG_PEEK)
+            raise
 
     def read_reply(self) -> Any:
         with self.finish() as response:
@@ -153,14 +165,16 @@ class Client:
         start, end, _ = slice(start, end).indices(entry["size"])
         return b"".join(self.read_blocks(entry, start, end, end - start))
 
-    def write_file(self, path: str, mode: str, size: int, blocks: Iterable[Bytes]) -> None:
-        with closing(Request(self.agent, "write", path, mode=mode, size=size)) as request:
+    def write_file(self, path: str, mode: str, size: int, blocks: Iterable[Bytes], **conditions: str) -> None:
+        with closing(Request(self.agent, "write", path, mode=mode, size=size, **conditions)) as request:
             for block in blocks:
+                check_not_cancelled()
                 request.send_chunk(block)
-            request.read_reply()
+            with defer_cancellation():
+                request.read_reply()
 
-    def write_bytes(self, path: str, mode: str, data: Bytes) -> None:
-        retry_call(lambda: self.write_file(path, mode, len(data), [data]), is_idempotent=mode == "wb")
+    def write_bytes(self, path: str, mode: str, data: Bytes, **conditions: str) -> None:
+        retry_call(lambda: self.write_file(path, mode, len(data), [data], **conditions), is_idempotent=mode == "wb")
 
 
 def retry_call(call: Callable[[], Any], is_idempotent: bool = True) -> Any:

@@ -1,13 +1,19 @@
 """Open files."""
 
+import atexit
 import errno
 import os
+import sys
+import warnings
+from contextvars import Context
 from typing import Any
+from weakref import WeakValueDictionary
 
 from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from depotfs._client import Client, Request
+from depotfs._unwinding import get_propagating_error, get_uncaught_error
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
 READ_BUFFER_SIZE = 32 << 10
@@ -34,17 +40,52 @@ class FileReader(AbstractBufferedFile):
 
 
 class FileWriter(AbstractBufferedFile):
-    """Saves a file atomically when it is closed, or when its transaction is committed."""
+    """Saves a file atomically when it is closed, or when its transaction is committed.
+
+    A file that is closed because of an exception is discarded. ``conditions`` are arguments of the write request.
+    """
 
     DEFAULT_BLOCK_SIZE = WRITE_BUFFER_SIZE
 
-    def __init__(self, filesystem: AbstractFileSystem, path: str, mode: str, **options: Any) -> None:
+    def __init__(
+        self, filesystem: AbstractFileSystem, path: str, mode: str, conditions: dict[str, str], **options: Any
+    ) -> None:
         self._client: Client = filesystem.client
-        self._pid = os.getpid()
+        self._pid = self._last_writer_pid = os.getpid()
+        self._conditions = conditions
+        self._errors_before_open = (sys.exception(), get_uncaught_error())
+        self._is_finalizing = False
         self._request: Request | None = None
         self._last_chunk = b""
         self._is_discarded = False
         super().__init__(filesystem, path, mode, **options)
+        _writers[id(self)] = self
+
+    def write(self, data: Any) -> int:
+        self._last_writer_pid = os.getpid()
+        return int(super().write(data))
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        if self._pid != os.getpid():  # a forked child must not save its parent's file
+            self.discard()
+            if self._last_writer_pid == os.getpid() and not self._is_finalizing:
+                raise OSError(errno.EBADF, "Only the process that has opened a file can save it", self.path)
+        elif self._is_finalizing and (self.loc == 0 or self._is_new_error(get_uncaught_error())):
+            self._discard_unclosed()
+        elif (error := get_propagating_error()) is not None and self._is_new_error(error):
+            self.discard()
+            error.add_note(f"depotfs has not saved {self.path!r}, because this exception was raised while it was open")
+        else:
+            super().close()
+
+    def _is_new_error(self, error: BaseException | None) -> bool:
+        return error is not None and all(error is not earlier for earlier in self._errors_before_open)
+
+    def _discard_unclosed(self) -> None:
+        self.discard()
+        warnings.warn(f"depotfs has not saved {self.path!r}, because it was not closed", RuntimeWarning, stacklevel=1)
 
     def _upload_chunk(self, final: bool = False) -> None:
         self._check_not_discarded()
@@ -57,7 +98,9 @@ class FileWriter(AbstractBufferedFile):
 
     def _send_chunk(self, data: bytes) -> Request:
         try:
-            self._request = self._request or Request(self._client.agent, "write", self.path, mode=self.mode)
+            self._request = self._request or Request(
+                self._client.agent, "write", self.path, mode=self.mode, **self._conditions
+            )
             self._request.send_chunk(data)
         except BaseException:
             self._abort_upload()  # a later close must not save a file with a gap
@@ -68,7 +111,8 @@ class FileWriter(AbstractBufferedFile):
         self._check_not_discarded()
         data, self._last_chunk = self._last_chunk, b""
         if self._request is None:
-            self._client.write_bytes(self.path, self.mode, data)
+            # The garbage collector can run this in the context of an unrelated call that was cancelled.
+            Context().run(self._client.write_bytes, self.path, self.mode, data, **self._conditions)
         else:
             self._send_chunk(data).read_reply()
 
@@ -82,15 +126,33 @@ class FileWriter(AbstractBufferedFile):
             raise OSError(errno.EIO, "The file was not saved, because an earlier write failed", self.path)
 
     def commit(self) -> None:
-        self.close()
-        if not self.autocommit:
-            self.autocommit: bool = True  # a second commit must not save an empty file
+        if self.autocommit:
+            return self.close()
+        self.autocommit: bool = True  # a second commit must not save an empty file
+        if self.closed or self.forced:  # otherwise it is incomplete, and close saves it
             self._save_file()
 
     def discard(self) -> None:
         self._abort_upload()
-        self.closed = True
+        self.closed: bool = True
+
+    def _dealloc_warn(self, _source: object) -> None:
+        """Record that a finalizer calls ``close``. That of ``io.TextIOWrapper`` calls this method first."""
+        self._is_finalizing = True
 
     def __del__(self) -> None:
-        if self._pid == os.getpid() and not self._is_discarded:  # a forked child must not save its parent's file
+        self._dealloc_warn(self)
+        if not self._is_discarded:
             super().__del__()
+
+
+# The key is the object's ID, because fsspec's hash of a file can send a request.
+_writers: WeakValueDictionary[int, FileWriter] = WeakValueDictionary()
+
+
+@atexit.register
+def discard_failed_writers() -> None:
+    """Discard the files that an uncaught exception has left open. Python clears it before it runs their finalizers."""
+    for writer in list(_writers.values()):
+        if not writer.closed and writer._is_new_error(get_uncaught_error()):
+            writer._discard_unclosed()

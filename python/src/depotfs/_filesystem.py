@@ -6,22 +6,29 @@ import errno
 import os
 import posixpath
 import threading
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
+from contextvars import copy_context
 from datetime import UTC, datetime
 from glob import has_magic
 from pathlib import PurePosixPath
 from typing import Any
 
-from fsspec.asyn import AsyncFileSystem, get_loop, sync_wrapper
+from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wrapper
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
 from depotfs._agent import Agent
+from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
+from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter
 from depotfs._local import download_file, upload_file
+from depotfs._parquet import check_dataset_finished
 
 Entry = dict[str, Any]
 
@@ -34,6 +41,17 @@ IGNORED_OPTIONS = frozenset(
     listings_expiry_time local_expiry_check max_concurrency max_paths password profile requester_pays
     s3_additional_kwargs secret session token use_listings_cache use_ssl username version_aware""".split()  # noqa: SIM905
 )
+# The blocking methods that change remote or local files from other threads.
+MUTATING_METHODS = (
+    "copy cp_file get get_file makedirs mkdir mv pipe pipe_file put put_file rm rm_file rmdir".split()  # noqa: SIM905
+)
+
+
+class ThreadIdentifier:
+    """A class attribute whose value identifies the thread that reads it."""
+
+    def __get__(self, _instance: object, _owner: type) -> int:
+        return threading.get_ident()
 
 
 class DepotFileSystem(AsyncFileSystem):
@@ -53,6 +71,9 @@ class DepotFileSystem(AsyncFileSystem):
     """
 
     protocol = "depotfs"
+    # A transaction belongs to an instance, so fsspec must cache one for each thread, as for its local file system.
+    _thread_identifier = ThreadIdentifier()
+    _extra_tokenize_attributes = ("_thread_identifier",)
 
     def __init__(
         self,
@@ -68,6 +89,9 @@ class DepotFileSystem(AsyncFileSystem):
         super().__init__(**kwargs | {"batch_size": kwargs.get("batch_size") or DEFAULT_BATCH_SIZE})
         self.client = Client(Agent(executable, config), bool(partial))
         self.default_block_size, self.default_cache_type = default_block_size, default_cache_type
+        mirror_sync_methods(self)
+        for name in MUTATING_METHODS:
+            setattr(self, name, cancel_on_error(getattr(self, name)))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -87,6 +111,8 @@ class DepotFileSystem(AsyncFileSystem):
     async def _call(self, operation: str, path: str, **arguments: Any) -> Any:
         is_idempotent = operation not in ("move", "remove") and not arguments.get("exclusive")
         call = self.client.call if is_idempotent else self.client.call_once
+        if operation not in ("stat", "list"):
+            call = defer_cancellation()(call)
         return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
 
     # Names. Only a missing path reads as absent: the inherited methods would also hide an outage or a refusal.
@@ -172,6 +198,8 @@ class DepotFileSystem(AsyncFileSystem):
                 break
             entries += level
         found = {entry["name"]: entry for entry in entries if withdirs or entry["type"] != "directory"}
+        if not (detail or withdirs or maxdepth):
+            check_dataset_finished(found)
         return dict(sorted(found.items())) if detail else sorted(found)
 
     async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
@@ -191,12 +219,17 @@ class DepotFileSystem(AsyncFileSystem):
         sizes = {name: entry["size"] for name, entry in entries.items()}
         return sum(sizes.values()) if total else sizes
 
-    async def _match_paths(self, patterns: Any, maxdepth: int | None = None) -> list[str]:
+    async def _match_paths(
+        self, patterns: Any, maxdepth: int | None = None, escape_brackets: bool = False
+    ) -> list[str]:
         """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
         paths: list[str] = []
-        for pattern in self._strip_protocol([patterns] if is_single_path(patterns) else list(patterns)):
-            is_pattern = has_magic(pattern) and not await self._lexists(pattern)
-            paths += await self._glob(pattern, maxdepth) if is_pattern else [pattern]
+        for pattern in self._strip_protocol(to_path_list(patterns)):
+            has_wildcard = has_magic(pattern.replace("[", "") if escape_brackets else pattern)
+            if has_wildcard and not await self._lexists(pattern):
+                paths += await self._glob(pattern.replace("[", "[[]") if escape_brackets else pattern, maxdepth)
+            else:
+                paths.append(pattern)
         if patterns and not paths:
             raise FileNotFoundError(errno.ENOENT, "Nothing matches", patterns)
         return paths
@@ -206,16 +239,19 @@ class DepotFileSystem(AsyncFileSystem):
         if recursive and paths:
             if maxdepth is not None and is_single_path(path) and paths != [self._strip_protocol(path)]:
                 maxdepth -= 1  # the pattern has taken one level
-            trees = await gather_results(lambda root: self._expand_tree(root, maxdepth), paths)
+            arguments = set(self._strip_protocol(to_path_list(path)))
+            trees = await gather_results(lambda root: self._expand_tree(root, maxdepth, root not in arguments), paths)
             if not (paths := [name for tree in trees for name in tree]):
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
         return sorted(set(paths))
 
-    async def _expand_tree(self, root: str, maxdepth: int | None) -> list[str]:
+    async def _expand_tree(self, root: str, maxdepth: int | None, was_listed: bool = True) -> list[str]:
         """Return what a copy of ``root`` needs. Links are followed, dangling ones are skipped, and a cycle is ELOOP."""
         try:
             await self._info(root)
         except FileNotFoundError:
+            if was_listed and not await self._lexists(root):
+                raise
             return []
         names = [root]
         entries = await self._find(root, maxdepth, withdirs=True, detail=True) if maxdepth != 0 else {}
@@ -228,6 +264,27 @@ class DepotFileSystem(AsyncFileSystem):
         return names
 
     # Contents
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        if "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **kwargs)
+        if "b" not in mode:
+            text = super().open(path, mode, block_size, cache_options, compression, **kwargs)
+            return order_finalizers(text, text.buffer)
+        compression = get_compression(self._strip_protocol(path), compression)
+        writer = super().open(path, mode, block_size, cache_options, **kwargs)
+        if compression is None:
+            return writer
+        codec = compr[compression](writer, mode=mode[0])
+        return order_finalizers(CompressedWriter(codec, writer), codec)
 
     def _open(
         self,
@@ -248,7 +305,17 @@ class DepotFileSystem(AsyncFileSystem):
             with suppress(FileNotFoundError):
                 self.client.call("stat", path)
                 raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        return FileWriter(self, path, mode, block_size=block_size, autocommit=autocommit)
+        conditions = self._get_append_conditions(path) if mode == "ab" else {}
+        return FileWriter(self, path, mode, conditions, block_size=block_size, autocommit=autocommit)
+
+    def _get_append_conditions(self, path: str) -> dict[str, str]:
+        """Return the request arguments that make an append fail unless ``path`` still has its current content."""
+        if self._intrans and to_absolute_path(path) in [to_absolute_path(file.path) for file in self.transaction.files]:
+            return {}  # the transaction itself changes the file first
+        try:
+            return {"handle": self.client.call("stat", path, follow=True).get("handle", "")}
+        except FileNotFoundError:
+            return {"handle": ""}
 
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> Any:
         path = self._strip_protocol(path)
@@ -259,8 +326,15 @@ class DepotFileSystem(AsyncFileSystem):
         return await run_in_thread(lambda: self.client.read_range(entry, start, end))
 
     async def _pipe_file(self, path: str, value: Any, mode: str = "overwrite", **_: Any) -> None:
+        def add_to_transaction() -> None:
+            with defer_cancellation(), self.open(path, WRITE_MODES[mode]) as output:
+                output.write(data)
+
         data = value if isinstance(value, bytes) else memoryview(value).tobytes()
-        await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
+        if self._intrans:
+            await run_in_thread(add_to_transaction)
+        else:
+            await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
 
     async def _get_file(self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **_: Any) -> None:
         await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback))
@@ -270,6 +344,12 @@ class DepotFileSystem(AsyncFileSystem):
     ) -> None:
         path = self._strip_protocol(rpath)
         await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
+
+    async def _copy(
+        self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
+    ) -> None:
+        # By default fsspec's recursive copy skips each file that is missing, and succeeds.
+        await super()._copy(path1, path2, recursive, on_error or "raise", *args, **kwargs)
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
@@ -291,11 +371,16 @@ class DepotFileSystem(AsyncFileSystem):
         await self._call("remove", path)
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
-        paths = await self._match_paths(path)
+        """Remove exactly the given paths. zarr passes names that need not exist, and that are never patterns."""
+        paths = self._strip_protocol(to_path_list(path))
         if recursive and maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but a tree is removed whole")
         paths = select_outermost_paths(paths) if recursive else list(dict.fromkeys(paths))
         await gather_results(lambda name: self._call("remove", name, recursive=bool(recursive)), paths)
+
+    async def _remove_matches(self, path: Any, *args: Any, **kwargs: Any) -> None:
+        """Remove one path or several, in which ``*`` and ``?`` are wildcards."""
+        await self._rm(await self._match_paths(path, escape_brackets=True), *args, **kwargs)
 
     async def _mv_file(self, path1: str, path2: str, into: bool = False) -> None:
         await self._call("move", path1, destination=to_absolute_path(self._strip_protocol(path2)), into=into)
@@ -305,10 +390,10 @@ class DepotFileSystem(AsyncFileSystem):
         if maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but a tree is moved whole")
         if not is_single_path(path2):
-            for source, destination in list(zip([path1] if is_single_path(path1) else path1, path2, strict=True)):
+            for source, destination in list(zip(to_path_list(path1), path2, strict=True)):
                 await self._mv_file(source, destination)
             return
-        sources = select_outermost_paths(await self._match_paths(path1))
+        sources = select_outermost_paths(await self._match_paths(path1, escape_brackets=True))
         if is_single_path(path1) and sources == [self._strip_protocol(path1)]:
             moves_contents = stringify_path(path1).endswith("/") and await self._isdir(path1)
             if moves_contents or not stringify_path(path2).endswith("/"):
@@ -324,6 +409,7 @@ class DepotFileSystem(AsyncFileSystem):
     islink = sync_wrapper(_islink)
     modified = sync_wrapper(_modified)
     rmdir = sync_wrapper(_rmdir)
+    rm = sync_wrapper(_remove_matches)
     mv = sync_wrapper(_mv)
 
 
@@ -337,6 +423,17 @@ def decode_entry(root: str, reply: Entry) -> Entry:
 
 def is_single_path(argument: Any) -> bool:
     return isinstance(argument, str | os.PathLike)
+
+
+def to_path_list(argument: Any) -> list[Any]:
+    return [argument] if is_single_path(argument) else list(argument)
+
+
+def order_finalizers(wrapper: Any, wrapped: Any) -> Any:
+    """Return ``wrapper``. In a reference cycle, ``wrapped`` would be closed first, without the buffered bytes."""
+    finalizer: Any = weakref.finalize(wrapper, id, wrapped)  # only holds the reference
+    finalizer.atexit = False
+    return wrapper
 
 
 def select_outermost_paths(paths: list[str]) -> list[str]:
@@ -361,7 +458,21 @@ async def gather_results(call: Callable[[Any], Awaitable[Any]], arguments: Itera
 
 
 async def run_in_thread(call: Callable[[], Any]) -> Any:
-    """Like ``asyncio.to_thread``, whose executor has few threads and refuses work once the main thread has ended."""
+    """Like ``asyncio.to_thread``, whose executor has few threads and refuses work once the main thread has ended.
+
+    If it is cancelled, ``call`` begins no other change, and one that is in progress is awaited.
+    """
+    with open_cancel_scope() as scope:
+        result = start_thread(call)
+    try:
+        return await result
+    except asyncio.CancelledError:
+        scope.refuse_changes()
+        await start_thread(scope.wait_for_changes)
+        raise
+
+
+def start_thread(call: Callable[[], Any]) -> Awaitable[Any]:
     future: Future[Any] = Future()
     future.set_running_or_notify_cancel()
 
@@ -371,5 +482,5 @@ async def run_in_thread(call: Callable[[], Any]) -> Any:
         except BaseException as error:
             future.set_exception(error)
 
-    threading.Thread(target=run_call, daemon=True).start()
-    return await asyncio.wrap_future(future)
+    threading.Thread(target=copy_context().run, args=(run_call,), daemon=True).start()
+    return asyncio.wrap_future(future)

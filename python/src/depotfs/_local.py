@@ -10,6 +10,7 @@ from typing import Any, BinaryIO
 from fsspec.callbacks import Callback
 from fsspec.utils import isfilelike
 
+from depotfs._cancellation import defer_cancellation
 from depotfs._client import TRANSFER_BLOCK_SIZE, Client, retry_call
 
 
@@ -22,7 +23,8 @@ def download_file(client: Client, path: str, destination: Any, callback: Callbac
     callback.set_size(entry["size"])
     with open_destination(destination) as output:
         for block in client.read_blocks(entry, 0, entry["size"], TRANSFER_BLOCK_SIZE):
-            output.write(block)
+            with defer_cancellation():
+                output.write(block)
             callback.relative_update(len(block))
 
 
@@ -43,7 +45,8 @@ def open_destination(destination: Any) -> Iterator[BinaryIO]:
                 if path.exists():
                     temporary_path.chmod(path.stat().st_mode & 0o777)
                 yield output
-            temporary_path.replace(path)
+            with defer_cancellation():
+                temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)
 
@@ -57,7 +60,8 @@ def upload_file(client: Client, source: str, path: str, mode: str, callback: Cal
                 callback.relative_update(len(block))
 
     if os.path.isdir(source):
-        client.call("mkdir", path)
+        with defer_cancellation():
+            client.call("mkdir", path)
         return
     size = os.path.getsize(source)
     callback.set_size(size)

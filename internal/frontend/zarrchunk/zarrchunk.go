@@ -1,0 +1,85 @@
+// Package zarrchunk distinguishes a zarr chunk that is not saved yet from one that does not exist. zarr lists no
+// directory, so it never sees an unfinished marker, and it reads an absent chunk as the array's fill value.
+package zarrchunk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"regexp"
+	"slices"
+	"sync"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+var (
+	// chunkNamePattern matches the last component of a chunk's key in zarr formats 2 and 3, with either separator.
+	chunkNamePattern = regexp.MustCompile(`^(c|[0-9]+)(\.[0-9]+)*$`)
+	metadataNames    = []string{"zarr.json", ".zarray", ".zgroup", ".zmetadata"}
+)
+
+// ConfirmAbsence takes a canonical path whose lookup has failed with notFoundErr. It returns a [client.UnfinishedError]
+// for a chunk of an unfinished zarr store, the entry of a chunk that has been saved since, and otherwise [client.ErrNotFound].
+func ConfirmAbsence(ctx context.Context, c *client.Client, remotePath string, notFoundErr error) (client.Entry, error) {
+	if !chunkNamePattern.MatchString(path.Base(remotePath)) {
+		return client.Entry{}, notFoundErr
+	}
+	var ancestorPaths []string
+	for ancestor := remotePath; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
+		ancestorPaths = append(ancestorPaths, path.Dir(ancestor))
+	}
+	ancestors, err := statExisting(ctx, c, ancestorPaths)
+	if err == nil {
+		err = checkStoreFinished(ctx, c, ancestors)
+	}
+	if err != nil {
+		return client.Entry{}, err
+	}
+	return c.Stat(ctx, remotePath) // an upload may have saved it, and finished, since the first lookup
+}
+
+// checkStoreFinished takes the ancestors of a chunk, innermost first. A running upload marks each directory that it
+// has not finished, so its marks above the store do not count. "put --partial" leaves a mark only on the root of its run.
+func checkStoreFinished(ctx context.Context, c *client.Client, ancestors []client.Entry) error {
+	if !slices.ContainsFunc(ancestors, func(ancestor client.Entry) bool { return len(ancestor.Tree.GetDirectMarks()) > 0 }) {
+		return nil
+	}
+	var metadataPaths []string
+	for _, ancestor := range ancestors {
+		for _, name := range metadataNames {
+			metadataPaths = append(metadataPaths, path.Join(ancestor.Path, name))
+		}
+	}
+	metadataFiles, err := statExisting(ctx, c, metadataPaths)
+	if err != nil || len(metadataFiles) == 0 {
+		return err
+	}
+	storeRoot := path.Dir(metadataFiles[len(metadataFiles)-1].Path)
+	for _, ancestor := range ancestors {
+		marks := ancestor.Tree.GetDirectMarks()
+		if slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool {
+			return mark.State == exnode.UploadEnded || exnode.IsWithin(ancestor.Path, storeRoot)
+		}) {
+			return &client.UnfinishedError{Path: ancestor.Path, Marks: marks}
+		}
+	}
+	return nil
+}
+
+// statExisting looks remotePaths up concurrently, and returns the entries of those that exist, in order.
+func statExisting(ctx context.Context, c *client.Client, remotePaths []string) ([]client.Entry, error) {
+	entries, errs := make([]client.Entry, len(remotePaths)), make([]error, len(remotePaths))
+	var lookups sync.WaitGroup
+	for index, remotePath := range remotePaths {
+		lookups.Go(func() {
+			if entry, err := c.Stat(ctx, remotePath); !errors.Is(err, client.ErrNotFound) {
+				entries[index], errs[index] = entry, err
+			}
+		})
+	}
+	lookups.Wait()
+	return slices.DeleteFunc(entries, func(entry client.Entry) bool { return entry.Path == "" }), cmp.Or(errs...)
+}

@@ -1,0 +1,83 @@
+"""Keeps a call that has raised an exception from changing anything afterwards, although its threads still run."""
+
+import errno
+import functools
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+
+class CancelScope:
+    """The changes of one call, in all its tasks and threads."""
+
+    def __init__(self) -> None:
+        self._condition = threading.Condition()
+        self._is_cancelled = False
+        self._change_count = 0
+
+    @contextmanager
+    def track_change(self) -> Iterator[None]:
+        with self._condition:
+            if self._is_cancelled:
+                raise OSError(errno.ECANCELED, "The call was cancelled")
+            self._change_count += 1
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._change_count -= 1
+                self._condition.notify_all()
+
+    def refuse_changes(self) -> None:
+        with self._condition:
+            self._is_cancelled = True
+
+    def wait_for_changes(self) -> None:
+        with self._condition:
+            self._condition.wait_for(lambda: self._change_count == 0)
+
+
+_scopes: ContextVar[tuple[CancelScope, ...]] = ContextVar("depotfs_cancel_scopes", default=())
+
+
+@contextmanager
+def open_cancel_scope() -> Iterator[CancelScope]:
+    """Add a scope to the current context, which tasks inherit."""
+    scope = CancelScope()
+    token = _scopes.set((*_scopes.get(), scope))
+    try:
+        yield scope
+    finally:
+        _scopes.reset(token)
+
+
+@contextmanager
+def defer_cancellation() -> Iterator[None]:
+    """Enclose a change that cannot be undone. It raises ECANCELED in a cancelled call, and delays a cancellation."""
+    with ExitStack() as stack:
+        for scope in _scopes.get():
+            stack.enter_context(scope.track_change())
+        yield
+
+
+def check_not_cancelled() -> None:
+    with defer_cancellation():
+        pass
+
+
+def cancel_on_error(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap a blocking method. fsspec leaves its coroutine running after a KeyboardInterrupt."""
+
+    @functools.wraps(method)
+    def call_method(*args: Any, **kwargs: Any) -> Any:
+        with open_cancel_scope() as scope:
+            try:
+                return method(*args, **kwargs)
+            except BaseException:
+                scope.refuse_changes()
+                scope.wait_for_changes()
+                raise
+
+    return call_method

@@ -1,0 +1,47 @@
+"""Compressed output."""
+
+import io
+from typing import Any, BinaryIO
+
+from depotfs._file import FileWriter
+
+
+class CompressedWriter(io.BufferedIOBase):
+    """Closes ``writer`` after ``codec``, which writes to it. fsspec's codecs leave it open, and so unsaved."""
+
+    def __init__(self, codec: BinaryIO, writer: FileWriter) -> None:
+        self._codec, self._writer = codec, writer
+
+    @property
+    def closed(self) -> bool:
+        return self._writer.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return self._codec.seekable()
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        return self._codec.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._codec.tell()
+
+    def write(self, data: Any) -> int:
+        return self._codec.write(data)
+
+    def flush(self) -> None:
+        self._codec.flush()
+
+    def close(self) -> None:
+        if not self.closed:
+            with self._writer:
+                self._codec.close()
+
+    def _dealloc_warn(self, source: object) -> None:
+        self._writer._dealloc_warn(source)
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        self.close()

@@ -1,0 +1,101 @@
+"""An absent path selects no other file, and a file that is unsaved, moved or unreachable is not silently omitted."""
+
+import errno
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import dask.dataframe
+import numpy
+import pandas
+import pytest
+import xarray
+import zarr
+from support import run_depotfs
+
+from depotfs import DepotFileSystem
+
+
+@pytest.mark.parametrize("name", ["flux_[OIII]", "flux_?", "flux_*"])
+def test_zarr_store_name_is_not_a_pattern(run_url: str, name: str) -> None:
+    sibling = zarr.create_array(f"{run_url}/flux_O", data=numpy.arange(1, 5), chunks=(2,))
+    zarr.create_array(f"{run_url}/{name}", data=numpy.array([0, 0, 7, 7]), chunks=(2,), overwrite=True)
+    assert sibling[:].tolist() == [1, 2, 3, 4]
+
+
+def test_brackets_are_literal_in_rm_and_mv(run_url: str) -> None:
+    filesystem = DepotFileSystem()
+    filesystem.pipe({f"{run_url}/{name}": b"" for name in ("m1/a", "m[1]/b")})
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(f"{run_url}/m[1]/a")
+    with pytest.raises(FileNotFoundError):
+        filesystem.mv(f"{run_url}/m[1]/a", f"{run_url}/moved")
+    filesystem.rm(f"{run_url}/m[1]/*")
+    assert list(filesystem.get_mapper(run_url)) == ["m1/a"]
+
+
+@pytest.mark.parametrize(("source", "listing_method"), [("source", "_expand_path"), ("source/*", "_glob")])
+def test_copy_fails_if_a_listed_file_is_moved(run_url: str, source: str, listing_method: str) -> None:
+    filesystem, path = DepotFileSystem(skip_instance_cache=True), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/source/{name}": b"data" for name in "abc"})
+    list_paths = getattr(filesystem, listing_method)
+
+    async def list_and_move(*args: Any, **kwargs: Any) -> list[str]:
+        paths = await list_paths(*args, **kwargs)
+        run_depotfs("mv", f"{path}/source/b", f"{path}/source/renamed")
+        return paths
+
+    setattr(filesystem, listing_method, list_and_move)
+    with pytest.raises(FileNotFoundError):
+        filesystem.copy(f"{path}/{source}", f"{path}/copy", recursive=True)
+
+
+def test_agent_starts_without_tmpdir(file_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "removed"))
+    assert DepotFileSystem(skip_instance_cache=True).exists(file_url)
+
+
+def test_failed_agent_start_is_not_an_absent_path(
+    file_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    filesystem = DepotFileSystem(skip_instance_cache=True)
+    filesystem.client.agent.socket_path = str(tmp_path / "removed")
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda *_, **__: (tmp_path / "removed").open())
+    with pytest.raises(OSError) as failure:
+        filesystem.exists(file_url)
+    assert failure.value.errno == errno.EIO
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_absent_chunk_is_an_error_only_in_an_unfinished_store(run_url: str, tmp_path: Path, zarr_format: int) -> None:
+    expected, path = numpy.ones((20, 2)), run_url.removeprefix("depotfs://")
+    expected[18, 1] = expected[19] = numpy.nan  # the fill value, so these chunks are not written
+    dataset = xarray.Dataset({"rho": (("y", "x"), expected)})
+    dataset.to_zarr(
+        tmp_path / "cube", zarr_format=zarr_format, encoding={"rho": {"chunks": (1, 1)}}, write_empty_chunks=False
+    )
+    run_depotfs("put", "--partial", tmp_path, path)
+    rho = xarray.open_zarr(f"{run_url}/cube", chunks=None)["rho"]
+    for _ in range(2):  # the saved rows start the agent's name cache
+        with pytest.raises(OSError) as failure:
+            rho[19].to_numpy()
+        assert failure.value.errno == errno.ENODATA
+        numpy.testing.assert_array_equal(rho[:18], expected[:18])
+    with pytest.raises(FileNotFoundError):
+        DepotFileSystem().cat_file(f"{run_url}/0.0")
+    numpy.testing.assert_array_equal(
+        xarray.open_zarr(f"{run_url}/cube", storage_options={"partial": True})["rho"], expected
+    )
+    run_depotfs("put", tmp_path, path)
+    numpy.testing.assert_array_equal(rho, expected)
+
+
+def test_dask_does_not_read_an_unfinished_parquet_dataset(run_url: str, tmp_path: Path) -> None:
+    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part.0.parquet")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    with pytest.raises(OSError, match="unfinished"):
+        len(dask.dataframe.read_parquet(run_url))
+    assert len(dask.dataframe.read_parquet(run_url, storage_options={"partial": True})) == 1
+    run_depotfs("put", tmp_path, run_url.removeprefix("depotfs://"))
+    assert len(dask.dataframe.read_parquet(run_url)) == 1

@@ -1,0 +1,39 @@
+"""A transaction covers the writes through its own file system instance."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from depotfs import DepotFileSystem
+
+
+def test_rollback_keeps_the_file_of_another_thread(file_url: str) -> None:
+    with pytest.raises(KeyError), DepotFileSystem().transaction, ThreadPoolExecutor() as pool:
+        pool.submit(lambda: DepotFileSystem().write_text(file_url, "new")).result()
+        raise KeyError
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+def test_commit_saves_an_open_file_only_when_it_is_closed(file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with filesystem.transaction:
+        output = filesystem.open(file_url, "wb")
+        output.write(b"first ")
+    assert filesystem.cat_file(file_url) == b"old"
+    with output:
+        output.write(b"second")
+    assert filesystem.cat_file(file_url) == b"first second"
+
+
+def test_whole_file_write_belongs_to_the_transaction(run_url: str, file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with pytest.raises(KeyError), filesystem.transaction:
+        filesystem.write_bytes(file_url, b"new")
+        filesystem.get_mapper(run_url)["index"] = b"new"
+        raise KeyError
+    assert dict(filesystem.get_mapper(run_url)) == {"data": b"old"}
+    with filesystem.transaction:
+        filesystem.pipe({file_url: b"new", f"{run_url}/index": b""})
+        with filesystem.open(file_url, "ab") as output:
+            output.write(b" row")
+    assert dict(filesystem.get_mapper(run_url)) == {"data": b"new row", "index": b""}
