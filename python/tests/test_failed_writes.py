@@ -12,7 +12,6 @@ from contextlib import AsyncExitStack, ExitStack, suppress
 import fsspec
 import pandas
 import pytest
-import xarray
 
 from depotfs import DepotFileSystem
 
