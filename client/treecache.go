@@ -8,12 +8,14 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/namecache"
 )
 
 const (
 	maxCachedEntries = 1 << 18
 	maxSmallFileSize = 1 << 20
+	maxLoadedExtents = 1 << 16
 	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
 	cachedEntryBytes = 1 << 10
 )
@@ -97,6 +99,22 @@ func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {
 		return nil
 	}
 	return content
+}
+
+// LoadExtents returns up to the first 65,536 extents of a file. An entry that has them as its FirstExtents stays readable after the file is replaced,
+// when the catalog no longer lists them. After a failure it returns fewer, and a read of the others reports that failure.
+// It returns none for a file of up to 1 MiB, because read-ahead lists those in bulk.
+func (t *TreeCache) LoadExtents(ctx context.Context, entry Entry) (extents []exnode.Extent) {
+	if entry.Size <= maxSmallFileSize {
+		return nil
+	}
+	for extent, err := range (listing.Reader{Files: t.client.files, SkipLeaseWait: true}).Extents(ctx, entry) {
+		if err != nil || len(extents) == maxLoadedExtents {
+			break
+		}
+		extents = append(extents, extent)
+	}
+	return extents
 }
 
 // Close gives up the cache's leases and frees its memory.

@@ -40,6 +40,7 @@ func TestAPI(t *testing.T) {
 		"deleted-in-race":    testWritesRacingWithDeleteBucket,
 		"directories":        testDirectories,
 		"keys":               testKeys,
+		"last-modified":      testLastModifiedIsArrivalTime,
 		"legacy-presigned":   testLegacyPresignedURLs,
 		"md5":                testMD5OfOtherFiles,
 		"listing":            testListing,

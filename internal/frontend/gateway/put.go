@@ -61,7 +61,10 @@ func (c *call) copyObject(headers objectstore.Headers) error {
 	}
 	return c.response.sendSlowDocument("CopyObjectResult", func() (any, error) {
 		saved, err := c.store.CopyObject(c.ctx, c.getDestination(), source, headers, algorithm)
-		return encodeProperties(saved), err
+		if err != nil {
+			return nil, err
+		}
+		return encodeProperties(c.store.LookUpArrivalTime(c.ctx, c.name, saved)), nil
 	})
 }
 

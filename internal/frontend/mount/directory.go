@@ -24,6 +24,8 @@ type directoryHandle struct {
 	dotEntries []fuse.DirEntry
 	// errno repeats a failure, so that an incomplete listing never appears to end normally.
 	errno syscall.Errno
+	// isIdentityChecked is set after the first page, which may be of another directory that has taken the path.
+	isIdentityChecked bool
 }
 
 var _ interface {
@@ -43,7 +45,7 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
 	h.next, h.stop = iter.Pull2(fileSystem.names.List(fileSystem.ctx, h.node.entry.Load().Path))
-	h.errno = fs.OK
+	h.errno, h.isIdentityChecked = fs.OK, false
 	_, parent := h.node.Parent()
 	h.dotEntries = []fuse.DirEntry{
 		{Name: ".", Mode: syscall.S_IFDIR, Ino: h.node.StableAttr().Ino},
@@ -65,6 +67,11 @@ func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.E
 		h.errno = h.node.fileSystem.convertError("list", directoryPath, err)
 	case entry.Path == directoryPath:
 		h.errno = syscall.ENOTDIR // a file has replaced the directory
+	case !h.isIdentityChecked && h.errno == fs.OK:
+		h.isIdentityChecked = true
+		if _, h.errno = h.node.getCurrentEntry(); h.errno == syscall.ENOENT {
+			h.errno = syscall.ESTALE
+		}
 	}
 	if !ok || h.errno != fs.OK {
 		return nil, h.errno

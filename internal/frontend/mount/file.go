@@ -30,19 +30,22 @@ var _ interface {
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	entry := n.entry.Load()
+	entry := *n.entry.Load()
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
-	file, err := n.fileSystem.Client.OpenEntry(ctx, *entry)
+	// The store spares a read request. It cannot wait for a page that a read has locked, because no open has returned yet.
+	n.firstOpen.Do(func() {
+		if content := n.fileSystem.names.TakeSmallFile(ctx, entry); content != nil {
+			_ = n.WriteCache(0, content) // after a failure the kernel sends that request
+		} else {
+			n.extents = n.fileSystem.names.LoadExtents(ctx, entry)
+		}
+	})
+	entry.FirstExtents = n.extents
+	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
 	if err != nil {
 		cancel()
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
 	}
-	// The store spares a read request. It cannot wait for a page that a read has locked, because no open has returned yet.
-	n.firstOpen.Do(func() {
-		if content := n.fileSystem.names.TakeSmallFile(ctx, *entry); content != nil {
-			_ = n.WriteCache(0, content) // after a failure the kernel sends that request
-		}
-	})
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 

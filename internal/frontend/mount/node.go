@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"path"
@@ -36,6 +37,7 @@ type node struct {
 	entry      atomic.Pointer[client.Entry]
 	fillPlan   fillPlan // shared by the open files, as the page cache is
 	firstOpen  sync.Once
+	extents    []exnode.Extent // set by firstOpen
 }
 
 var _ interface {
@@ -58,15 +60,25 @@ func newNode(fileSystem *fileSystem, entry client.Entry) *node {
 
 // getIdentity gives each content of a path its own inode, and so its own page
 // cache. An open file therefore never sees a byte of the file that replaces it.
+// Each directory that arrives at a path gets its own inode too.
 func getIdentity(entry client.Entry) fs.StableAttr {
-	hash := fnv.New64a()
-	fmt.Fprint(hash, entry.Content, entry.Path, "\x00", entry.LinkTarget)
-	return fs.StableAttr{Mode: typeBits[entry.Type], Ino: hash.Sum64() >> 1, Gen: uint64(entry.Content)}
+	hash, generation := fnv.New64a(), uint64(entry.Content)
+	if entry.Type == exnode.TypeDirectory {
+		generation = uint64(entry.LinkRevision)
+	}
+	fmt.Fprint(hash, generation, entry.Path, "\x00", entry.LinkTarget)
+	return fs.StableAttr{Mode: typeBits[entry.Type], Ino: hash.Sum64() >> 1, Gen: generation}
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
 	entry, err := n.fileSystem.names.Stat(n.fileSystem.ctx, childPath)
+	// Each child of a directory that has replaced this one has a LinkRevision above all of this one's versions.
+	if own := n.entry.Load(); errors.Is(err, client.ErrNotFound) || entry.LinkRevision > max(own.LinkRevision, own.Tree.Version) {
+		if _, errno := n.getCurrentEntry(); errno != fs.OK {
+			return nil, errno
+		}
+	}
 	if err != nil {
 		return nil, n.fileSystem.convertError("lookup", childPath, err)
 	}
@@ -92,6 +104,7 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 }
 
 // getCurrentEntry looks a directory up again, because no lookup precedes a call on "." or on the mount point.
+// It fails if another directory has taken the path, except that of the mount point.
 func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
 	entry := *n.entry.Load()
 	if !n.IsDir() {
@@ -103,6 +116,9 @@ func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
 	}
 	if current.Type != exnode.TypeDirectory {
 		return entry, syscall.ENOENT
+	}
+	if current.LinkRevision != entry.LinkRevision && !n.IsRoot() {
+		return entry, syscall.ESTALE
 	}
 	return current, fs.OK
 }
@@ -150,7 +166,7 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
-	out.SetTimes(&entry.ModTime, &entry.ModTime, &entry.ModTime)
+	out.SetTimes(&entry.ModTime, &entry.ModTime, new(entry.GetArrivalTime()))
 }
 
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {

@@ -59,11 +59,12 @@ func New(store *Store, log Log) *Catalog {
 // After CodeUnavailable the outcome is unknown. Any other error is a
 // rejection, and the command had no effect.
 func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
+	confirmedPath := c.findConfirmedPath(command)
 	result, err := c.commitCommand(ctx, command)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(c.confirmAbsence(ctx, command, err), err)
 	}
-	return result, c.waitForLeaseHolders(ctx, command, result)
+	return result, c.waitForLeaseHolders(ctx, command, Revision(result.GetRevision()), confirmedPath)
 }
 
 func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {

@@ -27,6 +27,8 @@ type Entry struct {
 	LinkRevision Revision
 	// RelativeLinkRevision is as in [pb.File]. It is not stored.
 	RelativeLinkRevision Revision
+	// ArrivalTimeUnixNanos is as in [pb.File].
+	ArrivalTimeUnixNanos int64
 
 	Content   exnode.ContentID // zero unless the entry is a regular file
 	Size      int64
@@ -89,6 +91,7 @@ func (e Entry) placeBelow(parent Entry) Entry {
 		e.LinkRevision, e.RelativeLinkRevision = parent.LinkRevision, max(e.LinkRevision, parent.RelativeLinkRevision)
 	}
 	e.Revision = max(e.Revision, e.LinkRevision)
+	e.ArrivalTimeUnixNanos = max(e.ArrivalTimeUnixNanos, parent.ArrivalTimeUnixNanos)
 	return e.withParent(parent.self)
 }
 
@@ -162,6 +165,8 @@ func newEntry(record *pb.EntryRecord) Entry {
 		Size:         record.GetSize(),
 		Directory:    DirectoryID(record.GetDirectoryId()),
 
+		ArrivalTimeUnixNanos: record.GetArrivalTimeUnixNanos(),
+
 		modePendingFrom: UploadID(record.GetModePendingFrom()),
 		modeSentBy:      UploadID(record.GetModeSentBy()),
 		modeSource:      record.GetModeSource(),
@@ -183,6 +188,8 @@ func (t *transaction) encodeEntry(entry Entry) *pb.EntryRecord {
 		DirectoryId: uint64(entry.Directory),
 		ModeSentBy:  uint64(entry.modeSentBy),
 		ModeSource:  entry.modeSource,
+
+		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos,
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)

@@ -27,9 +27,15 @@ func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry 
 	if entry.IsDirectory() {
 		entry.Directory = t.createDirectoryRecord(parent.Directory, name)
 	}
-	entry = entry.placeBelow(parent)
+	entry = t.stampArrivalTime(entry).placeBelow(parent)
 	t.insertRow(entry)
 	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory() && entry.LinkRevision == t.revision})
+	return entry
+}
+
+// stampArrivalTime never lowers the time, although managers' clocks differ. A command before format 4 has no proposeTime.
+func (t *transaction) stampArrivalTime(entry Entry) Entry {
+	entry.ArrivalTimeUnixNanos = max(entry.ArrivalTimeUnixNanos, t.proposeTime)
 	return entry
 }
 
@@ -59,7 +65,7 @@ func (t *transaction) updateEntry(previous, updated Entry) {
 func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, error) {
 	moved := entry
 	moved.name, moved.Revision, moved.LinkRevision = name, t.revision, t.revision
-	moved = moved.placeBelow(parent)
+	moved = t.stampArrivalTime(moved).placeBelow(parent)
 	isEmpty := true
 	switch {
 	case entry.IsDirectory():

@@ -82,7 +82,7 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	if replaced != nil && replaced.IsDirectory() != entry.IsDirectory() {
 		replaced = nil
 	} else if replaced != nil {
-		entry.Group = replaced.Group
+		entry.Group, entry.ArrivalTimeUnixNanos = replaced.Group, replaced.ArrivalTimeUnixNanos
 	}
 	entry, err = t.restrictSavedEntry(entry, destination.path, parent, replaced)
 	if err == nil && existing != nil {
@@ -112,6 +112,9 @@ func (t *transaction) updateAttributes(existing Entry, attributes *pb.Attributes
 		updated = updated.withMode(existing.Attributes.GetMode())
 	} else if updated, err = t.restrictSavedEntry(updated, existing.Path, *existing.above, &existing); err != nil {
 		return existing, err
+	}
+	if !updated.IsDirectory() { // that of a directory applies to all its descendants
+		updated = t.stampArrivalTime(updated)
 	}
 	t.updateEntry(existing, updated)
 	return updated, nil

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,13 +78,45 @@ func (s *Store) loadReadLeases(loaded *reader) error {
 	return err
 }
 
-// waitForLeaseHolders delays the result of a command until no client's cache can hide its changes.
-func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, result *pb.CommandResult) error {
+// findConfirmedPath returns the tree, if any, whose state the success of command confirms even where it changes
+// nothing. An upload skips the files that an earlier one has committed. The command may delete the upload's row.
+func (c *Catalog) findConfirmedPath(command *pb.Command) string {
+	token, save := command.GetCloseUpload().GetToken(), command.GetSaveFiles()
+	if save.GetCompletion() != nil || slices.ContainsFunc(save.GetFiles(), func(update *pb.FileUpdate) bool { return update.GetCommit().GetIsReceipt() }) {
+		token = save.GetToken()
+	}
+	if token == nil || command.GetCloseUpload().GetKeepResumable() {
+		return cmp.Or(string(command.GetMakeDirectory().GetPath()), string(command.GetChangeAccess().GetPath()))
+	}
+	view := c.OpenLocalView()
+	defer view.Close()
+	switch upload, found, _ := view.GetUpload(UploadID(token.GetId())); {
+	case !found: // this manager lags, or the command is a retry
+		return rootPath
+	case upload.Kind != pb.UploadKind_UPLOAD_KIND_UNSPECIFIED:
+		return upload.Root
+	default: // a stream skips nothing
+		return ""
+	}
+}
+
+// confirmAbsence delays the rejection of a removal that found nothing, which a client that retries takes for success.
+func (c *Catalog) confirmAbsence(ctx context.Context, command *pb.Command, rejection error) error {
+	if command.GetRemove() == nil || connect.CodeOf(rejection) != connect.CodeNotFound {
+		return nil
+	}
+	view := c.OpenLocalView()
+	revision := view.Revision()
+	view.Close()
+	return c.waitForLeaseHolders(ctx, command, revision, string(command.GetRemove().GetPath()))
+}
+
+// waitForLeaseHolders delays the result of the command at revision until no client's cache can hide its changes, or earlier ones of confirmedPath.
+func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, revision Revision, confirmedPath string) error {
 	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
 		return nil
 	}
-	confirmedPath := cmp.Or(string(command.GetMakeDirectory().GetPath()), string(command.GetChangeAccess().GetPath()))
-	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision(), confirmedPath); err != nil {
+	if err := c.store.readLeases.WaitForHolders(ctx, uint64(revision), confirmedPath); err != nil {
 		return wrapUnavailable(err)
 	}
 	return nil

@@ -947,6 +947,9 @@ type File struct {
 	// If link_revision is that of a directory above path: the last revision that gave the entry its path relative to that directory. Otherwise zero.
 	RelativeLinkRevision uint64 `protobuf:"varint,26,opt,name=relative_link_revision,json=relativeLinkRevision,proto3" json:"relative_link_revision,omitempty"`
 	HasSourceMode        bool   `protobuf:"varint,30,opt,name=has_source_mode,json=hasSourceMode,proto3" json:"has_source_mode,omitempty"` // the mode is that of the uploaded source, so a repeated upload may change it
+	// When the entry was last saved at path, or it or a directory above it was moved there, by a
+	// manager's wall clock. It is zero if that was before catalog format 4.
+	ArrivalTimeUnixNanos int64 `protobuf:"fixed64,40,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1098,6 +1101,13 @@ func (x *File) GetHasSourceMode() bool {
 		return x.HasSourceMode
 	}
 	return false
+}
+
+func (x *File) GetArrivalTimeUnixNanos() int64 {
+	if x != nil {
+		return x.ArrivalTimeUnixNanos
+	}
+	return 0
 }
 
 // Tree summarizes a directory's descendants.
@@ -1375,7 +1385,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xe0\x04\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x97\x05\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1399,7 +1409,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12#\n" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +
 	"\x16relative_link_revision\x18\x1a \x01(\x04R\x14relativeLinkRevision\x12&\n" +
-	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\"\xaa\x01\n" +
+	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x125\n" +
+	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\"\xaa\x01\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +

@@ -21,6 +21,17 @@ type Entry struct {
 	RangeExtents []exnode.Extent
 	// LinkRevision is as in [pb.File]. It is zero in a brief listing.
 	LinkRevision exnode.Version
+
+	arrivalTimeUnixNanos int64
+}
+
+// GetArrivalTime returns when the entry was last saved at its path or moved there, by a
+// manager's clock. If that was before catalog format 4, it returns ModTime instead.
+func (e Entry) GetArrivalTime() time.Time {
+	if e.arrivalTimeUnixNanos == 0 {
+		return e.ModTime
+	}
+	return time.Unix(0, e.arrivalTimeUnixNanos)
 }
 
 // Options selects what List returns.
@@ -191,7 +202,7 @@ func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, of
 // DecodeEntry converts a file from the response to a request that was sent at sentAt.
 func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Entry, error) {
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
-	return Entry{File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents}, err
+	return Entry{File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents, arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos()}, err
 }
 
 // decodeExtents ages each lease from sentAt, so that none is overstated.

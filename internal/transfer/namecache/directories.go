@@ -7,29 +7,30 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // directory is one complete listing. Only usedAt changes once it is cached.
 type directory struct {
-	self     exnode.File
-	children []exnode.File // in listing order
+	self     listing.Entry
+	children []listing.Entry // in listing order
 	indexes  map[string]int
 	// scope is the lease under which the listing is current.
 	scope  scope
 	usedAt time.Time
 }
 
-func (d *directory) addChild(file exnode.File) {
+func (d *directory) addChild(file listing.Entry) {
 	file.SourceFingerprint = nil // only an upload uses it
 	d.indexes[file.Path] = len(d.children)
 	d.children = append(d.children, file)
 }
 
-func (d *directory) findChild(remotePath string) (exnode.File, bool) {
+func (d *directory) findChild(remotePath string) (listing.Entry, bool) {
 	if index, found := d.indexes[remotePath]; found {
 		return d.children[index], true
 	}
-	return exnode.File{}, false
+	return listing.Entry{}, false
 }
 
 func (d *directory) countEntries() int { return 1 + len(d.children) }
@@ -84,7 +85,7 @@ func (t *directoryTable) evictUnused() {
 
 // estimateTreeSize returns the number of entries below a directory, as it was when the directory or its parent was listed.
 func (t *directoryTable) estimateTreeSize(remotePath string) (entryCount int, isKnown bool) {
-	var file exnode.File
+	var file listing.Entry
 	if cached := t.byPath[remotePath]; cached != nil {
 		file = cached.self
 	} else if parent := t.byPath[path.Dir(remotePath)]; parent != nil {

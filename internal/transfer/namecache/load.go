@@ -91,10 +91,10 @@ func (c *Cache) listDirectories(l *load) (map[string]*directory, error) {
 		}
 		// A parent is missing if it was created behind the cursor. That change outdates it anyway.
 		if parent := listed[path.Dir(entry.Path)]; parent != nil {
-			parent.addChild(entry.File)
+			parent.addChild(entry)
 		}
 		if entry.Type == exnode.TypeDirectory && !entry.Unreadable && l.scope.contains(entry.Path) {
-			listed[entry.Path] = &directory{self: entry.File, indexes: map[string]int{}, scope: l.leaseScope}
+			listed[entry.Path] = &directory{self: entry, indexes: map[string]int{}, scope: l.leaseScope}
 		}
 	}
 	return listed, nil

@@ -117,10 +117,10 @@ func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, err
 		}
 		return c.reader.Stat(ctx, remotePath, false)
 	case isRoot:
-		return listing.Entry{File: parent.self}, nil
+		return parent.self, nil
 	}
 	if file, found := parent.findChild(remotePath); found {
-		return listing.Entry{File: file}, nil
+		return file, nil
 	}
 	return listing.Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", remotePath))
 }
@@ -136,7 +136,7 @@ func (c *Cache) List(ctx context.Context, remotePath string) iter.Seq2[listing.E
 		default:
 			c.loadAhead(remotePath)
 			for _, file := range cached.children {
-				if !yield(listing.Entry{File: file}, nil) {
+				if !yield(file, nil) {
 					return
 				}
 			}

@@ -91,7 +91,7 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 			break
 		}
 		isCommonPrefix := !options.Recursive && entry.Type == exnode.TypeDirectory && entry.Path != directory
-		summary := ObjectSummary{Key: key, ETag: getETag(entry.File), Size: entry.Size, ModTime: getModTime(entry.File)}
+		summary := ObjectSummary{Key: key, ETag: getETag(entry.File), Size: entry.Size, ModTime: clampTime(entry.GetArrivalTime())}
 		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, summary) {
 			break
 		}

@@ -66,9 +66,9 @@ func getKey(file exnode.File) string {
 	return SplitName(sortKey).Key
 }
 
-// getModTime returns a time that every S3 client can parse.
-func getModTime(file exnode.File) time.Time {
-	if modTime := file.ModTime.UTC(); modTime.Year() >= 1970 && modTime.Year() <= 9999 {
+// clampTime returns a time that every S3 client can parse.
+func clampTime(modTime time.Time) time.Time {
+	if modTime = modTime.UTC(); modTime.Year() >= 1970 && modTime.Year() <= 9999 {
 		return modTime
 	}
 	return time.Unix(0, 0).UTC()
@@ -91,7 +91,7 @@ func (o Object) HasETag(etag string) bool {
 
 func decodeObject(entry client.Entry) Object {
 	object := Object{Key: getKey(entry.File), Size: entry.Size, entry: entry}
-	object.Properties = Properties{ETag: getETag(entry.File), ModTime: getModTime(entry.File), Headers: Headers{}}
+	object.Properties = Properties{ETag: getETag(entry.File), ModTime: clampTime(entry.GetArrivalTime()), Headers: Headers{}}
 	if algorithm, err := checksum.ParseAlgorithm(entry.Metadata[checksumAlgorithmKey]); err == nil {
 		object.Checksum = checksum.Checksum{Algorithm: algorithm, Value: entry.Metadata[checksumKey]}
 	}
@@ -101,8 +101,9 @@ func decodeObject(entry client.Entry) Object {
 		}
 	}
 	if _, hasETag := entry.Metadata[etagKey]; !hasETag {
-		// Last-Modified has whole seconds, so without this rclone would upload the same file again.
-		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", object.ModTime.Unix(), object.ModTime.Nanosecond())
+		// Last-Modified is the arrival time, so without this rclone would upload the same file again.
+		modTime := clampTime(entry.ModTime)
+		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", modTime.Unix(), modTime.Nanosecond())
 	}
 	return object
 }
@@ -140,6 +141,14 @@ func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
 		entry, err = s.Client.Stat(ctx, name.getPath())
 	}
 	return s.decodeLookup(ctx, name, entry, err)
+}
+
+// LookUpArrivalTime gives the result of a write the ModTime that reads will report, if its object is still current.
+func (s Store) LookUpArrivalTime(ctx context.Context, name Name, saved Properties) Properties {
+	if current, err := s.StatObject(ctx, name); err == nil && current.entry.ModTime.Equal(saved.ModTime) {
+		saved.ModTime = current.ModTime
+	}
+	return saved
 }
 
 // OpenObject is StatObject for an object that will be read. The same request fetches the

@@ -82,7 +82,7 @@ func (s Store) ListBuckets(ctx context.Context) ([]Bucket, error) {
 			return nil, err
 		}
 		if name := entry.Path[1:]; entry.Type == exnode.TypeDirectory && ValidateBucketName(name) == nil {
-			buckets = append(buckets, Bucket{Name: name, ModTime: getModTime(entry.File)})
+			buckets = append(buckets, Bucket{Name: name, ModTime: clampTime(entry.ModTime)})
 		}
 	}
 	slices.SortFunc(buckets, func(a, b Bucket) int { return strings.Compare(a.Name, b.Name) })

@@ -1,0 +1,64 @@
+//go:build interop
+
+package interop
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestMountDistinguishesReplacements(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	original := harness.WriteRandomFile(t, source+"/checkpoint", 2<<20)
+	for _, name := range []string{"first/Header", "first/cells", "second/Header", "old", "replacement"} {
+		harness.WriteRandomFile(t, source+"/"+name, 10)
+	}
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+
+	t.Run("open file", func(t *testing.T) {
+		file, err := os.Open(mount.directory + "/checkpoint")
+		require.NoError(t, err)
+		defer file.Close()
+		cluster.ForTest(t).MustRun("put", source+"/replacement", "/run/checkpoint")
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(original, content))
+	})
+	t.Run("ctime", func(t *testing.T) {
+		startTime := time.Now()
+		cluster.ForTest(t).MustRun("put", source+"/replacement", "/run/old")
+		var status unix.Stat_t
+		require.NoError(t, unix.Stat(mount.directory+"/old", &status))
+		require.Less(t, status.Mtim.Nano(), startTime.UnixNano())
+		require.Greater(t, status.Ctim.Nano(), startTime.UnixNano())
+	})
+	t.Run("open directory", func(t *testing.T) {
+		directory, err := os.Open(mount.directory + "/first")
+		require.NoError(t, err)
+		defer directory.Close()
+		statChild := func(name string) error { return unix.Fstatat(int(directory.Fd()), name, new(unix.Stat_t), 0) }
+		user := cluster.ForTest(t)
+		user.MustRun("put", source+"/old", "/run/first/added")
+		require.NoError(t, statChild("added"))
+		user.MustRun("mv", "/run/first", "/run/moved")
+		user.MustRun("mv", "/run/second", "/run/first")
+		require.ErrorIs(t, statChild("Header"), unix.ESTALE)
+		require.ErrorIs(t, statChild("cells"), unix.ESTALE)
+		_, err = directory.ReadDir(0)
+		require.ErrorIs(t, err, unix.ESTALE)
+		entries, err := os.ReadDir(mount.directory + "/first")
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+	})
+	mount.stop()
+}
