@@ -93,6 +93,11 @@ type ConcatenateOptions struct {
 	RequiredDirectory string
 	// KeepMode is as in [PutOptions].
 	KeepMode bool
+	// KeepMinReplicas causes [ErrConflict] if the first part has a lower k than the file that would be replaced.
+	KeepMinReplicas bool
+	// ReplaceParts, if set, gets the contents of the parts that are below k. It may save those
+	// again, and update their elements of parts. Without it, the call can only wait for repair.
+	ReplaceParts func(unsaved map[exnode.ContentID]bool) error
 }
 
 // Concatenate atomically replaces saved files by one file at remotePath that has
@@ -104,7 +109,9 @@ func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePat
 		return 0, err
 	}
 	conditions := upload.Options{IfVersion: options.IfVersion, RequiredDirectory: options.RequiredDirectory, KeepMode: options.KeepMode}
-	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, conditions)
+	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, upload.ConcatenateOptions{
+		Options: conditions, KeepMinReplicas: options.KeepMinReplicas, ReplaceParts: options.ReplaceParts,
+	})
 	return version, classifyError(err)
 }
 

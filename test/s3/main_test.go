@@ -46,6 +46,8 @@ func TestAPI(t *testing.T) {
 		"listing":            testListing,
 		"multipart":          testMultipart,
 		"multipart-abort":    testMultipartAbort,
+		"part-during-abort":  testPartInFlightDuringAbort,
+		"refused-empty-put":  testRefusedEmptyPutGetsContinue,
 		"overwrites":         testReadsDuringOverwrites,
 		"response-fields":    testResponseFields,
 		"sizes":              testSizes,

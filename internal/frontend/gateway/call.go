@@ -47,6 +47,10 @@ func newCall(config Config, writer http.ResponseWriter, request *http.Request) *
 		c.body.extendDeadline() // net/http also reads a body that the handler has left unread
 		c.request.Body = c.body
 	}
+	// net/http omits this for an empty body, and botocore then misreads the connection's next response.
+	if c.request.ContentLength == 0 && c.request.Header.Get("Expect") != "" {
+		c.response.writer.WriteHeader(http.StatusContinue)
+	}
 	return c
 }
 
@@ -72,10 +76,6 @@ func (c *call) openContent() (*payload.Reader, error) {
 	headerChecksum, err := checksum.ParseHeader(c.request.Header)
 	if err != nil {
 		return nil, err
-	}
-	// net/http omits this for an empty body, and botocore then misreads the connection's next response.
-	if c.request.ContentLength == 0 && c.request.Header.Get("Expect") != "" {
-		c.response.writer.WriteHeader(http.StatusContinue)
 	}
 	return payload.NewRequestReader(c.request, c.chain, headerChecksum)
 }

@@ -1821,13 +1821,14 @@ func (x *AbortUploadsResponse) GetHasMore() bool {
 }
 
 type ConcatenateRequest struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	RequestId     []byte                       `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Sources       []*ConcatenateRequest_Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	Destination   []byte                       `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Commit        *FileCommit                  `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState       `protogen:"open.v1"`
+	RequestId        []byte                       `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Sources          []*ConcatenateRequest_Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Destination      []byte                       `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Commit           *FileCommit                  `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	KeepsMinReplicas bool                         `protobuf:"varint,5,opt,name=keeps_min_replicas,json=keepsMinReplicas,proto3" json:"keeps_min_replicas,omitempty"` // the request is aborted if the first source has a lower k than the file at destination
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConcatenateRequest) Reset() {
@@ -1886,6 +1887,13 @@ func (x *ConcatenateRequest) GetCommit() *FileCommit {
 		return x.Commit
 	}
 	return nil
+}
+
+func (x *ConcatenateRequest) GetKeepsMinReplicas() bool {
+	if x != nil {
+		return x.KeepsMinReplicas
+	}
+	return false
 }
 
 type ConcatenateResponse struct {
@@ -2141,13 +2149,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"is_batched\x18\x03 \x01(\bR\tisBatched\"c\n" +
 	"\x14AbortUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x83\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xb1\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12?\n" +
 	"\asources\x18\x02 \x03(\v2%.depotfs.v1.ConcatenateRequest.SourceR\asources\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12.\n" +
-	"\x06commit\x18\x04 \x01(\v2\x16.depotfs.v1.FileCommitR\x06commit\x1a;\n" +
+	"\x06commit\x18\x04 \x01(\v2\x16.depotfs.v1.FileCommitR\x06commit\x12,\n" +
+	"\x12keeps_min_replicas\x18\x05 \x01(\bR\x10keepsMinReplicas\x1a;\n" +
 	"\x06Source\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
-	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -66,24 +64,4 @@ func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *
 		}
 	}
 	return source
-}
-
-// Concatenate atomically replaces the saved files parts by one file that has their bytes, in
-// order, and the policy of the first without its retention. No data moves. It fails
-// if a part's Content has changed. Of options it uses IfVersion, RequiredDirectory and KeepMode.
-func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, options Options) (exnode.Version, error) {
-	attributes.Type = exnode.TypeFile
-	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: options.newCommit(attributes, 0)}
-	for _, part := range parts {
-		request.Sources = append(request.Sources, &pb.ConcatenateRequest_Source{Path: []byte(part.Path), ContentId: uint64(part.Content)})
-		request.Commit.Size += part.Size
-	}
-	// The catalog refuses while a part is below k, which repair may correct.
-	var response *pb.ConcatenateResponse
-	err := e.cluster.RetryWhileRefused(ctx, nil, func() (err error) {
-		request.RequestId = managerclient.NewRequestID()
-		response, err = e.cluster.Uploads.Concatenate(ctx, request)
-		return err
-	})
-	return exnode.Version(response.GetVersion()), err
 }

@@ -40,10 +40,12 @@ type PartReference struct {
 func (s Store) CompleteUpload(ctx context.Context, completion Completion) (Properties, error) {
 	saved, err := s.concatenateParts(ctx, completion)
 	// These are the errors of a retry whose first attempt has consumed the record and the parts.
-	if errors.Is(err, s3error.NoSuchUpload) || errors.Is(err, s3error.InvalidPart) || errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, s3error.NoSuchUpload) || errors.Is(err, s3error.InvalidPart) || errors.Is(err, s3error.OperationAborted) || errors.Is(err, client.ErrNotFound) {
 		object, statErr := s.StatObject(ctx, completion.Name)
-		if statErr == nil && object.entry.Metadata[uploadIDKey] == completion.UploadID && object.ETag == computeMultipartETag(completion.Parts) {
-			return object.Properties, nil
+		if errors.Is(statErr, client.ErrUnavailable) {
+			return Properties{}, statErr
+		} else if statErr == nil && object.entry.Metadata[uploadIDKey] == completion.UploadID && object.ETag == computeMultipartETag(completion.Parts) {
+			return object.Properties, s.confirmCompletion(ctx, completion.UploadID, object)
 		}
 	}
 	return saved, err
@@ -75,14 +77,29 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 		sources = append(sources, part.entry.File)
 		attributes.Mode &= part.getPermittedMode()
 	}
-	err = s.writeObject(ctx, completion.Destination, 0, func(ifVersion *exnode.Version) error {
-		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath(), KeepMode: isPublic(attributes.Mode)})
-		return err
-	})
+	err = s.concatenateFiles(ctx, completion.Destination, sources, attributes)
 	if err == nil {
 		_ = s.removeParts(ctx, unused) // the object is saved, and retention removes what this leaves
 	}
 	return saved, err
+}
+
+// concatenateFiles first restores the replicas that sources lack, for their own k or that of destination.
+func (s Store) concatenateFiles(ctx context.Context, destination Destination, sources []exnode.File, attributes exnode.Attributes) error {
+	return s.writeObject(ctx, destination, 0, func(ifVersion *exnode.Version) error {
+		minReplicas, err := s.getInheritedReplicas(ctx, destination.Name)
+		resaveSources := func(unsaved map[exnode.ContentID]bool) error {
+			return s.resaveFiles(ctx, sources, minReplicas, unsaved)
+		}
+		if err := cmp.Or(err, resaveSources(nil)); err != nil {
+			return err
+		}
+		_, err = s.Client.Concatenate(ctx, sources, destination.getPath(), attributes, client.ConcatenateOptions{
+			IfVersion: ifVersion, RequiredDirectory: destination.getBucketPath(), KeepMode: isPublic(attributes.Mode),
+			KeepMinReplicas: s.Replicas == 0, ReplaceParts: resaveSources,
+		})
+		return err
+	})
 }
 
 // selectParts divides parts, which are in order of number, by whether references name them.

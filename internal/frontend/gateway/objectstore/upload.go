@@ -90,10 +90,17 @@ func (s Store) CreateUpload(ctx context.Context, upload Upload) (uploadID string
 	attributes.Metadata[checksumTypeKey] = string(upload.ChecksumType)
 	attributes.Mode = uploadFileMode
 	uploadID = newUploadID(attributes.ModTime)
-	_, err = s.Client.PutStream(ctx, strings.NewReader(""), path.Join(recordDirectory, uploadID), client.PutStreamOptions{
+	recordPath := path.Join(recordDirectory, uploadID)
+	_, err = s.Client.PutStream(ctx, strings.NewReader(""), recordPath, client.PutStreamOptions{
 		Options:       client.PutOptions{Replicas: s.Replicas, Retention: uploadRetention},
 		GetAttributes: func() (exnode.Attributes, error) { return attributes, nil },
 	})
+	if err != nil {
+		return "", err
+	}
+	if err = s.raiseRecordReplicas(ctx, upload.Name, recordPath); err != nil {
+		_ = s.purgeFile(ctx, recordPath) // retention removes what this leaves
+	}
 	return uploadID, err
 }
 
@@ -148,7 +155,16 @@ func (s Store) savePart(ctx context.Context, upload Upload, number int, content 
 		return Properties{}, err
 	}
 	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention, ExtentSize: choosePartExtentSize(number, content.Size())}
-	return s.saveFile(ctx, upload.getPartPath(number), content, headers, uploadFileMode, options)
+	saved, err := s.saveFile(ctx, upload.getPartPath(number), content, headers, uploadFileMode, options)
+	if err != nil {
+		return Properties{}, err
+	}
+	// The upload may have ended meanwhile, and a client that aborts also disconnects.
+	ctx = context.WithoutCancel(ctx)
+	if _, err = s.GetUpload(ctx, upload.Name, upload.ID); errors.Is(err, s3error.NoSuchUpload) {
+		_ = s.purgeFile(ctx, upload.getPartPath(number)) // retention removes what this leaves
+	}
+	return saved, err
 }
 
 // choosePartExtentSize keeps an object of up to 5 TiB within the 131,072 extents that Concatenate accepts.
@@ -204,16 +220,23 @@ func (s Store) ListParts(ctx context.Context, upload Upload, startAfter, limit i
 	return parts, nil
 }
 
-// AbortUpload removes an upload. Its record goes last, so that an interrupted call can be repeated.
+// AbortUpload removes an upload. Its record goes after its parts, so that an interrupted call can be repeated.
 func (s Store) AbortUpload(ctx context.Context, upload Upload) error {
+	if err := s.removeAllParts(ctx, upload); err != nil {
+		return err
+	}
+	if err := s.purgeFile(ctx, upload.record.Path); err != nil {
+		return err
+	}
+	return s.removeAllParts(ctx, upload) // those saved meanwhile; savePart removes any later one
+}
+
+func (s Store) removeAllParts(ctx context.Context, upload Upload) error {
 	parts, err := s.ListParts(ctx, upload, 0, MaxPartNumber)
 	if err != nil {
 		return err
 	}
-	if err := s.removeParts(ctx, parts); err != nil {
-		return err
-	}
-	return s.purgeFile(ctx, upload.record.Path)
+	return s.removeParts(ctx, parts)
 }
 
 func (s Store) removeParts(ctx context.Context, parts []Part) error {

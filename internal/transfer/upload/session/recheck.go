@@ -55,8 +55,13 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 
 // FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
 func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
+	return s.cluster.FindUnsaved(ctx, contents)
+}
+
+// FindUnsaved is [Session.FindUnsaved] without an open upload.
+func (c Cluster) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
 	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0)
+	return check.unsaved, check.run(ctx, c.Maintenance.RefreshFiles, 0, 0)
 }
 
 // FindDamaged is like FindUnsaved, but has the replicas checked, and renews only the leases of files that fail. Those of the first rereadBytes are re-read.

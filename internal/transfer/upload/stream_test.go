@@ -1,0 +1,86 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// limitedUploads accepts every commit, and each reservation of up to limitBytes.
+type limitedUploads struct {
+	pbconnect.UploadServiceClient
+	limitBytes    int64
+	reservedBytes atomic.Int64
+}
+
+func (l *limitedUploads) reserveBytes(byteCount int64) error {
+	if byteCount > l.limitBytes {
+		return connect.NewError(connect.CodeResourceExhausted, errors.New("over quota"))
+	}
+	l.reservedBytes.Store(byteCount)
+	return nil
+}
+
+func (l *limitedUploads) OpenUpload(_ context.Context, request *pb.OpenUploadRequest) (*pb.OpenUploadResponse, error) {
+	return &pb.OpenUploadResponse{Policy: &pb.Policy{MinReplicas: 3}, HeartbeatIntervalNanos: int64(time.Hour)}, l.reserveBytes(request.GetRemainingBytes())
+}
+
+func (l *limitedUploads) UpdateUpload(_ context.Context, request *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error) {
+	return &pb.UpdateUploadResponse{}, l.reserveBytes(request.GetRemainingBytes())
+}
+
+func (*limitedUploads) SaveFiles(_ context.Context, request *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error) {
+	return &pb.SaveFilesResponse{Results: make([]*pb.FileResult, len(request.GetFiles()))}, nil
+}
+
+func (*limitedUploads) CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
+	return &pb.CloseUploadResponse{}, nil
+}
+
+func (l *limitedUploads) newCluster(t *testing.T) session.Cluster {
+	return session.Cluster{Uploads: l, Network: link.NewNetwork(t.Context(), link.Config{}), Timeout: time.Minute}
+}
+
+func TestStreamThatWaitsForSpaceDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := NewEngine((&limitedUploads{limitBytes: 100}).newCluster(t))
+		defer engine.Close()
+		var waiter sync.WaitGroup
+		defer waiter.Wait()
+		startTime := time.Now()
+		waiter.Go(func() {
+			_, err := engine.PutStream(t.Context(), strings.NewReader(""), "/large", StreamOptions{SizeHint: maxSharedStreamBytes})
+			assert.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+			assert.Equal(t, time.Minute, time.Since(startTime))
+		})
+		synctest.Wait()
+		_, err := engine.PutStream(t.Context(), strings.NewReader(""), "/small", StreamOptions{})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestSharedSessionReservesBoundedExtraBytes(t *testing.T) {
+	uploads := &limitedUploads{limitBytes: 1 << 40}
+	s, err := session.Open(t.Context(), uploads.newCluster(t), session.Options{IsShared: true, ExpectedBytes: maxSharedStreamBytes})
+	require.NoError(t, err)
+	for streamCount := int64(1); streamCount <= 100; streamCount++ {
+		require.NoError(t, s.TryReserve(t.Context(), maxSharedStreamBytes))
+		require.LessOrEqual(t, uploads.reservedBytes.Load(), (streamCount+1)*maxSharedStreamBytes)
+	}
+	require.NoError(t, s.Close(session.Dropped))
+}
