@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,8 +80,9 @@ func TestStatusTellsAtRiskFromLostAndHasAnExitCodeOnRequest(t *testing.T) {
 func TestDepotHasOneNameInEveryCommand(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{})
-	depot := c.Depots()[0]
 	putMarkerFile(c, "/file")
+	replicas := c.MustRun("stat", "/file").Stdout // a late transfer is repeated elsewhere, so any three depots may have them
+	depot := c.Depots()[slices.IndexFunc(c.Depots(), func(depot localcluster.Node) bool { return strings.Contains(replicas, depot.Address) })]
 	for _, commandLine := range []string{"node list", "depots", "stat /file"} {
 		require.Contains(t, c.MustRun(strings.Fields(commandLine)...).Stdout, depot.Name, commandLine)
 	}
