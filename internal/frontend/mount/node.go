@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
@@ -73,6 +74,9 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
 	entry, err := n.fileSystem.names.Stat(n.fileSystem.ctx, childPath)
+	if errors.Is(err, client.ErrNotFound) && !n.fileSystem.Partial {
+		entry, err = zarrchunk.ConfirmAbsence(n.fileSystem.ctx, n.fileSystem.Client, childPath, err)
+	}
 	// Each child of a directory that has replaced this one has a LinkRevision above all of this one's versions.
 	if own := n.entry.Load(); errors.Is(err, client.ErrNotFound) || entry.LinkRevision > max(own.LinkRevision, own.Tree.Version) {
 		if _, errno := n.getCurrentEntry(); errno != fs.OK {

@@ -18,6 +18,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
+	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 // The keys of [exnode.Attributes.Metadata] that the gateway writes. Their prefix has the format's version.
@@ -160,6 +161,12 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 		return Object{}, s3error.UnfinishedTree.Errorf("%v", &client.UnfinishedError{Path: path.Dir(marker.Path), Marks: marker.Tree.Unfinished})
 	}
 	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	if errors.Is(err, client.ErrNotFound) && !s.Partial {
+		entry, err = zarrchunk.ConfirmAbsence(ctx, s.Client, name.getPath(), err)
+		if errors.As(err, new(*client.UnfinishedError)) {
+			return Object{}, s3error.UnfinishedTree.Errorf("%v", err)
+		}
+	}
 	return s.decodeLookup(ctx, name, entry, err)
 }
 
