@@ -19,7 +19,7 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
 	original := harness.WriteRandomFile(t, source+"/checkpoint", 2<<20)
-	for _, name := range []string{"first/Header", "first/cells", "second/Header", "old", "replacement"} {
+	for _, name := range []string{"first/Header", "first/cells", "second/Header", "modules/first", "old", "replacement"} {
 		harness.WriteRandomFile(t, source+"/"+name, 10)
 	}
 	cluster.MustRun("put", source, "/run")
@@ -41,6 +41,21 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 		require.NoError(t, unix.Stat(mount.directory+"/old", &status))
 		require.Less(t, status.Mtim.Nano(), startTime.UnixNano())
 		require.Greater(t, status.Ctim.Nano(), startTime.UnixNano())
+	})
+	t.Run("directory mtime", func(t *testing.T) {
+		readModTime := func(directory string) time.Time {
+			_, err := os.ReadDir(directory)
+			require.NoError(t, err)
+			info, err := os.Stat(directory)
+			require.NoError(t, err)
+			return info.ModTime()
+		}
+		require.Equal(t, readModTime(source+"/modules"), readModTime(mount.directory+"/modules"))
+		for _, command := range [][]string{{"put", source + "/old", "/run/modules/"}, {"rm", "/run/modules/old"}, {"mv", "/run/old", "/run/modules/old"}} {
+			previous := readModTime(mount.directory + "/modules")
+			cluster.ForTest(t).MustRun(command...)
+			require.Greater(t, readModTime(mount.directory+"/modules"), previous, command)
+		}
 	})
 	t.Run("open directory", func(t *testing.T) {
 		directory, err := os.Open(mount.directory + "/first")

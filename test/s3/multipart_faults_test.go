@@ -71,29 +71,26 @@ func testMultipartKeepsHigherK(t *testing.T, f fixture) {
 func TestMultipartDurability(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 2, Replicas: 2, MaxLease: 72 * time.Hour})
-	gateway := cluster.StartGateway()
+	gateway := cluster.StartGateway("--replicas", "3") // repair is not delayed for a last replica
 	c := newBucketClient(t, gateway, "run")
 	c.mustSend("PUT", "", "")
 	uploadID, target := c.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32")
 	c.mustSend("PUT", target+"&partNumber=1", "part")
 
 	t.Run("overwrite keeps a higher k", func(t *testing.T) {
-		testMultipartKeepsHigherK(t, fixture{plain: newBucketClient(t, gateway, "run"), cli: cluster.ForTest(t), client: cluster.NewClient("site-01")})
+		testMultipartKeepsHigherK(t, fixture{plain: newBucketClient(t, cluster.ForTest(t).StartGateway(), "run"), cli: cluster.ForTest(t), client: cluster.NewClient("site-01")})
 	})
 	t.Run("completion replaces a dead depot", func(t *testing.T) {
 		part, err := cluster.NewClient("site-01").StatRange(t.Context(), "/.s3-multipart/parts/"+uploadID+".00001", 0, 0)
 		require.NoError(t, err)
-		depots := cluster.SelectNodes(func(node localcluster.Node) bool {
-			return node.Address == part.FirstExtents[0].Replicas[0].Depot.Address
-		})
-		require.Len(t, depots, 1)
-		cluster.Kill(depots...)
+		address := part.FirstExtents[0].Replicas[0].Depot.Address
+		cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool { return node.Address == address })[0])
 		c := newBucketClient(t, gateway, "run")
 		c.completeUpload(target, formatPart(1, "part")).requireSuccess()
 		c.requireContent("key", "part")
 	})
 	t.Run("repeated completion needs k manager sites", func(t *testing.T) {
-		c := newBucketClient(t, cluster.ForTest(t).StartGateway("--replicas", "3"), "run")
+		c := newBucketClient(t, gateway, "run")
 		_, target := c.createUpload("repeated", "X-Amz-Checksum-Algorithm", "CRC32")
 		c.mustSend("PUT", target+"&partNumber=1", "part")
 		c.completeUpload(target, formatPart(1, "part")).requireSuccess()

@@ -170,7 +170,7 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
-	out.SetTimes(&entry.ModTime, &entry.ModTime, new(entry.GetArrivalTime()))
+	out.SetTimes(&entry.ModTime, new(entry.GetEffectiveModTime()), new(entry.GetArrivalTime()))
 }
 
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {

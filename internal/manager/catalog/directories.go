@@ -38,6 +38,8 @@ type Directory struct {
 	directMarks     []UploadID // sorted; summary counts them too
 	hasSpilledMarks bool       // summary.marks is incomplete; see markcounts.go
 
+	nameChangeTime int64 // as in [pb.Tree]
+
 	parent DirectoryID
 	name   string
 	// firstSortName is a lower bound of the children of a hidden directory, which are deleted
@@ -53,6 +55,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
 		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
+		nameChangeTime: record.GetNameChangeTimeUnixNanos(),
 	}
 	for _, upload := range record.GetDirectMarks() {
 		directory.directMarks = append(directory.directMarks, UploadID(upload))
@@ -64,7 +67,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 	record := &pb.DirectoryRecord{
 		Version: uint64(d.version), LastRemoval: uint64(d.lastRemoval), LastMove: uint64(d.lastMove),
 		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(), HasSpilledMarks: d.hasSpilledMarks,
-		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName),
+		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName), NameChangeTimeUnixNanos: d.nameChangeTime,
 	}
 	for _, upload := range d.directMarks {
 		record.DirectMarks = append(record.DirectMarks, uint64(upload))
@@ -107,6 +110,9 @@ type Tree struct {
 	id        DirectoryID
 	directory *Directory
 }
+
+// GetNameChangeTime is as in [pb.Tree].
+func (t Tree) GetNameChangeTime() (unixNanos int64) { return t.directory.nameChangeTime }
 
 // GetTree describes the descendants of a directory, in time that does not depend on their number.
 func (r *reader) GetTree(entry Entry) (Tree, error) {
@@ -155,6 +161,8 @@ type treeChange struct {
 	isVisible     bool // it raises the version; a change of policy alone does not
 	hasRemoval    bool
 	hasMove       bool
+	// nameChangeTime, if set, replaces that of the directory. Its ancestors keep theirs.
+	nameChangeTime *int64
 }
 
 func (c *treeChange) add(other *treeChange, pathLength int) {
@@ -239,6 +247,9 @@ func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	}
 	if change.hasRemoval {
 		d.lastRemoval = revision
+	}
+	if change.nameChangeTime != nil {
+		d.nameChangeTime = *change.nameChangeTime
 	}
 	if change.hasMove {
 		d.lastMove = revision

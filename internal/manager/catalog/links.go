@@ -29,6 +29,7 @@ func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry 
 	}
 	entry = t.stampArrivalTime(entry).placeBelow(parent)
 	t.insertRow(entry)
+	t.recordNameChange(entry)
 	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory() && entry.LinkRevision == t.revision})
 	return entry
 }
@@ -151,14 +152,28 @@ func (t *transaction) recordRemoval(entry Entry, destination string) error {
 		removal.Version, removal.WasUnfinished = max(removal.Version, directory.version), len(whole.marks) > 0
 	}
 	t.getTreeChange(entry.parent).hasRemoval = true
+	t.recordNameChange(entry)
 	t.recordChange(Change{Kind: EntryRemoved, Path: entry.Path, Removal: removal})
 	return nil
 }
 
 // recordArrival tells followers that an entry has been moved to its path.
 func (t *transaction) recordArrival(entry Entry) {
+	t.recordNameChange(entry)
 	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: true})
 	if entry.IsDirectory() {
 		t.recordChange(Change{Kind: TreeArrived, Path: entry.Path})
 	}
+}
+
+// recordNameChange sets the nameChangeTime of the directory at which entry arrives, or which it leaves.
+func (t *transaction) recordNameChange(entry Entry) {
+	if t.predatesFormat(4) {
+		return
+	}
+	changeTime := t.proposeTime
+	if upload := t.saving.upload; upload.isTree() && entry.Path != upload.Root {
+		changeTime = 0
+	}
+	t.getTreeChange(entry.parent).nameChangeTime = &changeTime
 }

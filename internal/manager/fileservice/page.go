@@ -146,6 +146,7 @@ func (p *page) describeTree(directory catalog.Entry, isReadable bool) (*pb.Tree,
 		return message, err
 	}
 	marks, err := p.view.ListMarks(tree)
+	message.NameChangeTimeUnixNanos = tree.GetNameChangeTime()
 	message.Version, message.Unfinished = uint64(tree.Version), encodeMarks(marks)
 	return message, err
 }

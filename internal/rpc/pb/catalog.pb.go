@@ -2447,19 +2447,20 @@ func (x *EntryRecord) GetArrivalTimeUnixNanos() int64 {
 }
 
 type DirectoryRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ParentId        uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	Name            []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	LastRemoval     uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
-	LastMove        uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
-	MaxPathLength   uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
-	Summary         *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	DirectMarks     []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
-	FirstSortName   []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
-	HasSpilledMarks bool                   `protobuf:"varint,10,opt,name=has_spilled_marks,json=hasSpilledMarks,proto3" json:"has_spilled_marks,omitempty"` // the summary's mark counts add to rows of the table of mark counts
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	ParentId                uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Name                    []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version                 uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	LastRemoval             uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	LastMove                uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	MaxPathLength           uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
+	Summary                 *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	DirectMarks             []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
+	FirstSortName           []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
+	HasSpilledMarks         bool                   `protobuf:"varint,10,opt,name=has_spilled_marks,json=hasSpilledMarks,proto3" json:"has_spilled_marks,omitempty"`                              // the summary's mark counts add to rows of the table of mark counts
+	NameChangeTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"` // as in Tree
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DirectoryRecord) Reset() {
@@ -2560,6 +2561,13 @@ func (x *DirectoryRecord) GetHasSpilledMarks() bool {
 		return x.HasSpilledMarks
 	}
 	return false
+}
+
+func (x *DirectoryRecord) GetNameChangeTimeUnixNanos() int64 {
+	if x != nil {
+		return x.NameChangeTimeUnixNanos
+	}
+	return 0
 }
 
 // Summary is a sum over the descendants of a directory.
@@ -3941,7 +3949,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"modeSentBy\x12\x1f\n" +
 	"\vmode_source\x18\v \x01(\aR\n" +
 	"modeSource\x125\n" +
-	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\"\xea\x02\n" +
+	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\"\xa8\x03\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -3953,7 +3961,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fdirect_marks\x18\b \x03(\x04R\vdirectMarks\x12&\n" +
 	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\x12*\n" +
 	"\x11has_spilled_marks\x18\n" +
-	" \x01(\bR\x0fhasSpilledMarks\"\xb9\x03\n" +
+	" \x01(\bR\x0fhasSpilledMarks\x12<\n" +
+	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\"\xb9\x03\n" +
 	"\aSummary\x12.\n" +
 	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +

@@ -1120,9 +1120,12 @@ type Tree struct {
 	Directories int64  `protobuf:"varint,3,opt,name=directories,proto3" json:"directories,omitempty"`
 	Bytes       int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The uploads that have not saved all that they have for this directory or one below it.
-	Unfinished    []*UnfinishedMark `protobuf:"bytes,5,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unfinished []*UnfinishedMark `protobuf:"bytes,5,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// When a direct child last arrived or left, by a manager's wall clock. It is zero if a tree upload
+	// made that change within its root, because that saves the directory's modification time too.
+	NameChangeTimeUnixNanos int64 `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Tree) Reset() {
@@ -1188,6 +1191,13 @@ func (x *Tree) GetUnfinished() []*UnfinishedMark {
 		return x.Unfinished
 	}
 	return nil
+}
+
+func (x *Tree) GetNameChangeTimeUnixNanos() int64 {
+	if x != nil {
+		return x.NameChangeTimeUnixNanos
+	}
+	return 0
 }
 
 // UnfinishedMark names an upload that has not finished a tree. It outlives the upload.
@@ -1410,7 +1420,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +
 	"\x16relative_link_revision\x18\x1a \x01(\x04R\x14relativeLinkRevision\x12&\n" +
 	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x125\n" +
-	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\"\xaa\x01\n" +
+	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\"\xe8\x01\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1418,7 +1428,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12:\n" +
 	"\n" +
 	"unfinished\x18\x05 \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
-	"unfinished\"\x8f\x01\n" +
+	"unfinished\x12<\n" +
+	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\"\x8f\x01\n" +
 	"\x0eUnfinishedMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +

@@ -22,16 +22,23 @@ type Entry struct {
 	// LinkRevision is as in [pb.File]. It is zero in a brief listing.
 	LinkRevision exnode.Version
 
-	arrivalTimeUnixNanos int64
+	arrivalTimeUnixNanos, nameChangeTimeUnixNanos int64
 }
 
 // GetArrivalTime returns when the entry was last saved at its path or moved there, by a
 // manager's clock. If that was before catalog format 4, it returns ModTime instead.
-func (e Entry) GetArrivalTime() time.Time {
-	if e.arrivalTimeUnixNanos == 0 {
+func (e Entry) GetArrivalTime() time.Time { return e.decodeTime(e.arrivalTimeUnixNanos) }
+
+// GetEffectiveModTime returns ModTime, except for a directory whose children were last changed by anything
+// but an upload of that directory. It then returns the time of that change, by a manager's clock.
+func (e Entry) GetEffectiveModTime() time.Time { return e.decodeTime(e.nameChangeTimeUnixNanos) }
+
+// decodeTime returns ModTime if unixNanos is zero.
+func (e Entry) decodeTime(unixNanos int64) time.Time {
+	if unixNanos == 0 {
 		return e.ModTime
 	}
-	return time.Unix(0, e.arrivalTimeUnixNanos)
+	return time.Unix(0, unixNanos)
 }
 
 // Options selects what List returns.
@@ -202,7 +209,10 @@ func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, of
 // DecodeEntry converts a file from the response to a request that was sent at sentAt.
 func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Entry, error) {
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
-	return Entry{File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents, arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos()}, err
+	return Entry{
+		File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents,
+		arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
+	}, err
 }
 
 // decodeExtents ages each lease from sentAt, so that none is overstated.

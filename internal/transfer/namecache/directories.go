@@ -4,13 +4,14 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// directory is one complete listing. Only usedAt changes once it is cached.
+// directory is one complete listing. Only usedAt and changedChildren change once it is cached.
 type directory struct {
 	self     listing.Entry
 	children []listing.Entry // in listing order
@@ -18,6 +19,8 @@ type directory struct {
 	// scope is the lease under which the listing is current.
 	scope  scope
 	usedAt time.Time
+	// changedChildren has the paths of the subdirectories whose own listings, and so perhaps times, have changed since this one.
+	changedChildren sync.Map
 }
 
 func (d *directory) addChild(file listing.Entry) {
@@ -54,11 +57,19 @@ func (t *directoryTable) remove(remotePath string) {
 	}
 }
 
+// markChanged adds a directory to the changedChildren of its parent.
+func (t *directoryTable) markChanged(remotePath string) {
+	if parent := t.byPath[path.Dir(remotePath)]; parent != nil {
+		parent.changedChildren.Store(remotePath, true)
+	}
+}
+
 // removeOutdated visits every directory only if a whole tree is outdated.
 func (t *directoryTable) removeOutdated(outdated scopeSet) {
 	hasTree := false
 	for s := range outdated {
 		t.remove(s.path)
+		t.markChanged(s.path)
 		hasTree = hasTree || s.isTree
 	}
 	if hasTree {

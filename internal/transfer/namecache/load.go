@@ -73,6 +73,9 @@ func (c *Cache) runLoad(l *load) error {
 			c.directories.add(loaded)
 		}
 	}
+	for outdated := range l.outdated {
+		c.directories.markChanged(outdated.path)
+	}
 	c.directories.evictUnused()
 	return err
 }

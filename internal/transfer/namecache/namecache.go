@@ -119,10 +119,25 @@ func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, err
 	case isRoot:
 		return parent.self, nil
 	}
-	if file, found := parent.findChild(remotePath); found {
+	file, found := parent.findChild(remotePath)
+	if _, isChanged := parent.changedChildren.Load(remotePath); isChanged && file.Type == exnode.TypeDirectory {
+		return c.statChangedDirectory(ctx, remotePath)
+	} else if found {
 		return file, nil
 	}
 	return listing.Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", remotePath))
+}
+
+// statChangedDirectory takes the entry of a directory from its own listing.
+func (c *Cache) statChangedDirectory(ctx context.Context, remotePath string) (listing.Entry, error) {
+	switch cached, err := c.getDirectory(ctx, remotePath); {
+	case err != nil:
+		return listing.Entry{}, err
+	case cached == nil:
+		return c.reader.Stat(ctx, remotePath, false)
+	default:
+		return cached.self, nil
+	}
 }
 
 // List is [listing.Reader.List] for one directory, with FailOnMove, and with entries like those of Stat.
