@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/internal/depot/chunk"
@@ -15,14 +16,19 @@ const bandwidthBurst = 50 * time.Millisecond
 
 // bandwidthLimit holds one direction of a depot's data to the lender's rate. It does not apply to control
 // requests and progress reports, so renewal never waits behind data. The zero value is no limit.
-type bandwidthLimit struct{ limiter *rate.Limiter }
+type bandwidthLimit struct {
+	limiter *rate.Limiter
+	// waiters lets one request at a time reserve tokens. The limiter does not return those of a cancelled
+	// reservation that others have followed, so requests that are replaced would use up the whole rate.
+	waiters *semaphore.Weighted
+}
 
 func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
 	if bytesPerSecond <= 0 {
 		return bandwidthLimit{}
 	}
 	burstBytes := max(int(float64(bytesPerSecond)*bandwidthBurst.Seconds()), chunk.Size)
-	return bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)}
+	return bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), semaphore.NewWeighted(1)}
 }
 
 // waitForBytes blocks until byteCount bytes fit the rate, and calls onWait first if they do not fit now.
@@ -30,12 +36,20 @@ func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait 
 	for ; l.limiter != nil && byteCount > 0; byteCount -= l.limiter.Burst() {
 		if count := min(byteCount, l.limiter.Burst()); !l.limiter.AllowN(time.Now(), count) {
 			onWait()
-			if err := l.limiter.WaitN(ctx, count); err != nil {
+			if err := l.waitInOrder(ctx, count); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (l bandwidthLimit) waitInOrder(ctx context.Context, byteCount int) error {
+	if err := l.waiters.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.waiters.Release(1)
+	return l.limiter.WaitN(ctx, byteCount)
 }
 
 // recordReceived is recordBytes for bytes that came from the network.

@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -90,8 +88,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	if !call.enterQueue() {
 		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getLoad()})
 	}
-	idleTimeout := min(cmp.Or(time.Duration(request.IdleTimeoutNanos), peerIdleTimeout), peerIdleTimeout)
-	ctx, reportBlock, stopTimeout := wait.WithStallTimeout(ctx, idleTimeout, errNoBlock)
+	ctx, reportBlock, stopTimeout := withIdleTimeouts(ctx, request)
 	defer stopTimeout()
 	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
 	defer call.transfer.end()

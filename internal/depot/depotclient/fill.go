@@ -23,6 +23,8 @@ type FillRequest struct {
 	// IdleTimeout is how long Target waits for the next block before it seals the complete items
 	// and drops the others. Zero means the longest time, 2 minutes.
 	IdleTimeout time.Duration
+	// StartedIdleTimeout replaces a shorter IdleTimeout once a block has arrived.
+	StartedIdleTimeout time.Duration
 	// MaxQueuedBytes, if set, makes the call fail with ErrBusy if Target is saturated or has a longer queue.
 	MaxQueuedBytes *int64
 	// IsLocal means that the blocks come from Target's own site.
@@ -90,7 +92,7 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 
 func (r FillRequest) encode() *pb.FillRequest {
 	message := &pb.FillRequest{
-		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background,
+		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background, StartedIdleTimeoutNanos: int64(r.StartedIdleTimeout),
 		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay, WriterRate: r.WriterRate,
 	}
 	depotIndexes := map[exnode.Depot]uint32{}

@@ -22,6 +22,8 @@ const (
 	// Loads must fail for this part of the repair window, and at least minUnreadableTime.
 	unreadableTimeDivisor = 16
 	minUnreadableTime     = 20 * time.Second
+	// A depot that sends other sites this many bytes per second is busy, not unreadable. Stalled sockets absorb less.
+	minBusyRate = 128 << 10
 	// Loads must succeed at witnessSiteCount other sites, since one may be the leader's own. At most maxWitnessAttempts are tried.
 	witnessSiteCount   = 2
 	maxWitnessAttempts = 4
@@ -30,6 +32,7 @@ const (
 // checkReadable returns errNoAnswer, so that it is repeated, for as long as a running depot sends no block.
 func (a *Auditor) checkReadable(ctx context.Context, depot catalog.Depot) error {
 	tasks, directory, startedAt := a.getTasks(depot.Number), a.config.Resolver.Directory, time.Now()
+	sentBytes := directory.Get(depot.ID).OutboundBytes
 	isDown := directory.Get(depot.ID).IsOffline() && !directory.IsHeard(depot.ID)
 	if isDown || !a.config.Catalog.IsLeader() || a.canLoadBlock(ctx, depot) {
 		tasks.unreadableSince = time.Time{}
@@ -40,7 +43,12 @@ func (a *Auditor) checkReadable(ctx context.Context, depot catalog.Depot) error 
 	depots, timeout := view.Depots().List(), max(minUnreadableTime, view.Settings().RepairWindow/unreadableTimeDivisor)
 	view.Close()
 	tasks.unreadableSince = cmp.Or(tasks.unreadableSince, startedAt)
-	if time.Since(tasks.unreadableSince) >= timeout && directory.Get(depot.ID).Online && a.canLoadFromOtherSites(ctx, depots, depot.Site) {
+	entry := directory.Get(depot.ID)
+	// Load explains a slow failure, but not a refused connection.
+	if duration := time.Since(startedAt); duration >= initialTimeout && float64(entry.OutboundBytes-sentBytes) >= minBusyRate*duration.Seconds() {
+		tasks.unreadableSince = time.Now()
+	}
+	if time.Since(tasks.unreadableSince) >= timeout && entry.Online && a.canLoadFromOtherSites(ctx, depots, depot.Site) {
 		directory.SetUnreadable(depot.ID, true)
 	}
 	return errNoAnswer

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -31,4 +32,26 @@ func TestDepotThatSendsOnlyHeartbeatsIsOfflineUntilABlockArrives(t *testing.T) {
 
 	c.Depots[1].Restart()
 	require.True(t, isOnlineAfter(time.Hour))
+}
+
+func TestDepotThatIsBusySendingStaysOnline(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 3, 1<<20)
+	c.SaveFile("/file", 1, 1, 2, 3)
+	depot, _ := c.Catalog.GetView().Depots().Get(1)
+	c.Depots[1].Pause()
+	ctx, cancel := context.WithCancel(t.Context())
+	c.RunInBackground(func(ctx context.Context) {
+		defer cancel()
+		c.Auditor.VerifyUnlessStalled(ctx, c.Catalog.GetView().Depots(), c.ListExtents("/file"), time.Second)
+		c.Auditor.RunRequestedReadCheck(ctx, depot, time.Hour)
+	})
+
+	c.WaitUntil("the read check has ended", func() bool {
+		c.OutboundBytes += 1 << 30
+		c.SendHeartbeat(1)
+		return ctx.Err() != nil
+	})
+
+	require.True(t, c.Resolver.Directory.Get(depot.ID).Online)
 }

@@ -65,6 +65,7 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
+	request.StartedIdleTimeout = batch.progressTimeout / 4 * 3 // so that the target reports silent sources before it is blamed itself
 	results, err := fillUnlessStalled(ctx, r.config.Depots, request, max(batch.progressTimeout, 2*options.StallTimeout))
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		results, err = pushItems(ctx, r.config.Depots, request), nil

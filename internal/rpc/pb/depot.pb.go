@@ -980,13 +980,14 @@ func (x *CopyResponse) GetNext() []*CopyResponse {
 }
 
 type FillRequest struct {
-	state            protoimpl.MessageState     `protogen:"open.v1"`
-	Items            []*FillRequest_Item        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	SourceDepots     []*FillRequest_SourceDepot `protobuf:"bytes,2,rep,name=source_depots,json=sourceDepots,proto3" json:"source_depots,omitempty"`
-	LeaseNanos       int64                      `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Tag              uint64                     `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"` // of the new allocations; see InventoryService.FenceTags
-	Background       bool                       `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
-	IdleTimeoutNanos int64                      `protobuf:"varint,6,opt,name=idle_timeout_nanos,json=idleTimeoutNanos,proto3" json:"idle_timeout_nanos,omitempty"` // the call ends if no block arrives for this long; at most, and by default, 2 minutes
+	state                   protoimpl.MessageState     `protogen:"open.v1"`
+	Items                   []*FillRequest_Item        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	SourceDepots            []*FillRequest_SourceDepot `protobuf:"bytes,2,rep,name=source_depots,json=sourceDepots,proto3" json:"source_depots,omitempty"`
+	LeaseNanos              int64                      `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Tag                     uint64                     `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"` // of the new allocations; see InventoryService.FenceTags
+	Background              bool                       `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
+	IdleTimeoutNanos        int64                      `protobuf:"varint,6,opt,name=idle_timeout_nanos,json=idleTimeoutNanos,proto3" json:"idle_timeout_nanos,omitempty"`                         // the call ends if no block arrives for this long; at most, and by default, 2 minutes
+	StartedIdleTimeoutNanos int64                      `protobuf:"varint,40,opt,name=started_idle_timeout_nanos,json=startedIdleTimeoutNanos,proto3" json:"started_idle_timeout_nanos,omitempty"` // replaces a shorter idle timeout once a block has arrived; at most 2 minutes
 	// If set, the depot refuses the call if it is saturated, or if DepotLoad.queued_bytes exceeds this.
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
@@ -1065,6 +1066,13 @@ func (x *FillRequest) GetBackground() bool {
 func (x *FillRequest) GetIdleTimeoutNanos() int64 {
 	if x != nil {
 		return x.IdleTimeoutNanos
+	}
+	return 0
+}
+
+func (x *FillRequest) GetStartedIdleTimeoutNanos() int64 {
+	if x != nil {
+		return x.StartedIdleTimeoutNanos
 	}
 	return 0
 }
@@ -2097,7 +2105,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xe3\x05\n" +
+	"leaseNanos\"\xa0\x06\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2107,7 +2115,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12,\n" +
-	"\x12idle_timeout_nanos\x18\x06 \x01(\x03R\x10idleTimeoutNanos\x12-\n" +
+	"\x12idle_timeout_nanos\x18\x06 \x01(\x03R\x10idleTimeoutNanos\x12;\n" +
+	"\x1astarted_idle_timeout_nanos\x18( \x01(\x03R\x17startedIdleTimeoutNanos\x12-\n" +
 	"\x10max_queued_bytes\x18\a \x01(\x03H\x00R\x0emaxQueuedBytes\x88\x01\x01\x12\x14\n" +
 	"\x05local\x18\b \x01(\bR\x05local\x12\x14\n" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1f\n" +

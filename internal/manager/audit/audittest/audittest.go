@@ -41,6 +41,8 @@ type Cluster struct {
 	DepotClient *depotclient.Client
 	Logger      *slog.Logger
 	Depots      map[catalog.DepotNumber]*depottest.Depot // depot n is at site n
+	// OutboundBytes is reported in every heartbeat.
+	OutboundBytes int64
 	// DeficitBytes, if set, has the deficit that each depot's heartbeats report.
 	DeficitBytes map[catalog.DepotNumber]int64
 
@@ -78,7 +80,7 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
-		DamagedAllocations: status.Damage.Count, DeficitBytes: c.DeficitBytes[number],
+		DamagedAllocations: status.Damage.Count, DeficitBytes: c.DeficitBytes[number], OutboundBytes: c.OutboundBytes,
 	})
 	require.NoError(c.t, err)
 }
