@@ -1,7 +1,9 @@
 package manager
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +20,9 @@ import (
 const (
 	depotRecordTimeout = 5 * time.Second
 	// A depot is not trusted, so its record may add only this many epochs and addresses.
-	maxDepotEpochLead, maxDepotAddressCount = 16, 64
+	maxDepotEpochLead, maxDepotAddressCount = 256, 64
+	// A restore that no depot answers skips between this many epochs and twice as many.
+	minBlindEpochSkip = 16
 )
 
 // depotRecords is what the reachable depots have stored about the managers.
@@ -60,4 +64,12 @@ func (r depotRecords) findHighestEpoch(knownEpoch uint64) (highest uint64) {
 		}
 	}
 	return highest
+}
+
+// chooseEpochSkip returns zero if a depot has answered. Otherwise nothing shows which epochs earlier restores have used.
+func (r depotRecords) chooseEpochSkip() uint64 {
+	if cmp.Or(r...) != nil {
+		return 0
+	}
+	return minBlindEpochSkip + rand.Uint64N(minBlindEpochSkip)
 }

@@ -181,6 +181,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	})
 	for _, runLoop := range []func(context.Context){
 		m.access.Run,
+		m.access.RunMemberEnrollment,
 		m.resolver.Directory.Run,
 		m.resolver.Gossip.Run,
 		m.renewer.Run,

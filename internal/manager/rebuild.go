@@ -87,6 +87,7 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 			return err
 		}
 	}
+	highestIndex = max(highestIndex, backup.Membership.GetIndex()) + records.chooseEpochSkip()*consensus.EpochLength
 	return consensus.RestoreGroup(node, backup.snapshot, highestIndex, backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
 }
 

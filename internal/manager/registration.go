@@ -35,12 +35,12 @@ func (m *manager) runDepotRegistration(ctx context.Context) {
 			goneDepots = m.forgetDepots(ctx, goneDepots)
 		}
 		view := m.catalog.OpenLocalView()
-		records := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
+		records, nonemptyIDs := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
 		view.Close()
 		if len(records) == 0 {
 			continue
 		}
-		command := &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: &pb.RegisterDepotsCommand{Depots: records}}}
+		command := &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: &pb.RegisterDepotsCommand{Depots: records, NonemptyDepotIds: nonemptyIDs}}}
 		if _, err := m.catalog.Propose(ctx, command); err != nil && ctx.Err() == nil {
 			slog.Warn("registering depots failed", "depot_count", len(records), "error", err)
 		}
@@ -59,15 +59,17 @@ func (m *manager) newAnnouncer(config Config) directory.Announcer {
 	}
 }
 
-func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable) []*pb.DepotRecord {
-	var records []*pb.DepotRecord
+func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable) (records []*pb.DepotRecord, nonemptyIDs [][]byte) {
 	for _, entry := range entries {
 		registered, _ := table.GetByID(entry.ID)
 		if registered.Forgotten || registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease || registered.NodeName != entry.NodeName {
 			records = append(records, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease, NodeName: entry.NodeName}.EncodeRecord())
+			if entry.AllocationCount > 0 {
+				nonemptyIDs = append(nonemptyIDs, entry.ID[:])
+			}
 		}
 	}
-	return records
+	return records, nonemptyIDs
 }
 
 // forgetDepots forgets the depots that are gone now and were in previous, and returns those that are gone now.

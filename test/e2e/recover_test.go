@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func TestManagersRemovedAfterARecoveryStopWhenTheyReturn(t *testing.T) {
 	c.Start(lost[0])
 	requireMarkerFile(t, c, "/file")
 	putMarkerFile(c, "/other")
-	require.Contains(t, c.MustRun("manager", "list").Stdout, "restored-")
+	harness.WaitUntil(t, "the new name can be revoked", func() bool { return strings.Contains(c.MustRun("node", "list").Stdout, "restored-") })
 }
 
 func TestAbandonedRecoveryStopsWhenItReturns(t *testing.T) {
@@ -49,9 +50,14 @@ func TestAbandonedRecoveryStopsWhenItReturns(t *testing.T) {
 	waitForManagers(t, c, 3)
 	survivors, abandoned := c.Managers()[:2], c.Managers()[2]
 	c.Stop(c.Managers()...)
-	for _, manager := range []localcluster.Node{abandoned, abandoned, survivors[0]} {
-		c.MustRun("manager", "recover", "--dir", string(manager.Directory))
+	c.Kill(c.Depots()...) // they would tell the last recovery of the others
+	for range 2 {
+		c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
+		c.Start(abandoned)
+		c.MustRun("ls", "/")
+		c.Kill(abandoned)
 	}
+	c.MustRun("manager", "recover", "--dir", string(survivors[0].Directory))
 	c.Start(survivors...)
 	c.MustRun("manager", "remove", abandoned.Name)
 	waitForManagers(t, c, 2)

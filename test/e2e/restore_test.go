@@ -60,17 +60,25 @@ func TestRepeatedRestoreReusesNoEpoch(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1})
 	backupPath, manager := writeBackup(t, c), c.Managers()[0]
-	for epoch := 1; epoch <= 2; epoch++ {
+	restoreInOldDirectory := func() {
 		c.Wipe(manager)
 		require.NoError(t, os.Remove(filepath.Join(string(manager.Directory), "membership")))
 		c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
 		c.Start(manager)
+	}
+	for epoch := 1; epoch <= 2; epoch++ {
+		restoreInOldDirectory()
 		require.EqualValues(t, epoch, putMarkerFile(c, "/file")/consensus.EpochLength)
 		harness.WaitUntil(t, "the depot has stored the epoch", func() bool {
 			_, err := os.Stat(filepath.Join(string(c.Depots()[0].Directory), "epoch.json"))
 			return err == nil
 		})
 	}
+
+	c.Kill(c.Depots()...)
+	restoreInOldDirectory()
+	c.Start(c.Depots()...)
+	require.Greater(t, int(putMarkerFile(c, "/file")/consensus.EpochLength), 2)
 }
 
 func TestPutSavesAgainWhatARestoreHasLost(t *testing.T) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -23,7 +24,8 @@ type Depot struct {
 	Draining bool
 	NodeName string // in its certificate
 	// Forgotten means that the depot is gone and lists no replica. Its row stays, so that its number is not reused.
-	Forgotten bool
+	Forgotten      bool
+	forgottenEpoch uint64
 }
 
 // Encode converts the depot's identity to a message.
@@ -33,18 +35,19 @@ func (d Depot) Encode() *pb.Depot {
 
 // EncodeRecord converts the whole row to a message.
 func (d Depot) EncodeRecord() *pb.DepotRecord {
-	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName, Forgotten: d.Forgotten}
+	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName, Forgotten: d.Forgotten, ForgottenEpoch: d.forgottenEpoch}
 }
 
 func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 	depot, err := pbconv.DecodeDepot(record.GetDepot())
 	return Depot{
-		Depot:     depot,
-		Number:    DepotNumber(record.GetDepot().GetNumber()),
-		MaxLease:  time.Duration(record.GetMaxLeaseNanos()),
-		Draining:  record.GetDraining(),
-		NodeName:  record.GetNodeName(),
-		Forgotten: record.GetForgotten(),
+		Depot:          depot,
+		Number:         DepotNumber(record.GetDepot().GetNumber()),
+		MaxLease:       time.Duration(record.GetMaxLeaseNanos()),
+		Draining:       record.GetDraining(),
+		NodeName:       record.GetNodeName(),
+		Forgotten:      record.GetForgotten(),
+		forgottenEpoch: record.GetForgottenEpoch(),
 	}, err
 }
 
@@ -127,6 +130,10 @@ func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
 				return err
 			}
 		}
+		isAbsentFromInventories := (!known || previous.Forgotten) && previous.forgottenEpoch < t.getEpoch()
+		if isAbsentFromInventories && slices.ContainsFunc(command.GetNonemptyDepotIds(), func(id []byte) bool { return bytes.Equal(id, depot.ID[:]) }) {
+			t.restartHold() // it may have received the only copies in the lost interval
+		}
 		t.writeDepot(depot)
 		if known && depot.Site != previous.Site {
 			// Any of its extents may now have two replicas at one site.
@@ -142,7 +149,9 @@ func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
 func (t *transaction) forgetDepots(command *pb.ForgetDepotsCommand) {
 	for _, number := range command.GetDepotNumbers() {
 		if depot, found := t.depots.Get(DepotNumber(number)); found && t.GetDepotUsage(depot.Number).Replicas == 0 {
-			depot.Forgotten = true
+			if depot.Forgotten = true; !t.predatesFormat(4) {
+				depot.forgottenEpoch = t.getEpoch()
+			}
 			t.writeDepot(depot)
 			t.deleteRange(rowstore.WithPrefix(newKey(tableFreeQueue).withDepot(depot.Number)))
 			t.deleteRange(rowstore.WithPrefix(newKey(tableOrphanQueue).withDepot(depot.Number)))

@@ -66,22 +66,36 @@ func releaseHold(ctx context.Context, f *catalogtest.Fixture, inventoryRevision 
 
 func TestDepotFromTheLostIntervalRestartsTheHold(t *testing.T) {
 	f := newAccessFixture(t)
-	f.StartEpoch()
-	inventoryRevision := f.GetView().Revision()
-	require.NoError(t, releaseHold(t.Context(), f.Fixture, inventoryRevision))
-	isHeldAfterRegistration := func(id byte, name string) bool {
-		depot := catalog.Depot{Depot: exnode.Depot{ID: exnode.DepotID{id}, Site: "a", Address: name + ":1"}, MaxLease: tokenValidity, NodeName: name}
-		f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: &pb.RegisterDepotsCommand{Depots: []*pb.DepotRecord{depot.EncodeRecord()}}}})
+	isHeldAfterRegistration := func(id byte, isEmpty bool) bool {
+		depot := catalog.Depot{Depot: exnode.Depot{ID: exnode.DepotID{id}, Site: "a", Address: "host:1"}, MaxLease: tokenValidity, NodeName: "node"}
+		command := &pb.RegisterDepotsCommand{Depots: []*pb.DepotRecord{depot.EncodeRecord()}}
+		if !isEmpty {
+			command.NonemptyDepotIds = [][]byte{depot.ID[:]}
+		}
+		f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: command}})
 		isHeld, err := f.GetView().IsHeld()
 		require.NoError(t, err)
 		return isHeld
 	}
-	require.NoError(t, f.useToken(f.mustCreateToken("depot", "", 1), "depot", "new"))
-	require.False(t, isHeldAfterRegistration(1, "new"))
-	require.True(t, isHeldAfterRegistration(2, "lost"))
-	requireErrorCode(t, connect.CodeAborted, releaseHold(t.Context(), f.Fixture, inventoryRevision))
+	forgetFirstDepot := func() {
+		f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ForgetDepots{ForgetDepots: &pb.ForgetDepotsCommand{DepotNumbers: []uint32{1}}}})
+	}
+	require.False(t, isHeldAfterRegistration(1, false))
+	forgetFirstDepot()
+	f.StartEpoch()
+	for _, id := range []byte{1, 2} { // forgotten before the backup, and unknown to it
+		inventoryRevision := f.GetView().Revision()
+		require.NoError(t, releaseHold(t.Context(), f.Fixture, inventoryRevision))
+		require.True(t, isHeldAfterRegistration(id, false))
+		requireErrorCode(t, connect.CodeAborted, releaseHold(t.Context(), f.Fixture, inventoryRevision))
+	}
 	require.NoError(t, releaseHold(t.Context(), f.Fixture, f.GetView().Revision()))
-	require.False(t, isHeldAfterRegistration(2, "lost"))
+	forgetFirstDepot()
+	require.False(t, isHeldAfterRegistration(1, false))
+	require.False(t, isHeldAfterRegistration(2, false))
+	require.False(t, isHeldAfterRegistration(3, true))
+	_, err := f.GetView().RequirePrincipal("node", "depot")
+	require.NoError(t, err)
 }
 
 func TestTokenEndsWithItsEpoch(t *testing.T) {

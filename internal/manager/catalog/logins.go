@@ -26,8 +26,7 @@ func (r *reader) checkLoginKnown(caller *pb.Caller, principal *pb.Principal) err
 	return reject(connect.CodePermissionDenied, "this login of %s was lost when the catalog was restored or recovered; ask an admin for a new token", caller.GetName())
 }
 
-// enrollUnknownDepot gives a principal to a new depot that joined in the lost interval. It also holds the
-// catalog again, because no inventory that an admin has accepted can have covered that depot.
+// enrollUnknownDepot gives a principal to a new depot that joined in the lost interval.
 func (t *transaction) enrollUnknownDepot(depot Depot) error {
 	if t.getEpoch() == 0 || t.predatesFormat(4) {
 		return nil
@@ -35,7 +34,6 @@ func (t *transaction) enrollUnknownDepot(depot Depot) error {
 	_, found, err := t.GetPrincipal(depot.NodeName)
 	if !found && err == nil {
 		t.writePrincipal(&pb.Principal{Name: depot.NodeName, Role: string(identity.RoleDepot), Site: string(depot.Site), Enrolled: true})
-		t.restartHold()
 	}
 	return err
 }

@@ -58,6 +58,7 @@ func (l *eventLoop) maintainMembership() {
 	l.leader.inheritedIndex = cmp.Or(l.leader.inheritedIndex, l.applied.GetIndex())
 	// An empty change leaves a joint membership.
 	confChange, next := &raftpb.ConfChangeV2{}, &pb.RaftMembership{GroupId: l.newestMembership.GetGroupId(), Members: l.newestMembership.GetMembers()}
+	next.RemovedNames = l.newestMembership.GetRemovedNames()
 	if !isJoint(l.newestMembership) {
 		members := l.describeMembers()
 		change, isNeeded := l.selectChange(members)
@@ -66,6 +67,9 @@ func (l *eventLoop) maintainMembership() {
 		}
 		l.config.Logger.Info("changing membership", "manager", change.member.Name, "voter", change.member.Voter, "remove", change.remove)
 		confChange.Changes, next.Members = []*raftpb.ConfChangeSingle{change.encode()}, encodeMembers(change.applyTo(l.node.Members()))
+		if change.remove {
+			next.RemovedNames = addRemovedName(next.GetRemovedNames(), change.member.Name)
+		}
 		if change.altersVoters(l.node.Members()) {
 			confChange.Transition, next.OutgoingVoters = raftpb.ConfChangeTransitionJointExplicit.Enum(), listVoterSets(l.newestMembership)[0]
 		}

@@ -57,11 +57,6 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 		if config.StateMachine.AppliedIndex() == 0 {
 			return fmt.Errorf("manager %q has an empty catalog, so a group cannot be rebuilt from it", config.Self.Name)
 		}
-		// A repeated call must not outrank a group that is rebuilt elsewhere because this one never starts.
-		if index := node.log.LastPosition().GetIndex(); index == node.membership.GetIndex() && index == GetEpochStart(index)+1 && getEpoch(highestPeerIndex) < getEpoch(index) &&
-			node.membership.GetMembers()[0].GetName() == config.Self.Name {
-			return nil
-		}
 		if err := node.applyWholeLog(); err != nil {
 			return err
 		}

@@ -1,20 +1,29 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/suvela/depotfs/internal/manager/consensus/peerstream"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+const maxRemovedNames = 64
+
+func addRemovedName(names []string, name string) []string {
+	return slices.Concat(names[max(0, len(names)+1-maxRemovedNames):], []string{name})
+}
+
 // isSuperseded reports whether the sender of envelope is no member, and belongs to a group that this one has
-// replaced. No member sends to it, so it would otherwise keep serving its own catalog. Of two groups
-// that were rebuilt into the same epoch, one that has never had a second voter replaces nothing.
+// replaced. No member sends to it, so it would otherwise keep serving its own catalog. A rebuilt group
+// with several voters also replaces another of its epoch, and any that one of its removed members has started.
 func (l *eventLoop) isSuperseded(envelope *pb.RaftEnvelope) bool {
 	own, other := l.newestMembership, envelope.GetMembership()
 	if l.findPeer(envelope.GetSenderName()) != nil || own.GetGroupId() == other.GetGroupId() {
 		return false
 	}
 	ownEpoch, otherEpoch := getEpoch(own.GetIndex()), getEpoch(other.GetIndex())
-	return otherEpoch < ownEpoch || otherEpoch == ownEpoch && ownEpoch > 0 && len(listVoterSets(own)[0]) > 1
+	isRival := otherEpoch == ownEpoch || slices.Contains(own.GetRemovedNames(), envelope.GetSenderName())
+	return otherEpoch < ownEpoch || isRival && ownEpoch > 0 && len(listVoterSets(own)[0]) > 1
 }
 
 // checkSender returns peerstream.ErrExpelled if the sender of envelope must stop.

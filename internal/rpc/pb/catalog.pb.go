@@ -1135,10 +1135,11 @@ func (x *AdvanceTimeCommand) GetTime() int64 {
 
 // RegisterDepotsCommand adds depots or updates their site, address and maximum lease.
 type RegisterDepotsCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depots        []*DepotRecord         `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"` // number and draining are ignored
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Depots           []*DepotRecord         `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`                                               // number and draining are ignored
+	NonemptyDepotIds [][]byte               `protobuf:"bytes,2,rep,name=nonempty_depot_ids,json=nonemptyDepotIds,proto3" json:"nonempty_depot_ids,omitempty"` // those of depots that report allocations
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterDepotsCommand) Reset() {
@@ -1174,6 +1175,13 @@ func (*RegisterDepotsCommand) Descriptor() ([]byte, []int) {
 func (x *RegisterDepotsCommand) GetDepots() []*DepotRecord {
 	if x != nil {
 		return x.Depots
+	}
+	return nil
+}
+
+func (x *RegisterDepotsCommand) GetNonemptyDepotIds() [][]byte {
+	if x != nil {
+		return x.NonemptyDepotIds
 	}
 	return nil
 }
@@ -2239,14 +2247,15 @@ func (x *ReplicaAddition) GetPinnedSites() []string {
 }
 
 type DepotRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depot         *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
-	MaxLeaseNanos int64                  `protobuf:"varint,2,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
-	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
-	NodeName      string                 `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // in its certificate; empty until a heartbeat has supplied it
-	Forgotten     bool                   `protobuf:"varint,10,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Depot          *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
+	MaxLeaseNanos  int64                  `protobuf:"varint,2,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
+	Draining       bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	NodeName       string                 `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // in its certificate; empty until a heartbeat has supplied it
+	Forgotten      bool                   `protobuf:"varint,10,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	ForgottenEpoch uint64                 `protobuf:"varint,11,opt,name=forgotten_epoch,json=forgottenEpoch,proto3" json:"forgotten_epoch,omitempty"` // of the catalog
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepotRecord) Reset() {
@@ -2312,6 +2321,13 @@ func (x *DepotRecord) GetForgotten() bool {
 		return x.Forgotten
 	}
 	return false
+}
+
+func (x *DepotRecord) GetForgottenEpoch() uint64 {
+	if x != nil {
+		return x.ForgottenEpoch
+	}
+	return 0
 }
 
 type EntryRecord struct {
@@ -3816,9 +3832,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"loginEpoch\x12\x17\n" +
 	"\ais_node\x18\x05 \x01(\bR\x06isNode\"(\n" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\"v\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
-	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\":\n" +
+	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\x12,\n" +
+	"\x12nonempty_depot_ids\x18\x02 \x03(\fR\x10nonemptyDepotIds\":\n" +
 	"\x13ForgetDepotsCommand\x12#\n" +
 	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"3\n" +
 	"\x15CollectGarbageCommand\x12\x1a\n" +
@@ -3923,14 +3940,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fReplicaAddition\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
-	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xb5\x01\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xde\x01\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
-	" \x01(\bR\tforgotten\"\xae\x03\n" +
+	" \x01(\bR\tforgotten\x12'\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xae\x03\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +

@@ -148,6 +148,7 @@ type RaftMembership struct {
 	Members []*RaftMember          `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`                  // in the order of addition
 	// While the voters change, the previous ones. A quorum is then a majority of each set.
 	OutgoingVoters []string `protobuf:"bytes,5,rep,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	RemovedNames   []string `protobuf:"bytes,6,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // the latest members that this group has removed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *RaftMembership) GetMembers() []*RaftMember {
 func (x *RaftMembership) GetOutgoingVoters() []string {
 	if x != nil {
 		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *RaftMembership) GetRemovedNames() []string {
+	if x != nil {
+		return x.RemovedNames
 	}
 	return nil
 }
@@ -799,12 +807,13 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x04 \x01(\bR\x05voter\"\xa2\x01\n" +
+	"\x05voter\x18\x04 \x01(\bR\x05voter\"\xc7\x01\n" +
 	"\x0eRaftMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x12'\n" +
-	"\x0foutgoing_voters\x18\x05 \x03(\tR\x0eoutgoingVotersJ\x04\b\x04\x10\x05\"w\n" +
+	"\x0foutgoing_voters\x18\x05 \x03(\tR\x0eoutgoingVoters\x12#\n" +
+	"\rremoved_names\x18\x06 \x03(\tR\fremovedNamesJ\x04\b\x04\x10\x05\"w\n" +
 	"\x12RaftMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\n" +
