@@ -103,11 +103,7 @@ func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {
 
 // LoadExtents returns up to the first 65,536 extents of a file. An entry that has them as its FirstExtents stays readable after the file is replaced,
 // when the catalog no longer lists them. After a failure it returns fewer, and a read of the others reports that failure.
-// It returns none for a file of up to 1 MiB, because read-ahead lists those in bulk.
 func (t *TreeCache) LoadExtents(ctx context.Context, entry Entry) (extents []exnode.Extent) {
-	if entry.Size <= maxSmallFileSize {
-		return nil
-	}
 	for extent, err := range (listing.Reader{Files: t.client.files, SkipLeaseWait: true}).Extents(ctx, entry) {
 		if err != nil || len(extents) == maxLoadedExtents {
 			break

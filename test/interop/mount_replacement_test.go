@@ -18,7 +18,7 @@ import (
 func TestMountDistinguishesReplacements(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
-	original := harness.WriteRandomFile(t, source+"/checkpoint", 2<<20)
+	originals := map[string][]byte{"large": harness.WriteRandomFile(t, source+"/large", 2<<20), "small": harness.WriteRandomFile(t, source+"/small", 1000)}
 	for _, name := range []string{"first/Header", "first/cells", "second/Header", "modules/first", "old", "replacement"} {
 		harness.WriteRandomFile(t, source+"/"+name, 10)
 	}
@@ -26,13 +26,15 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 	mount := startMount(t, cluster.User)
 
 	t.Run("open file", func(t *testing.T) {
-		file, err := os.Open(mount.directory + "/checkpoint")
-		require.NoError(t, err)
-		defer file.Close()
-		cluster.ForTest(t).MustRun("put", source+"/replacement", "/run/checkpoint")
-		content, err := io.ReadAll(file)
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(original, content))
+		for name, original := range originals {
+			file, err := os.Open(mount.directory + "/" + name)
+			require.NoError(t, err)
+			cluster.ForTest(t).MustRun("put", source+"/replacement", "/run/"+name)
+			content, err := io.ReadAll(file)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(original, content), name)
+			require.NoError(t, file.Close())
+		}
 	})
 	t.Run("ctime", func(t *testing.T) {
 		startTime := time.Now()

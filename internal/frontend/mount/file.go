@@ -14,6 +14,8 @@ import (
 	"github.com/suvela/depotfs/client"
 )
 
+const maxPreloadedBytes = 1 << 20
+
 // fileHandle is an open file.
 type fileHandle struct {
 	node        *node
@@ -32,14 +34,7 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	entry := *n.entry.Load()
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
-	// The store spares a read request. It cannot wait for a page that a read has locked, because no open has returned yet.
-	n.firstOpen.Do(func() {
-		if content := n.fileSystem.names.TakeSmallFile(ctx, entry); content != nil {
-			_ = n.WriteCache(0, content) // after a failure the kernel sends that request
-		} else {
-			n.extents = n.fileSystem.names.LoadExtents(ctx, entry)
-		}
-	})
+	n.firstOpen.Do(func() { n.preloadContent(ctx, entry) })
 	entry.FirstExtents = n.extents
 	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
 	if err != nil {
@@ -47,6 +42,25 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
 	}
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
+}
+
+// preloadContent keeps a file readable after its replacement, and leaves any failure for a read to report.
+// It reads a small file instead of listing its extents, because only reads start the read-ahead of a tree.
+func (n *node) preloadContent(ctx context.Context, entry client.Entry) {
+	if entry.Size > maxPreloadedBytes {
+		n.extents = n.fileSystem.names.LoadExtents(ctx, entry)
+		return
+	}
+	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	content := make([]byte, entry.Size)
+	if length, err := file.ReadAt(content, 0); err == nil && length > 0 {
+		// The store cannot wait for a page that a read has locked, because no open has returned yet.
+		_ = n.WriteCache(0, content)
+	}
 }
 
 // Read never returns a short read before the end, which the kernel would fill with zeros.
