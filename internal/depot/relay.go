@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -29,6 +32,7 @@ type relay struct {
 
 	nodes                        atomic.Pointer[pb.ListNodesResponse]
 	missRefresh, periodicRefresh rate.Sometimes
+	verifiedRoles                sync.Map // identity.Role by IP address and port, until the next refreshNodes
 }
 
 // EnableRelay makes the depot relay to the nodes that listNodes returns. Call it before Serve, with the same ctx.
@@ -40,6 +44,7 @@ func (s *Server) EnableRelay(ctx context.Context, listNodes func() (*pb.ListNode
 
 // refreshNodes keeps the previous list while no manager answers.
 func (r *relay) refreshNodes() {
+	r.verifiedRoles.Clear()
 	if nodes, err := r.listNodes(); err == nil {
 		r.nodes.Store(nodes)
 	}
@@ -74,12 +79,34 @@ func (r *relay) authorizeTunnel(request *http.Request) (*pb.ListNodesResponse_No
 	}
 }
 
+// dialNode connects only to an IP address and port at which a node has answered. A lender can announce
+// any address, and only this host knows where a name or a loopback address leads from here.
+func (r *relay) dialNode(ctx context.Context, node *pb.ListNodesResponse_Node) (net.Conn, error) {
+	dialer, role := r.server.config.Dialer, identity.RoleDepot
+	if node.GetIsManager() {
+		role = identity.RoleManager
+	}
+	conn, err := dialer.DialSocket(ctx, node.GetAddress(), node.GetIsManager())
+	if err != nil {
+		return nil, err
+	}
+	socketAddress := conn.RemoteAddr().String()
+	if verifiedRole, _ := r.verifiedRoles.Load(socketAddress); verifiedRole == role {
+		return conn, nil
+	}
+	if dialer.VerifyNode(ctx, conn, role) != nil { // the error may quote the reply of a foreign service
+		return nil, fmt.Errorf("%q does not answer as a %s of this cluster", node.GetAddress(), role)
+	}
+	r.verifiedRoles.Store(socketAddress, role)
+	return dialer.DialSocket(ctx, socketAddress, node.GetIsManager())
+}
+
 func (r *relay) serveTunnel(writer http.ResponseWriter, request *http.Request) error {
 	node, err := r.authorizeTunnel(request)
 	if err != nil {
 		return err
 	}
-	target, err := r.server.config.Dialer.DialSocket(request.Context(), node.GetAddress(), node.GetIsManager())
+	target, err := r.dialNode(request.Context(), node)
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}

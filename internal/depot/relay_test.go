@@ -2,8 +2,10 @@ package depot_test
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"sync"
 	"testing"
@@ -26,9 +28,20 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 		t.Cleanup(func() { _ = listener.Close() })
 		return listener
 	}
-	listener, manager, peer, unlisted := openListener(), openListener().Addr().String(), openListener().Addr().String(), openListener().Addr().String()
+	listener, unlisted := openListener(), openListener().Addr().String()
 	authority, revocations := identitytest.NewAuthority(t), &identity.Revocations{}
 	revocations.Add("revoked")
+	startNode := func(issuer *identity.Authority, role identity.Role) string {
+		node := httptest.NewUnstartedServer(http.NotFoundHandler())
+		node.TLS = &tls.Config{Certificates: []tls.Certificate{*identitytest.Issue(t, issuer, role, "node", "there").Certificate()}}
+		node.StartTLS()
+		t.Cleanup(node.Close)
+		return node.Listener.Addr().String()
+	}
+	manager, peer := startNode(authority, identity.RoleManager), startNode(authority, identity.RoleDepot)
+	plainServer := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(plainServer.Close)
+	plainService, foreignNode := plainServer.Listener.Addr().String(), startNode(identitytest.NewAuthority(t), identity.RoleDepot)
 	server, err := depot.Open(depot.Config{
 		Directory: t.TempDir(), Capacity: 1 << 20, MaxLease: time.Hour, Revocations: revocations,
 		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "relay", "here")},
@@ -40,7 +53,7 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) {
-		return &pb.ListNodesResponse{Nodes: []*pb.ListNodesResponse_Node{{Address: manager, IsManager: true}, {Address: peer}}}, nil
+		return &pb.ListNodesResponse{Nodes: []*pb.ListNodesResponse_Node{{Address: manager, IsManager: true}, {Address: peer}, {Address: plainService}, {Address: foreignNode}}}, nil
 	})
 	serving.Go(func() { _ = server.Serve(ctx, listener) })
 
@@ -58,6 +71,8 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 		"member to a manager":        {member, "", manager, http.StatusOK},
 		"member to a depot":          {member, "", peer, http.StatusOK},
 		"member to another address":  {member, "", unlisted, http.StatusForbidden},
+		"listed plain service":       {member, "", plainService, http.StatusServiceUnavailable},
+		"listed foreign node":        {member, "", foreignNode, http.StatusServiceUnavailable},
 		"revoked member":             {identitytest.Issue(t, authority, identity.RoleUser, "revoked", "here"), "", manager, http.StatusUnauthorized},
 		"no ticket":                  {anonymous, "", manager, http.StatusUnauthorized},
 		"ticket to a manager":        {anonymous, issueTicket(authority, "here", time.Hour), manager, http.StatusOK},
