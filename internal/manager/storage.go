@@ -46,6 +46,7 @@ type storage struct {
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
 	leases := lease.NewTable()
 	config.files = &failstop.Monitor{FS: vfs.Default}
+	config.protectDataDirectory()
 	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
 	store, err := catalog.OpenStore(storeConfig)
 	if err != nil && config.fault.Kind != "" {
@@ -118,6 +119,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
 func withStoppedManager(config Config, ignoreDigest bool, operation func(consensus.Config, *catalog.Store) error) error {
+	config.protectDataDirectory()
 	storeConfig := config.buildStoreConfig(nil)
 	storeConfig.IgnoreDigest = ignoreDigest
 	store, err := catalog.OpenStore(storeConfig)
