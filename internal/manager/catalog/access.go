@@ -57,6 +57,8 @@ type Access struct {
 	groupsErr error // of that read, which the next refusal reports instead
 
 	directories map[string]Entry // by path; those that a lookup has passed through
+	// formerDirectories caches listFormerDirectories.
+	formerDirectories map[string][]Entry
 	// lastDirectory caches the last directory's path, since consecutive contents often share it.
 	lastDirectory Entry
 	// lastSearchable is a directory that the caller may search, with all above it. It spares siblings that check.

@@ -112,8 +112,9 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 		content.Owner, content.Version = updated.Owner, t.revision
 		t.writeContent(&content)
 	}
+	err := t.writeChangedChildTombstone(entry)
 	t.updateEntry(entry, updated)
-	return nil
+	return err
 }
 
 func applyModeChanges(mode uint32, isDirectory bool, changes []*pb.ModeChange) uint32 {

@@ -136,7 +136,9 @@ func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
 	}
 	restricted, err := t.restrictEntry(entry, parent, former)
 	if restricted.Attributes.GetMode() != entry.Attributes.GetMode() {
-		t.restrictedCount++
+		if t.restrictedCount++; !t.predatesFormat(4) {
+			err = cmp.Or(err, t.access.checkNotShared(entry, "take, out of a private directory,"))
+		}
 	}
 	return restricted, err
 }
@@ -160,7 +162,7 @@ func (t *transaction) recordSupersededAncestors(upload *Upload) error {
 	deepest, err := t.access.findDeepestEntry(upload.Root, false)
 	for directory := cmp.Or(deepest.self, deepest.above); directory != nil && err == nil; directory = directory.above {
 		var former Entry
-		if former, err = t.findRecreatedDirectory(directory.Path); err == nil && former.IsDirectory() {
+		if former, err = t.access.findOwnFormerDirectory(directory.Path); err == nil && former.IsDirectory() {
 			var owner *Access
 			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
 				for _, next := range listProtections(former.self) {
@@ -211,6 +213,8 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 			return entry, err
 		} else if recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
 			replaced, entry.Group = &recreated, recreated.Group
+		} else if recreated.hasOwnGroup() && !t.predatesFormat(4) {
+			entry.Group = recreated.Group
 		}
 	}
 	if replaced != nil && (entry.IsFile() && replaced.IsFile() || entry.IsDirectory()) {

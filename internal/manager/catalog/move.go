@@ -142,6 +142,9 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		if err == nil {
 			err = m.access.Check(RightUnlink, child)
 		}
+		if err == nil && !m.predatesFormat(4) {
+			err = m.access.checkNotShared(child, "move")
+		}
 		if err == nil {
 			err = m.moveEntry(child, joinPath(destination.Path, child.name))
 		}

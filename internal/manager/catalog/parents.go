@@ -15,17 +15,19 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 	for start := len(ancestor.SortKey()); strings.Contains(path[start:], "/"); {
 		end := start + strings.IndexByte(path[start:], '/')
 		parent, mode := Entry{Path: path[:end], name: path[start:end], Owner: t.caller.GetName()}, uint32(sharedDirectoryMode)
+		former, err := t.findRecreatedDirectory(parent.Path)
 		switch {
+		case err != nil:
+			return nil, err
 		case t.isFormat1Command:
 			mode = format1ParentMode
 		case upload.isTree() && exnode.IsWithin(parent.Path, upload.Root):
 			mode, parent.modePendingFrom = privateDirectoryMode, t.chooseModeSender()
-		default:
-			if former, err := t.findRecreatedDirectory(parent.Path); err != nil {
-				return nil, err
-			} else if former.IsDirectory() {
-				mode, group = former.Attributes.GetMode(), former.Group
+			if former.hasOwnGroup() && !t.predatesFormat(4) {
+				group = former.Group
 			}
+		case former.IsDirectory():
+			mode, group = former.Attributes.GetMode(), former.Group
 		}
 		parent.Attributes, parent.Group = newDirectoryAttributes(mode), group
 		parents, start = append(parents, parent), end+1
@@ -34,13 +36,15 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 }
 
 // findRecreatedDirectory returns the directory that a new one at path succeeds, or else the zero value.
-// For a user who had no part in the former directory, the new one is an unrelated one with the same name.
+// It has no group unless the caller owned it or is a member.
 func (t *transaction) findRecreatedDirectory(path string) (Entry, error) {
-	former, err := t.findFormerDirectory(path)
-	if former.IsDirectory() && t.access.Permits(RightSearch, former) && (former.Owner == t.caller.GetName() || former.getProtection().hidesAnything()) {
-		return former, err
+	former, err := t.access.findOwnFormerDirectory(path)
+	if former.Group != "" && former.Owner != t.caller.GetName() && !t.access.isMember(former.Group) && !t.predatesFormat(4) {
+		mode := former.Attributes.GetMode()
+		former = former.withMode(mode &^ (^mode >> 3 & 0o007)) // the members now count as others
+		former.Group = ""
 	}
-	return Entry{}, err
+	return former, err
 }
 
 // chooseModeSender returns the modePendingFrom of a directory that a tree upload creates before its commit.

@@ -56,13 +56,10 @@ func (t *transaction) takeAccessTombstone(path string) (*Entry, error) {
 	if !t.mayHaveAccessTombstone() {
 		return nil, nil
 	}
-	rowKey := t.encodeAccessTombstoneKey(path)
-	record, found, err := t.getTombstone(rowKey)
+	record, found, err := t.takeTombstone(t.encodeAccessTombstoneKey(path))
 	if !found {
 		return nil, err
 	}
-	t.deleteRow(rowKey)
-	t.deleteRow(encodeTombstoneOrderKey(record.GetSequence()))
 	return new(newEntry(record.GetEntry())), err
 }
 
@@ -85,6 +82,11 @@ func (s *fileSaver) applyAccessTombstone(path string) error {
 	former, err := s.takeAccessTombstone(path)
 	if former == nil {
 		return err
+	}
+	if !s.predatesFormat(4) {
+		if err := cmp.Or(s.propagateChanges(), s.access.checkNotShared(successor, "change the mode of")); err != nil {
+			return ignoreRefusal(err)
+		}
 	}
 	s.updateEntry(successor, s.inheritAccess(*former, successor))
 	return err

@@ -53,18 +53,37 @@ func (t *transaction) setTombstone(rowKey key, record *pb.TombstoneRecord) {
 	t.writeErr = cmp.Or(t.writeErr, lastErr, err)
 }
 
+// takeTombstone deletes a tombstone and returns it.
+func (t *transaction) takeTombstone(rowKey key) (*pb.TombstoneRecord, bool, error) {
+	record, found, err := t.getTombstone(rowKey)
+	if found {
+		t.deleteRow(rowKey)
+		t.deleteRow(encodeTombstoneOrderKey(record.GetSequence()))
+	}
+	return record, found, err
+}
+
 func (t *transaction) setDirectoryTombstone(rowKey key, entry Entry, revision Revision) {
 	if entry.IsDirectory() && !t.predatesFormat(3) {
-		clear(t.formerDirectories)
+		clear(t.access.formerDirectories)
 		record := t.encodeEntry(entry)
 		record.Attributes, record.LinkRevision = newDirectoryAttributes(entry.Attributes.GetMode()), uint64(revision)
 		record.Attributes.ModTimeSeconds, record.Attributes.ModTimeNanos = entry.Attributes.GetModTimeSeconds(), entry.Attributes.GetModTimeNanos()
-		t.setTombstone(rowKey, &pb.TombstoneRecord{Entry: record})
+		tombstone := &pb.TombstoneRecord{Entry: record}
+		if entry.hasOwnGroup() && !t.predatesFormat(4) {
+			tombstone.Item = &pb.TrashRecord{Ancestors: []*pb.Ancestor{{Group: entry.above.Group}}}
+		}
+		if !t.predatesFormat(4) {
+			tree, err := t.GetTree(entry)
+			record.Size, t.writeErr = tree.Directories, cmp.Or(t.writeErr, err) // see keepEarlierTombstone
+		}
+		t.setTombstone(rowKey, tombstone)
 	}
 }
 
 // writeTombstone is called for an entry that is about to leave its path.
 func (t *transaction) writeTombstone(entry Entry) {
+	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), t.writeErr)
 	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), entry, t.revision)
 	t.writeChildTombstone(entry)
 }
@@ -76,35 +95,15 @@ func (t *transaction) writeChildTombstone(entry Entry) {
 		return
 	}
 	isKept := entry.getProtection().hidesAnything() && entry.getProtection() != entry.above.getProtection()
-	t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(encodeChildTombstoneKey(entry.Directory, "")), func(_, _ []byte) bool {
-		isKept = true
-		return false
-	}))
+	for _, prefix := range []key{encodeChildTombstoneKey(entry.Directory, ""), encodeChangedChildTombstoneKey(entry.Directory, "")} {
+		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(prefix), func(_, _ []byte) bool {
+			isKept = true
+			return false
+		}))
+	}
 	if isKept && entry.parent > lastReservedDirectory {
 		t.setDirectoryTombstone(encodeChildTombstoneKey(entry.parent, entry.name), entry, 0)
 	}
-}
-
-// findFormerDirectory returns the directory that last left a path, by itself or with an ancestor, or else the zero value.
-func (t *transaction) findFormerDirectory(path string) (Entry, error) {
-	former, isCached := t.formerDirectories[path]
-	if isCached || path == rootPath {
-		return former, nil
-	}
-	parentPath, name := splitPath(path)
-	parent, err := t.findFormerDirectory(parentPath)
-	if err == nil && parent.IsDirectory() {
-		if former, _, err = t.getChild(parent, name, true); !former.IsDirectory() {
-			child, _, childErr := t.getTombstone(encodeChildTombstoneKey(parent.Directory, name))
-			former, err = newEntry(child.GetEntry()).placeBelow(parent), cmp.Or(err, childErr)
-		}
-	}
-	own, found, ownErr := t.getTombstone(encodePathTombstoneKey(path))
-	if left := newEntry(own.GetEntry()); found && (!former.IsDirectory() || left.LinkRevision >= former.LinkRevision) {
-		former = left.withParent(nil)
-	}
-	t.formerDirectories[path] = former
-	return former, cmp.Or(err, ownErr)
 }
 
 // writeTrashTombstone is called for an item that is being purged. It keeps each user's last removal from each directory.

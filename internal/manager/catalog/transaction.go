@@ -23,16 +23,15 @@ type transaction struct {
 	writeErr error            // the first failed write, which commit returns
 	budget   workBudget
 
-	proposeTime       int64   // as in [pb.Command]
-	ownsDepots        bool    // the depot table is already a private copy
-	access            *Access // of the caller
-	isFormat1Command  bool    // see format1.go
-	format1Space      *pb.Format1Space
-	saving            savedFile
-	restrictedCount   int64            // of the moved or restored entries whose mode became stricter
-	formerDirectories map[string]Entry // caches findFormerDirectory
-	treeChanges       map[DirectoryID]*treeChange
-	markIndexes       markIndexes
+	proposeTime      int64   // as in [pb.Command]
+	ownsDepots       bool    // the depot table is already a private copy
+	access           *Access // of the caller
+	isFormat1Command bool    // see format1.go
+	format1Space     *pb.Format1Space
+	saving           savedFile
+	restrictedCount  int64 // of the moved or restored entries whose mode became stricter
+	treeChanges      map[DirectoryID]*treeChange
+	markIndexes      markIndexes
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool
 
@@ -52,7 +51,6 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}, storedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
-		formerDirectories: map[string]Entry{},
 		treeChanges:       map[DirectoryID]*treeChange{},
 		changedDepotUsage: map[DepotNumber]DepotUsage{},
 		frees:             map[DepotNumber][]byte{},

@@ -182,6 +182,19 @@ func (a *Access) findLatestTrashItem(path string, id TrashID) (latest TrashItem,
 	return latest, err
 }
 
+// checkOverwrittenItemStaysProtected confines a user who could overwrite another user's file,
+// but not remove it, to restoring it into its directory. Anywhere else that user could purge it.
+func (t *transaction) checkOverwrittenItemStaysProtected(item TrashItem, destination target) error {
+	if t.predatesFormat(4) || !item.Overwritten || t.access.IsOwner(item.Entry.Owner) || t.access.Permits(RightUnlink, item.Entry) {
+		return nil
+	}
+	parentPath, _ := splitPath(destination.path)
+	if former := item.Entry.above; parentPath == former.Path && destination.ancestor.Path == former.Path && destination.ancestor.getProtection() == former.getProtection() {
+		return nil
+	}
+	return reject(connect.CodePermissionDenied, "%s may not take the overwritten %q out of its directory; its owner %s can restore it", t.caller.GetName(), item.Entry.Path, item.Entry.Owner)
+}
+
 func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
 	path := string(request.GetPath())
 	destinationPath := cmp.Or(string(request.GetDestination()), path)
@@ -198,6 +211,9 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	}
 	if err == nil && destinationPath != path && !t.predatesFormat(3) {
 		err = t.access.checkNotShared(item.Entry, "restore, to another path,")
+	}
+	if err == nil {
+		err = t.checkOverwrittenItemStaysProtected(item, destination)
 	}
 	totals, countErr := t.countTree(item.Entry)
 	if err := cmp.Or(err, countErr, t.checkPathLengths(item.Entry, destinationPath)); err != nil {

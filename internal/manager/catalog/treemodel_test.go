@@ -33,6 +33,7 @@ type modelTree map[string]modelEntry
 type modelTrashItem struct {
 	root, removedBy    string
 	entries, ancestors modelTree
+	isOverwritten      bool
 }
 
 // namespaceModel predicts whether each command succeeds, and its effect. Where a private directory
@@ -147,9 +148,9 @@ func (m *namespaceModel) insertSubtree(subtree, former modelTree, root, destinat
 	return true
 }
 
-func (m *namespaceModel) moveToTrash(root string) {
+func (m *namespaceModel) moveToTrash(root string, isOverwritten bool) {
 	entries := m.tree.extractSubtree(root)
-	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree)})
+	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree), isOverwritten})
 }
 
 func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
@@ -158,7 +159,7 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 	case exists && (m.isDirectory(filePath) || !m.mayReach(filePath) || !m.hasBits(filePath, 2)), !exists && !m.mayCreate(filePath):
 		return false
 	case exists:
-		m.moveToTrash(filePath)
+		m.moveToTrash(filePath, true)
 		mode = filemode.LimitReplacement(mode, previous.mode, false)
 	default:
 		m.createParents(filePath)
@@ -184,7 +185,7 @@ func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
 	case shouldPurge:
 		m.tree.extractSubtree(root)
 	default:
-		m.moveToTrash(root)
+		m.moveToTrash(root, false)
 	}
 	m.hasLeft[root] = true
 	return true
@@ -216,7 +217,7 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 		defer delete(m.tree, source)
 		return m.hasBits(source, 5)
 	case m.exists(destination) && replacesFile && !m.isDirectory(destination) && m.mayUnlink(destination):
-		m.moveToTrash(destination)
+		m.moveToTrash(destination, true)
 	case !m.mayCreate(destination):
 		return false
 	}
@@ -228,6 +229,10 @@ func (m *namespaceModel) restore(root, destination string) bool {
 		former := withTree(m.user, item.ancestors, item.entries)
 		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !former.mayReach(root) {
 			continue
+		}
+		if parent := path.Dir(root); item.isOverwritten && item.entries[root].owner != m.user && !former.mayUnlink(root) &&
+			(path.Dir(destination) != parent || m.tree[parent] != item.ancestors[parent]) {
+			return false
 		}
 		before := maps.Clone(m.tree)
 		if !m.mayCreate(destination) || destination != root && former.isShared(root) || !m.insertSubtree(former.tree.extractSubtree(root), former.tree, root, destination) {

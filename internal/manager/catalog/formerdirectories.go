@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Several directories may have left one path. The latest may be another user's, or lack a subdirectory that an earlier one had.
+
+// These bound the former directories of one path. The second keeps one user from displacing those of the others.
+const maxFormerDirectories, maxFormerDirectoriesPerOwner = 32, 8
+
+func encodeEarlierTombstonePrefix(path string) key {
+	return newKey(tableTombstone).withString("e").withString(path).withString("\x00")
+}
+
+// encodeChangedChildTombstoneKey is the key of what a subdirectory was before a chmod or chown.
+func encodeChangedChildTombstoneKey(parent DirectoryID, name string) key {
+	return newKey(tableTombstone).withString("o").withUint64(uint64(parent)).withString(name)
+}
+
+// decodeFormerDirectory gives the directory a parent that has only the group of the real one.
+func decodeFormerDirectory(record *pb.TombstoneRecord) Entry {
+	entry := newEntry(record.GetEntry())
+	parent := protection{group: entry.Group, mode: sharedDirectoryMode}
+	if ancestors := record.GetItem().GetAncestors(); len(ancestors) > 0 {
+		parent.group = ancestors[0].GetGroup()
+	}
+	return entry.withParent(new(parent.newDirectory()))
+}
+
+// hasOwnGroup reports whether the entry has a group that is not its parent's.
+func (e Entry) hasOwnGroup() bool { return e.Group != "" && e.Group != e.above.Group }
+
+// limitFormerDirectories takes directories from the latest to the earliest.
+func limitFormerDirectories(directories []Entry) (kept, dropped []Entry) {
+	countByOwner := map[string]int{}
+	for _, directory := range directories {
+		if countByOwner[directory.Owner]++; countByOwner[directory.Owner] > maxFormerDirectoriesPerOwner || len(kept) == maxFormerDirectories {
+			dropped = append(dropped, directory)
+		} else {
+			kept = append(kept, directory)
+		}
+	}
+	return kept, dropped
+}
+
+// listPathTombstones returns the directories that have left path by themselves, the latest first.
+func (r *reader) listPathTombstones(path string) ([]Entry, error) {
+	latest, found, err := r.getTombstone(encodePathTombstoneKey(path))
+	if !found {
+		return nil, err
+	}
+	directories := []Entry{decodeFormerDirectory(latest)}
+	for record, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodeEarlierTombstonePrefix(path)).InReverse(), rowstore.DecodeMessage[pb.TombstoneRecord]) {
+		if err != nil {
+			return nil, err
+		}
+		directories = append(directories, decodeFormerDirectory(record))
+	}
+	return directories, err
+}
+
+// keepEarlierTombstone copies the tombstone that that of successor is about to replace.
+func (t *transaction) keepEarlierTombstone(successor Entry) error {
+	if !successor.IsDirectory() || t.predatesFormat(4) {
+		return nil
+	}
+	record, found, err := t.getTombstone(encodePathTombstoneKey(successor.Path))
+	isRedundant := record.GetEntry().GetOwner() == successor.Owner && record.GetEntry().GetSize() == 0 // the size counts subdirectories
+	if !found || isRedundant || DirectoryID(record.GetEntry().GetDirectoryId()) == successor.Directory {
+		return err
+	}
+	directories, err := t.listPathTombstones(successor.Path)
+	_, dropped := limitFormerDirectories(directories)
+	for _, directory := range dropped {
+		_, _, takeErr := t.takeTombstone(encodeEarlierTombstonePrefix(successor.Path).withUint64(uint64(directory.LinkRevision)))
+		err = cmp.Or(err, takeErr)
+	}
+	t.setTombstone(encodeEarlierTombstonePrefix(successor.Path).withUint64(record.GetEntry().GetLinkRevision()), record)
+	return err
+}
+
+// writeChangedChildTombstone is called before a chmod or chown of a directory that has moved with an ancestor. It keeps
+// how the directory was protected at its former path.
+func (t *transaction) writeChangedChildTombstone(entry Entry) error {
+	if !entry.IsDirectory() || t.predatesFormat(4) || entry.LinkRevision != entry.above.LinkRevision {
+		return nil
+	}
+	rowKey := encodeChangedChildTombstoneKey(entry.parent, entry.name)
+	previous, _, err := t.getTombstone(rowKey)
+	isFirstChange := Revision(previous.GetEntry().GetLinkRevision()) <= entry.LinkRevision
+	if isFirstChange && (entry.getProtection().hidesAnything() || entry.hasOwnGroup()) {
+		t.setDirectoryTombstone(rowKey, entry, t.revision)
+	}
+	return err
+}
+
+// findFormerChild returns a subdirectory as it was when its parent left its path, or else an entry that is no directory.
+func (r *reader) findFormerChild(parent Entry, name string) (Entry, error) {
+	record, _, err := r.getTombstone(encodeChangedChildTombstoneKey(parent.Directory, name))
+	if err == nil && Revision(record.GetEntry().GetLinkRevision()) <= parent.LinkRevision {
+		if child, _, err := r.getChild(parent, name, true); err != nil || child.IsDirectory() {
+			return child, err
+		}
+		record, _, err = r.getTombstone(encodeChildTombstoneKey(parent.Directory, name))
+	}
+	child := newEntry(record.GetEntry())
+	child.LinkRevision = 0
+	return child.placeBelow(parent), err
+}
+
+// listFormerDirectories returns the directories that have left a path, by themselves or with an ancestor,
+// the latest first. The LinkRevision of each is that of its departure.
+func (a *Access) listFormerDirectories(path string) ([]Entry, error) {
+	directories, isCached := a.formerDirectories[path]
+	if isCached || path == rootPath {
+		return directories, nil
+	}
+	parentPath, name := splitPath(path)
+	parents, parentErr := a.listFormerDirectories(parentPath)
+	directories, err := a.reader.listPathTombstones(path)
+	if err := cmp.Or(parentErr, err); err != nil {
+		return nil, err
+	}
+	for _, parent := range parents {
+		if child, err := a.reader.findFormerChild(parent, name); err != nil {
+			return nil, err
+		} else if child.IsDirectory() {
+			directories = append(directories, child)
+		}
+	}
+	slices.SortStableFunc(directories, func(a, b Entry) int { return cmp.Compare(b.LinkRevision, a.LinkRevision) })
+	if directories, _ = limitFormerDirectories(directories); a.reader.predatesFormat(4) {
+		directories = directories[:min(1, len(directories))]
+	}
+	if a.formerDirectories == nil {
+		a.formerDirectories = map[string][]Entry{}
+	}
+	a.formerDirectories[path] = directories
+	return directories, nil
+}
+
+// findOwnFormerDirectory returns the latest directory that has left path and in which the caller had a part, or else
+// the zero value. For other users, a new directory is an unrelated one with the same name.
+func (a *Access) findOwnFormerDirectory(path string) (Entry, error) {
+	directories, err := a.listFormerDirectories(path)
+	var searchable Entry // by anyone, so it counts only if the caller had no other
+	for index, former := range directories {
+		isSuperseded := slices.ContainsFunc(directories[:index], func(later Entry) bool { return later.Owner == former.Owner })
+		switch hidesAnything := former.getProtection().hidesAnything(); {
+		case isSuperseded || !a.Permits(RightSearch, former):
+		case former.Owner == a.user:
+			return former, err
+		case a.isMember(former.Group) && (hidesAnything || a.MayWrite(former) && !a.reader.predatesFormat(4)):
+			return former, err
+		case hidesAnything && !searchable.IsDirectory():
+			searchable = former
+		}
+	}
+	return searchable, cmp.Or(err, a.groupsErr)
+}

@@ -1,0 +1,8 @@
+# A private subdirectory was recreated public
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** 700 became 755 after a `chmod` of the moved tree, and 1777 after a second move of its parent.
+- **Cause:** The former mode was read from the moved tree as it is now, through the parent's latest tombstone only.
+- **Fix:** The first `chmod` or `chown` after a move leaves a tombstone, and a path keeps the last 8 directories of each owner, 32 in all. Earlier ones are still forgotten.
+- **Test:** `TestPrivateSubdirectoryIsRecreatedPrivate`.
+- **Cost:** More tombstones, and up to 32 times the lookups for a new directory at a reused path. Not measured.
