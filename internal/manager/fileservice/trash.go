@@ -65,8 +65,12 @@ func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashIt
 // RestoreTrash moves an entry out of the trash, if its data passes the admission rule.
 func (s *Service) RestoreTrash(ctx context.Context, request *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
 	view := s.Catalog.OpenLocalView()
+	err := s.Resolver.CheckDirectoryKnown(view)
 	space := s.Resolver.EstimateSpace(view)
 	view.Close()
+	if err != nil {
+		return nil, err
+	}
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: space, Operation: &pb.Command_RestoreTrash{RestoreTrash: request}})
 	return result.GetRestoreTrash(), err
 }

@@ -34,7 +34,7 @@ func (s *Service) estimateSpaceWithout(ctx context.Context, selection *pb.DepotS
 	if !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return s.config.Resolver.AddsSpace(view, depot) }) {
 		return nil, nil
 	}
-	return s.config.Resolver.EstimateSpace(view, depots...), s.checkDirectoryKnown(view)
+	return s.config.Resolver.EstimateSpace(view, depots...), s.config.Resolver.CheckDirectoryKnown(view)
 }
 
 // GetDrainProgress counts the replicas that are listed on depots.

@@ -21,7 +21,7 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 	if err := checkTrimmedSites(view.Depots().List(), request.GetChange()); err != nil {
 		return nil, err
 	}
-	if err := s.checkDirectoryKnown(view); err != nil {
+	if err := s.config.Resolver.CheckDirectoryKnown(view); err != nil {
 		return nil, err
 	}
 	command, space := &pb.ChangePolicyCommand{Request: request}, s.config.Resolver.EstimateSpace(view)
@@ -44,16 +44,6 @@ func checkTrimmedSites(depots []catalog.Depot, change *pb.PolicyChange) error {
 	for _, site := range change.GetSites() {
 		if !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return string(depot.Site) == site }) {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("site %q has no depot", site))
-		}
-	}
-	return nil
-}
-
-// checkDirectoryKnown fails while a depot is neither online nor offline, so that the client retries.
-func (s *Service) checkDirectoryKnown(view *catalog.View) error {
-	for _, depot := range view.Depots().List() {
-		if entry := s.config.Resolver.Directory.Get(depot.ID); !entry.Online && !entry.IsOffline() {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager has just started and has no heartbeat from %s", depot.Address))
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ type surveyCache struct {
 
 // surveyDamage counts limited damage at once. For more, it returns the last background survey and its age, or else lower bounds.
 func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey reconcile.Survey, age time.Duration, err error) {
-	isDirectoryKnown := s.checkDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
+	isDirectoryKnown := s.config.Resolver.CheckDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
 	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, s.maxRequestExtents)
 	if err != nil || !survey.IsPartial || !isDirectoryKnown {
 		survey.IsPartial = !isDirectoryKnown

@@ -219,8 +219,5 @@ func (s *snapshot) creditBytesInFlight(pool admission.Pool) {
 // hasUnreportedDepot reports whether a depot has neither sent this manager a heartbeat nor timed out, as just
 // after a start. Its free space then counts as zero, which is no reason to purge.
 func (s *snapshot) hasUnreportedDepot() bool {
-	return slices.ContainsFunc(s.view.Depots().List(), func(depot catalog.Depot) bool {
-		entry := s.resolver.Directory.Get(depot.ID)
-		return !entry.Online && !entry.IsOffline()
-	})
+	return s.resolver.CheckDirectoryKnown(s.view) != nil
 }

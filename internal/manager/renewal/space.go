@@ -1,7 +1,10 @@
 package renewal
 
 import (
+	"fmt"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -35,6 +38,17 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		site.MaxDepotFreeBytes, site.MaxDepotCapacityBytes = max(site.MaxDepotFreeBytes, freeBytes), max(site.MaxDepotCapacityBytes, listedBytes+freeBytes)
 	}
 	return space
+}
+
+// CheckDirectoryKnown fails while a depot is neither online nor offline, so that the client retries.
+// EstimateSpace understates the space until then.
+func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
+	for _, depot := range view.Depots().List() {
+		if entry := r.Directory.Get(depot.ID); !entry.Online && !entry.IsOffline() {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager has just started and has no heartbeat from %s", depot.Address))
+		}
+	}
+	return nil
 }
 
 // AddsSpace reports whether EstimateSpace counts a depot.

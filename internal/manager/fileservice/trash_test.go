@@ -1,0 +1,42 @@
+package fileservice
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestRestoreIsRetriedUntilDepotsHaveReported(t *testing.T) {
+	f, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "alice")
+	service := &Service{Catalog: f.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{})}}
+	var heartbeats []*pb.RelayedHeartbeat
+	for _, site := range []string{"site-01", "site-02", "site-03"} {
+		secret := exnode.NewDepotSecret()
+		f.RegisterDepots(exnode.Depot{ID: secret.DepotID(), Site: exnode.Site(site)})
+		heartbeats = append(heartbeats, &pb.RelayedHeartbeat{NodeName: site, Site: site, Request: &pb.HeartbeatRequest{
+			DepotSecret: secret[:], Address: site + ":1", CapacityBytes: 1 << 30, FreeBytes: 1 << 30, MaxLeaseNanos: int64(time.Hour),
+		}})
+	}
+	f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/file", 1))
+	_, err := service.Remove(ctx, &pb.RemoveRequest{Path: []byte("/file")})
+	require.NoError(t, err)
+
+	request := &pb.RestoreTrashRequest{RequestId: []byte("0123456789abcdef"), Path: []byte("/file")}
+	for _, heartbeat := range heartbeats {
+		_, err = service.RestoreTrash(ctx, request)
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+		require.NoError(t, service.Resolver.Directory.RecordRelay(heartbeat))
+	}
+	_, err = service.RestoreTrash(ctx, request)
+	require.NoError(t, err)
+}
