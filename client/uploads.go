@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,8 +25,11 @@ type Upload struct {
 	RemainingBytes int64
 	// Age is the time since the upload was first opened, and Idle the time since its last request.
 	Age, Idle time.Duration
-	// SentBytes is what the upload has stored so far, before replication. It is zero once it has ended.
+	// SentBytes is what the upload's latest client has stored so far, before replication. It is zero once the upload has ended.
 	SentBytes int64
+	// DoneBytes also includes what that client found to be stored already. TotalBytes is the
+	// size of the files that it has found so far, or zero if that is unknown, as for a stream.
+	DoneBytes, TotalBytes int64
 }
 
 // ListUploads returns the uploads whose root is at or below remotePath, or that have left something unfinished there.
@@ -62,9 +66,11 @@ func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload,
 
 func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {
 	for _, info := range messages {
+		progress := cmp.Or(info.GetProgress(), &pb.UploadProgress{DoneBytes: info.GetRegisteredBytes(), StoredBytes: info.GetRegisteredBytes()})
 		uploads = append(uploads, Upload{
 			ID: exnode.UploadID(info.GetId()), Owner: info.GetOwner(), Root: string(info.GetRoot()), State: pbconv.DecodeUploadState(info.GetState()),
-			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(), SentBytes: info.GetRegisteredBytes(),
+			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(),
+			SentBytes: progress.GetStoredBytes(), DoneBytes: progress.GetDoneBytes(), TotalBytes: progress.GetTotalBytes(),
 			Age: time.Duration(info.GetAgeNanos()), Idle: time.Duration(info.GetIdleNanos()),
 		})
 	}

@@ -77,11 +77,15 @@ func (h *pageHandler) loadPath(request *http.Request) (page, error) {
 		remotePath, text = path.Dir(path.Clean(text)), path.Base(text)
 	}
 	entry, err := h.cluster.Stat(request.Context(), remotePath)
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return page{}, cmp.Or(h.checkUnsavedUpload(request.Context(), remotePath), err)
+	case err != nil:
 		return page{}, err
-	}
-	if entry.Type == exnode.TypeDirectory {
+	case entry.Type == exnode.TypeDirectory:
 		return h.loadDirectory(request, entry, text)
+	case text != "":
+		return page{}, fmt.Errorf("%w: %q is not a directory, so it has no entry %q", client.ErrNotFound, entry.Path, text)
 	}
 	return h.loadFile(request, entry)
 }

@@ -2,6 +2,8 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +22,8 @@ var uploadStateOrder = []exnode.UploadState{exnode.UploadActive, exnode.UploadIn
 
 type uploadSummary struct {
 	client.Upload
-	TotalBytes int64
-	Rate       int64 // bytes per second; valid if HasRate
-	HasRate    bool
+	Rate    int64 // bytes per second; valid if HasRate
+	HasRate bool
 }
 
 type uploadList struct {
@@ -51,11 +52,22 @@ func (t *uploadTracker) recordUploads(uploads []client.Upload) uploadList {
 		samples := slices.DeleteFunc(previous[upload.ID], func(sample client.Upload) bool {
 			return upload.Age-sample.Age > rateWindow || sample.SentBytes > upload.SentBytes
 		})
-		summary := uploadSummary{Upload: upload, TotalBytes: upload.SentBytes + upload.RemainingBytes}
+		summary := uploadSummary{Upload: upload}
 		if summary.HasRate = upload.State == exnode.UploadActive && len(samples) > 0 && upload.Age > samples[0].Age; summary.HasRate {
 			summary.Rate = int64(float64(upload.SentBytes-samples[0].SentBytes) / (upload.Age - samples[0].Age).Seconds())
 		}
 		t.samples[upload.ID], list.Summaries = append(samples, upload), append(list.Summaries, summary)
 	}
 	return list
+}
+
+// checkUnsavedUpload returns an error that describes the upload whose root is the absent remotePath, if there is one.
+func (h *pageHandler) checkUnsavedUpload(ctx context.Context, remotePath string) error {
+	uploads, err := h.cluster.ListUploads(ctx, remotePath)
+	for _, upload := range slices.Backward(uploads) {
+		if upload.Root == remotePath {
+			return fmt.Errorf("%w: %q appears once all of it is saved; upload by %s: %s", client.ErrNotFound, remotePath, upload.Owner, upload.State)
+		}
+	}
+	return err
 }

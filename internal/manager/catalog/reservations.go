@@ -134,6 +134,9 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 			return err
 		}
 	}
+	if !t.predatesFormat(4) {
+		upload.Progress = cmp.Or(command.GetRequest().GetProgress(), upload.Progress)
+	}
 	t.recordHeartbeat(upload, remainingBytes)
 	return nil
 }

@@ -60,7 +60,7 @@ func (r *reader) describeUpload(upload Upload) *pb.UploadInfo {
 	return &pb.UploadInfo{
 		Id: uint64(upload.ID), Owner: upload.Owner, Root: []byte(upload.Root), State: upload.GetState(), WriterSite: string(upload.WriterSite),
 		RemainingBytes: upload.RemainingBytes, AgeNanos: int64(r.time.Sub(upload.OpenedAt)), IdleNanos: int64(r.time.Sub(upload.LastHeartbeat)),
-		RegisteredBytes: upload.RegisteredBytes,
+		RegisteredBytes: upload.RegisteredBytes, Progress: upload.Progress,
 	}
 }
 

@@ -41,6 +41,7 @@ type Upload struct {
 	Policy            exnode.Policy
 	RemainingBytes    int64
 	RegisteredBytes   int64
+	Progress          *pb.UploadProgress // as a client last reported it, or nil
 	Kind              pb.UploadKind
 	IsSelection       bool // only without SendsDeclarations
 	SendsDeclarations bool
@@ -98,6 +99,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		Policy:            pbconv.DecodePolicy(record.GetPolicy()),
 		RemainingBytes:    record.GetRemainingBytes(),
 		RegisteredBytes:   record.GetRegisteredBytes(),
+		Progress:          record.GetProgress(),
 		LastHeartbeat:     Time(record.GetHeartbeatTime()),
 		Interrupted:       record.GetInterrupted(),
 		Kind:              record.GetKind(),
@@ -125,6 +127,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		Policy:            pbconv.EncodePolicy(upload.Policy),
 		RemainingBytes:    upload.RemainingBytes,
 		RegisteredBytes:   upload.RegisteredBytes,
+		Progress:          upload.Progress,
 		HeartbeatTime:     int64(upload.LastHeartbeat),
 		Interrupted:       upload.Interrupted,
 		Kind:              upload.Kind,
@@ -204,7 +207,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {
-		upload.ID, upload.OpenedAt, upload.ancestors = previous.ID, previous.OpenedAt, previous.ancestors
+		upload.ID, upload.OpenedAt, upload.ancestors, upload.Progress = previous.ID, previous.OpenedAt, previous.ancestors, previous.Progress
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	} else if err == nil && upload.isFile() {

@@ -3143,8 +3143,9 @@ type UploadRecord struct {
 	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
-	RegisteredBytes   int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since open_time, before replication
-	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                     // the private directories that were above root when one was moved or removed
+	RegisteredBytes   int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened, before replication
+	Progress          *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3296,6 +3297,13 @@ func (x *UploadRecord) GetRegisteredBytes() int64 {
 		return x.RegisteredBytes
 	}
 	return 0
+}
+
+func (x *UploadRecord) GetProgress() *UploadProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 func (x *UploadRecord) GetAncestors() []*Ancestor {
@@ -4042,7 +4050,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xa0\x05\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xd8\x05\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4062,7 +4070,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"isRepeated\x12-\n" +
 	"\x12sends_declarations\x18\x10 \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
 	"\tselection\x18\x11 \x01(\fR\tselection\x12)\n" +
-	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x122\n" +
+	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
+	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x122\n" +
 	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestorsJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
@@ -4167,6 +4176,7 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Policy)(nil),                    // 84: depotfs.v1.Policy
 	(*Checksums)(nil),                 // 85: depotfs.v1.Checksums
 	(UploadKind)(0),                   // 86: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),            // 87: depotfs.v1.UploadProgress
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -4257,12 +4267,13 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	77, // 85: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
 	84, // 86: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
 	86, // 87: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	30, // 88: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	87, // 88: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	30, // 89: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

@@ -459,6 +459,7 @@ type UpdateUploadRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	RemainingBytes int64                  `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	Progress       *UploadProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"` // if unset, the previous one stays
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -507,6 +508,74 @@ func (x *UpdateUploadRequest) GetRemainingBytes() int64 {
 	return 0
 }
 
+func (x *UpdateUploadRequest) GetProgress() *UploadProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// UploadProgress is a client's own count, before replication. It is only displayed.
+type UploadProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DoneBytes     int64                  `protobuf:"varint,1,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`       // stored by this client, or found to be stored already
+	TotalBytes    int64                  `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`    // of the files found so far; zero if unknown
+	StoredBytes   int64                  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // by this client, whether registered or not
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadProgress) Reset() {
+	*x = UploadProgress{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadProgress) ProtoMessage() {}
+
+func (x *UploadProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadProgress.ProtoReflect.Descriptor instead.
+func (*UploadProgress) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UploadProgress) GetDoneBytes() int64 {
+	if x != nil {
+		return x.DoneBytes
+	}
+	return 0
+}
+
+func (x *UploadProgress) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *UploadProgress) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 type UpdateUploadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depots        []*DepotInfo           `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
@@ -516,7 +585,7 @@ type UpdateUploadResponse struct {
 
 func (x *UpdateUploadResponse) Reset() {
 	*x = UpdateUploadResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[4]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +597,7 @@ func (x *UpdateUploadResponse) String() string {
 func (*UpdateUploadResponse) ProtoMessage() {}
 
 func (x *UpdateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[4]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +610,7 @@ func (x *UpdateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUploadResponse.ProtoReflect.Descriptor instead.
 func (*UpdateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateUploadResponse) GetDepots() []*DepotInfo {
@@ -570,7 +639,7 @@ type SaveFilesRequest struct {
 
 func (x *SaveFilesRequest) Reset() {
 	*x = SaveFilesRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[5]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +651,7 @@ func (x *SaveFilesRequest) String() string {
 func (*SaveFilesRequest) ProtoMessage() {}
 
 func (x *SaveFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[5]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +664,7 @@ func (x *SaveFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesRequest.ProtoReflect.Descriptor instead.
 func (*SaveFilesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveFilesRequest) GetRequestId() []byte {
@@ -659,7 +728,7 @@ type UploadCompletion struct {
 
 func (x *UploadCompletion) Reset() {
 	*x = UploadCompletion{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +740,7 @@ func (x *UploadCompletion) String() string {
 func (*UploadCompletion) ProtoMessage() {}
 
 func (x *UploadCompletion) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +753,7 @@ func (x *UploadCompletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCompletion.ProtoReflect.Descriptor instead.
 func (*UploadCompletion) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadCompletion) GetEarlierRequestIds() [][]byte {
@@ -731,7 +800,7 @@ type FileUpdate struct {
 
 func (x *FileUpdate) Reset() {
 	*x = FileUpdate{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +812,7 @@ func (x *FileUpdate) String() string {
 func (*FileUpdate) ProtoMessage() {}
 
 func (x *FileUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +825,7 @@ func (x *FileUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileUpdate.ProtoReflect.Descriptor instead.
 func (*FileUpdate) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileUpdate) GetPath() []byte {
@@ -854,7 +923,7 @@ type Declaration struct {
 
 func (x *Declaration) Reset() {
 	*x = Declaration{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +935,7 @@ func (x *Declaration) String() string {
 func (*Declaration) ProtoMessage() {}
 
 func (x *Declaration) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +948,7 @@ func (x *Declaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
 func (*Declaration) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Declaration) GetNames() [][]byte {
@@ -922,7 +991,7 @@ type StoredExtent struct {
 
 func (x *StoredExtent) Reset() {
 	*x = StoredExtent{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1003,7 @@ func (x *StoredExtent) String() string {
 func (*StoredExtent) ProtoMessage() {}
 
 func (x *StoredExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1016,7 @@ func (x *StoredExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtent.ProtoReflect.Descriptor instead.
 func (*StoredExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredExtent) GetOffset() int64 {
@@ -988,7 +1057,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1069,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1082,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredReplica) GetDepotNumber() uint32 {
@@ -1071,7 +1140,7 @@ type FileCommit struct {
 
 func (x *FileCommit) Reset() {
 	*x = FileCommit{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1152,7 @@ func (x *FileCommit) String() string {
 func (*FileCommit) ProtoMessage() {}
 
 func (x *FileCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1165,7 @@ func (x *FileCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCommit.ProtoReflect.Descriptor instead.
 func (*FileCommit) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileCommit) GetAttributes() *Attributes {
@@ -1226,7 +1295,7 @@ type SaveFilesResponse struct {
 
 func (x *SaveFilesResponse) Reset() {
 	*x = SaveFilesResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1307,7 @@ func (x *SaveFilesResponse) String() string {
 func (*SaveFilesResponse) ProtoMessage() {}
 
 func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1320,7 @@ func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesResponse.ProtoReflect.Descriptor instead.
 func (*SaveFilesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SaveFilesResponse) GetResults() []*FileResult {
@@ -1308,7 +1377,7 @@ type FileResult struct {
 
 func (x *FileResult) Reset() {
 	*x = FileResult{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1389,7 @@ func (x *FileResult) String() string {
 func (*FileResult) ProtoMessage() {}
 
 func (x *FileResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1402,7 @@ func (x *FileResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileResult.ProtoReflect.Descriptor instead.
 func (*FileResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileResult) GetVersion() uint64 {
@@ -1399,7 +1468,7 @@ type CloseUploadRequest struct {
 
 func (x *CloseUploadRequest) Reset() {
 	*x = CloseUploadRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1480,7 @@ func (x *CloseUploadRequest) String() string {
 func (*CloseUploadRequest) ProtoMessage() {}
 
 func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1493,7 @@ func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadRequest.ProtoReflect.Descriptor instead.
 func (*CloseUploadRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseUploadRequest) GetToken() *UploadToken {
@@ -1463,7 +1532,7 @@ type CloseUploadResponse struct {
 
 func (x *CloseUploadResponse) Reset() {
 	*x = CloseUploadResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1544,7 @@ func (x *CloseUploadResponse) String() string {
 func (*CloseUploadResponse) ProtoMessage() {}
 
 func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1557,7 @@ func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadResponse.ProtoReflect.Descriptor instead.
 func (*CloseUploadResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
 }
 
 // ListUploadsRequest lists the uploads whose root is at or below path, or which have a mark there.
@@ -1502,7 +1571,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1583,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1596,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListUploadsRequest) GetPath() []byte {
@@ -1554,7 +1623,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1635,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1648,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*UploadInfo {
@@ -1606,14 +1675,15 @@ type UploadInfo struct {
 	RemainingBytes  int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	AgeNanos        int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`                       // since it was first opened
 	IdleNanos       int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                    // since its last request; zero if it has ended
-	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was first opened; zero if it has ended
+	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened; zero if it has ended
+	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadInfo) Reset() {
 	*x = UploadInfo{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1695,7 @@ func (x *UploadInfo) String() string {
 func (*UploadInfo) ProtoMessage() {}
 
 func (x *UploadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1708,7 @@ func (x *UploadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadInfo.ProtoReflect.Descriptor instead.
 func (*UploadInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UploadInfo) GetId() uint64 {
@@ -1704,6 +1774,13 @@ func (x *UploadInfo) GetRegisteredBytes() int64 {
 	return 0
 }
 
+func (x *UploadInfo) GetProgress() *UploadProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 // AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
 // and clears the unfinished marks at or below path. Saved files stay. It acts on the caller's uploads,
 // and on the marks in the caller's directories; for an admin, on all. It fails with not_found if
@@ -1719,7 +1796,7 @@ type AbortUploadsRequest struct {
 
 func (x *AbortUploadsRequest) Reset() {
 	*x = AbortUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1808,7 @@ func (x *AbortUploadsRequest) String() string {
 func (*AbortUploadsRequest) ProtoMessage() {}
 
 func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1821,7 @@ func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortUploadsRequest) GetRequestId() []byte {
@@ -1778,7 +1855,7 @@ type AbortUploadsResponse struct {
 
 func (x *AbortUploadsResponse) Reset() {
 	*x = AbortUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1867,7 @@ func (x *AbortUploadsResponse) String() string {
 func (*AbortUploadsResponse) ProtoMessage() {}
 
 func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1880,7 @@ func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
@@ -1833,7 +1910,7 @@ type ConcatenateRequest struct {
 
 func (x *ConcatenateRequest) Reset() {
 	*x = ConcatenateRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1922,7 @@ func (x *ConcatenateRequest) String() string {
 func (*ConcatenateRequest) ProtoMessage() {}
 
 func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1935,7 @@ func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConcatenateRequest) GetRequestId() []byte {
@@ -1905,7 +1982,7 @@ type ConcatenateResponse struct {
 
 func (x *ConcatenateResponse) Reset() {
 	*x = ConcatenateResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1994,7 @@ func (x *ConcatenateResponse) String() string {
 func (*ConcatenateResponse) ProtoMessage() {}
 
 func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2007,7 @@ func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateResponse.ProtoReflect.Descriptor instead.
 func (*ConcatenateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConcatenateResponse) GetVersion() uint64 {
@@ -1950,7 +2027,7 @@ type ConcatenateRequest_Source struct {
 
 func (x *ConcatenateRequest_Source) Reset() {
 	*x = ConcatenateRequest_Source{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2039,7 @@ func (x *ConcatenateRequest_Source) String() string {
 func (*ConcatenateRequest_Source) ProtoMessage() {}
 
 func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2052,7 @@ func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest_Source.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21, 0}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ConcatenateRequest_Source) GetPath() []byte {
@@ -2022,10 +2099,17 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06policy\x18\x03 \x01(\v2\x12.depotfs.v1.PolicyR\x06policy\x120\n" +
 	"\bsettings\x18\x04 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12-\n" +
 	"\x06depots\x18\x05 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x128\n" +
-	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\"m\n" +
+	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\"\xa5\x01\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
-	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\"E\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\"s\n" +
+	"\x0eUploadProgress\x12\x1d\n" +
+	"\n" +
+	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
+	"totalBytes\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"E\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xdf\x02\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
@@ -2127,7 +2211,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xa6\x02\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xde\x02\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2140,7 +2224,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\tage_nanos\x18\a \x01(\x03R\bageNanos\x12\x1d\n" +
 	"\n" +
 	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
-	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\"g\n" +
+	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
+	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2201,7 +2286,7 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_depotfs_v1_upload_proto_goTypes = []any{
 	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
 	(Expectation)(0),                  // 1: depotfs.v1.Expectation
@@ -2210,84 +2295,87 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*OpenUploadRequest)(nil),         // 4: depotfs.v1.OpenUploadRequest
 	(*OpenUploadResponse)(nil),        // 5: depotfs.v1.OpenUploadResponse
 	(*UpdateUploadRequest)(nil),       // 6: depotfs.v1.UpdateUploadRequest
-	(*UpdateUploadResponse)(nil),      // 7: depotfs.v1.UpdateUploadResponse
-	(*SaveFilesRequest)(nil),          // 8: depotfs.v1.SaveFilesRequest
-	(*UploadCompletion)(nil),          // 9: depotfs.v1.UploadCompletion
-	(*FileUpdate)(nil),                // 10: depotfs.v1.FileUpdate
-	(*Declaration)(nil),               // 11: depotfs.v1.Declaration
-	(*StoredExtent)(nil),              // 12: depotfs.v1.StoredExtent
-	(*StoredReplica)(nil),             // 13: depotfs.v1.StoredReplica
-	(*FileCommit)(nil),                // 14: depotfs.v1.FileCommit
-	(*SaveFilesResponse)(nil),         // 15: depotfs.v1.SaveFilesResponse
-	(*FileResult)(nil),                // 16: depotfs.v1.FileResult
-	(*CloseUploadRequest)(nil),        // 17: depotfs.v1.CloseUploadRequest
-	(*CloseUploadResponse)(nil),       // 18: depotfs.v1.CloseUploadResponse
-	(*ListUploadsRequest)(nil),        // 19: depotfs.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 20: depotfs.v1.ListUploadsResponse
-	(*UploadInfo)(nil),                // 21: depotfs.v1.UploadInfo
-	(*AbortUploadsRequest)(nil),       // 22: depotfs.v1.AbortUploadsRequest
-	(*AbortUploadsResponse)(nil),      // 23: depotfs.v1.AbortUploadsResponse
-	(*ConcatenateRequest)(nil),        // 24: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 25: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 26: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 27: depotfs.v1.Policy
-	(*Settings)(nil),                  // 28: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 29: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 30: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 31: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 32: depotfs.v1.Depot
-	(*Extent)(nil),                    // 33: depotfs.v1.Extent
-	(UploadState)(0),                  // 34: depotfs.v1.UploadState
+	(*UploadProgress)(nil),            // 7: depotfs.v1.UploadProgress
+	(*UpdateUploadResponse)(nil),      // 8: depotfs.v1.UpdateUploadResponse
+	(*SaveFilesRequest)(nil),          // 9: depotfs.v1.SaveFilesRequest
+	(*UploadCompletion)(nil),          // 10: depotfs.v1.UploadCompletion
+	(*FileUpdate)(nil),                // 11: depotfs.v1.FileUpdate
+	(*Declaration)(nil),               // 12: depotfs.v1.Declaration
+	(*StoredExtent)(nil),              // 13: depotfs.v1.StoredExtent
+	(*StoredReplica)(nil),             // 14: depotfs.v1.StoredReplica
+	(*FileCommit)(nil),                // 15: depotfs.v1.FileCommit
+	(*SaveFilesResponse)(nil),         // 16: depotfs.v1.SaveFilesResponse
+	(*FileResult)(nil),                // 17: depotfs.v1.FileResult
+	(*CloseUploadRequest)(nil),        // 18: depotfs.v1.CloseUploadRequest
+	(*CloseUploadResponse)(nil),       // 19: depotfs.v1.CloseUploadResponse
+	(*ListUploadsRequest)(nil),        // 20: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 21: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 22: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 23: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 24: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 25: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 26: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 27: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 28: depotfs.v1.Policy
+	(*Settings)(nil),                  // 29: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 30: depotfs.v1.DepotInfo
+	(*Attributes)(nil),                // 31: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 32: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 33: depotfs.v1.Depot
+	(*Extent)(nil),                    // 34: depotfs.v1.Extent
+	(UploadState)(0),                  // 35: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	27, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	28, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
 	3,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	27, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	28, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	29, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	28, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	29, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	30, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
 	3,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	29, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	3,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	10, // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	9,  // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	12, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	14, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	2,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	11, // 14: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
-	1,  // 15: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	13, // 16: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	30, // 17: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	31, // 18: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	16, // 19: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	32, // 20: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	33, // 21: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	27, // 22: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	3,  // 23: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	21, // 24: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	34, // 25: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	21, // 26: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	26, // 27: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	14, // 28: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 29: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 30: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	8,  // 31: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	17, // 32: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	19, // 33: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	22, // 34: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	24, // 35: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 36: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	7,  // 37: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	15, // 38: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	18, // 39: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	20, // 40: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	23, // 41: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	25, // 42: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 7: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
+	30, // 8: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	3,  // 9: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	11, // 10: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	10, // 11: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	13, // 12: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	15, // 13: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 14: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	12, // 15: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	1,  // 16: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	14, // 17: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	31, // 18: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	32, // 19: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	17, // 20: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	33, // 21: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	34, // 22: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	28, // 23: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	3,  // 24: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	22, // 25: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	35, // 26: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 27: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	22, // 28: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	27, // 29: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 30: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 31: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 32: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 33: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 34: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 35: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	23, // 36: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	25, // 37: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 38: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 39: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 40: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 41: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 42: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	24, // 43: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	26, // 44: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	38, // [38:45] is the sub-list for method output_type
+	31, // [31:38] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -2296,16 +2384,16 @@ func file_depotfs_v1_upload_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_upload_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_upload_proto_msgTypes[11].OneofWrappers = []any{}
-	file_depotfs_v1_upload_proto_msgTypes[13].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[8].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[12].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

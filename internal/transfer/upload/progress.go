@@ -35,11 +35,14 @@ type reporter struct {
 	options  Options
 	mutex    sync.Mutex
 	progress Progress
+	counter  progressCounter
 
 	tinyExtentsOnce sync.Once
 }
 
 func (r *reporter) addProgress(change Progress) {
+	r.counter.totalBytes.Add(change.TotalBytes)
+	r.counter.doneBytes.Add(change.Bytes)
 	if r.options.OnProgress == nil {
 		return
 	}
@@ -49,7 +52,10 @@ func (r *reporter) addProgress(change Progress) {
 	r.options.OnProgress(r.progress)
 }
 
-func (r *reporter) addBytes(byteCount int64) { r.addProgress(Progress{Bytes: byteCount}) }
+func (r *reporter) addBytes(byteCount int64) {
+	r.counter.storedBytes.Add(byteCount)
+	r.addProgress(Progress{Bytes: byteCount})
+}
 
 func (r *reporter) sendNotice(message string) {
 	if r.options.OnNotice != nil {

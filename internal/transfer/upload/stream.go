@@ -90,7 +90,9 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	if u.FailsFollowers {
 		kind = pb.UploadKind_UPLOAD_KIND_FILE
 	}
-	s, err := session.Open(ctx, e.cluster, session.Options{Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait, Kind: kind})
+	s, err := session.Open(ctx, e.cluster, session.Options{
+		Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait, Kind: kind, GetProgress: u.counter.encodeProgress,
+	})
 	if err != nil {
 		return Result{}, err
 	}

@@ -33,8 +33,12 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 
 // updateUpload sets the reservation and refreshes the list of depots.
 func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
+	request := &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes}
+	if s.options.GetProgress != nil {
+		request.Progress = s.options.GetProgress()
+	}
 	sentAt := time.Now()
-	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
+	response, err := s.cluster.Uploads.UpdateUpload(ctx, request)
 	switch {
 	case err == nil:
 		s.answeredAt.Store(&sentAt)

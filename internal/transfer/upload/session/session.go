@@ -61,6 +61,8 @@ type Options struct {
 	Selection []byte
 	// GetClosedBits, if set, returns the closed_bits of a [pb.FileUpdate].
 	GetClosedBits func(path string) fs.FileMode
+	// GetProgress, if set, returns what each heartbeat reports, or nil. It must not block.
+	GetProgress func() *pb.UploadProgress
 	// Policy takes the cluster's defaults for its zero fields.
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, so that Reserve needs no request for them.
