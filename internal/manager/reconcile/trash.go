@@ -13,6 +13,9 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
+// orphanDetectionWindow is the time after a purge within which a blocked upload shows that unlisted bytes are not its own.
+const orphanDetectionWindow = 20 * time.Second
+
 // siteBytes is an amount of depot space at each site.
 type siteBytes = map[exnode.Site]int64
 
@@ -28,6 +31,7 @@ type spaceNeed struct {
 type trashPurger struct {
 	*Reconciler
 	releases     releaseLedger
+	purgedAt     time.Time
 	nextSearchAt time.Time // after a search of the whole trash
 }
 
@@ -51,7 +55,8 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 			needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
 		}
 	}
-	uploadNeeds, err := current.listUploadNeeds(p.sumPendingBytes(current.space))
+	followsPurge := len(p.releases) == 0 && time.Since(p.purgedAt) < orphanDetectionWindow
+	uploadNeeds, err := current.listUploadNeeds(p.sumPendingBytes(current.space), followsPurge)
 	if err != nil {
 		return err
 	}
@@ -88,6 +93,7 @@ func (p *trashPurger) purgeItems(ctx context.Context, items []catalog.TrashSpace
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
 	p.releases.addReleases(bytesByDepot, contents)
+	p.purgedAt = time.Now()
 	return nil
 }
 
@@ -172,10 +178,11 @@ func listCopyNeeds(shortages []shortage, pending siteBytes) (needs []spaceNeed) 
 }
 
 // listUploadNeeds returns the needs of the open uploads. Some may be met already.
-func (s *snapshot) listUploadNeeds(pending siteBytes) (needs []spaceNeed, _ error) {
+// followsPurge means that depots have reported all the space of a recent purge.
+func (s *snapshot) listUploadNeeds(pending siteBytes, followsPurge bool) (needs []spaceNeed, _ error) {
 	pool, err := s.view.ReadPoolWithTrash(s.resolver.EstimateSpace(s.view))
 	isBlocked := hasBlockedUpload(pool)
-	if !isBlocked { // unlisted bytes may also be orphans
+	if !isBlocked || !followsPurge { // unlisted bytes may also be orphans
 		s.creditBytesInFlight(pool)
 	}
 	pool.Sites = s.addAwaitedSpace(pool.Sites, isBlocked)

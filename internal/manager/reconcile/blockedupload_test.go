@@ -1,0 +1,39 @@
+package reconcile
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestBytesInFlightThatFillTheDepotsCountOnceAgainstTheTrash(t *testing.T) {
+	f := newSizedFixture(t, 3, 16*audittest.ExtentLength) // the slack is one extent
+	for index := range 12 {
+		f.addTrash(fmt.Sprint("/item-", index), 1, 2, 3)
+	}
+	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 6 * audittest.ExtentLength}, 1<<30)
+	require.NoError(t, err)
+	fillDepots := func() {
+		for number := catalog.DepotNumber(1); number <= 3; number++ {
+			f.fillDepot(number, 0)
+			f.SendHeartbeat(number)
+		}
+	}
+	fillDepots()
+	purger := &trashPurger{Reconciler: f.reconciler}
+	require.Len(t, f.runPurger(purger, f.newScanResult()), 9, "4 of the 6 extents are stored")
+	require.Len(t, f.runPurger(purger, f.newScanResult()), 9, "the purged space is pending")
+
+	f.delistGarbage()
+	for number := catalog.DepotNumber(1); number <= 3; number++ {
+		f.drainFreeQueue(number)
+	}
+	purger.releases = nil
+	fillDepots()
+	require.Len(t, f.runPurger(purger, f.newScanResult()), 3, "the upload is blocked again, so the unlisted bytes count as orphans")
+}
