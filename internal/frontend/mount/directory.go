@@ -53,7 +53,7 @@ func (h *directoryHandle) startListing() {
 	}
 }
 
-func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
+func (h *directoryHandle) Readdirent(ctx context.Context) (*fuse.DirEntry, syscall.Errno) {
 	if len(h.dotEntries) > 0 {
 		entry := &h.dotEntries[0]
 		h.dotEntries = h.dotEntries[1:]
@@ -69,7 +69,7 @@ func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.E
 		h.errno = syscall.ENOTDIR // a file has replaced the directory
 	case !h.isIdentityChecked && h.errno == fs.OK:
 		h.isIdentityChecked = true
-		if _, h.errno = h.node.getCurrentEntry(); h.errno == syscall.ENOENT {
+		if _, h.errno = h.node.getCurrentEntry(ctx); h.errno == syscall.ENOENT {
 			h.errno = syscall.ESTALE
 		}
 	}

@@ -73,13 +73,13 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
-	entry, err := n.fileSystem.names.Stat(n.fileSystem.ctx, childPath)
+	entry, err := n.fileSystem.statForCaller(ctx, childPath)
 	if errors.Is(err, client.ErrNotFound) && !n.fileSystem.Partial {
 		entry, err = zarrchunk.ConfirmAbsence(n.fileSystem.ctx, n.fileSystem.Client, childPath, err)
 	}
 	// Each child of a directory that has replaced this one has a LinkRevision above all of this one's versions.
 	if own := n.entry.Load(); errors.Is(err, client.ErrNotFound) || entry.LinkRevision > max(own.LinkRevision, own.Tree.Version) {
-		if _, errno := n.getCurrentEntry(); errno != fs.OK {
+		if _, errno := n.getCurrentEntry(ctx); errno != fs.OK {
 			return nil, errno
 		}
 	}
@@ -109,12 +109,12 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 
 // getCurrentEntry looks a directory up again, because no lookup precedes a call on "." or on the mount point.
 // It fails if another directory has taken the path, except that of the mount point.
-func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
+func (n *node) getCurrentEntry(ctx context.Context) (client.Entry, syscall.Errno) {
 	entry := *n.entry.Load()
 	if !n.IsDir() {
 		return entry, fs.OK
 	}
-	current, err := n.fileSystem.names.Stat(n.fileSystem.ctx, entry.Path)
+	current, err := n.fileSystem.statForCaller(ctx, entry.Path)
 	if err != nil {
 		return entry, n.fileSystem.convertError("stat", entry.Path, err)
 	}
@@ -127,16 +127,16 @@ func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
 	return current, fs.OK
 }
 
-func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	entry, errno := n.getCurrentEntry()
+func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	entry, errno := n.getCurrentEntry(ctx)
 	fillAttributes(&out.Attr, &entry)
 	out.SetTimeout(n.fileSystem.getAttributeCacheTime(entry.Type))
 	return errno
 }
 
 // Access answers for the cluster's user, to whom the mode of the local owner need not apply.
-func (n *node) Access(_ context.Context, mask uint32) syscall.Errno {
-	entry, errno := n.getCurrentEntry()
+func (n *node) Access(ctx context.Context, mask uint32) syscall.Errno {
+	entry, errno := n.getCurrentEntry(ctx)
 	if errno == fs.OK && (mask&unix.R_OK != 0 && entry.Unreadable || mask&unix.X_OK != 0 && !n.IsDir() && entry.Mode&0o111 == 0) {
 		return syscall.EACCES
 	}
