@@ -21,6 +21,8 @@ type bandwidthLimit struct {
 	// waiters lets one request at a time reserve tokens. The limiter does not return those of a cancelled
 	// reservation that others have followed, so requests that are replaced would use up the whole rate.
 	waiters *semaphore.Weighted
+	// skipsQueue makes this copy of the limit wait only for the requests that have already reserved tokens.
+	skipsQueue bool
 }
 
 func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
@@ -28,7 +30,7 @@ func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
 		return bandwidthLimit{}
 	}
 	burstBytes := max(int(float64(bytesPerSecond)*bandwidthBurst.Seconds()), chunk.Size)
-	return bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), semaphore.NewWeighted(1)}
+	return bandwidthLimit{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), waiters: semaphore.NewWeighted(1)}
 }
 
 // waitForBytes blocks until byteCount bytes fit the rate, and calls onWait first if they do not fit now.
@@ -45,10 +47,12 @@ func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait 
 }
 
 func (l bandwidthLimit) waitInOrder(ctx context.Context, byteCount int) error {
-	if err := l.waiters.Acquire(ctx, 1); err != nil {
-		return err
+	if !l.skipsQueue {
+		if err := l.waiters.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer l.waiters.Release(1)
 	}
-	defer l.waiters.Release(1)
 	return l.limiter.WaitN(ctx, byteCount)
 }
 
@@ -71,5 +75,6 @@ func (t *transfer) recordSent(byteCount int) error {
 // waitForBandwidth reports the wait as throttling, which the peer does not take for a stall.
 func (t *transfer) waitForBandwidth(limit bandwidthLimit, byteCount int) error {
 	defer t.activity.Store(t.activity.Load())
+	limit.skipsQueue = t.skipsBandwidthQueue
 	return limit.waitForBytes(t.ctx, byteCount, func() { t.setActivity(depotclient.ActivityThrottled) })
 }

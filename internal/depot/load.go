@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -39,6 +40,7 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
+	load.transfer.skipsBandwidthQueue = isManagerSample(transport.GetPeer(request.Context()), items)
 	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
 		load.link = &s.load
 	}
@@ -58,6 +60,11 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	}
 	declareBufferedLength(writer, load.output)
 	return nil
+}
+
+// isManagerSample reports whether a manager asks for one block. It treats a depot as offline if that is always late.
+func isManagerSample(peer identity.Identity, items []wire.LoadItem) bool {
+	return peer.Role == identity.RoleManager && len(items) == 1 && items[0].Length <= exnode.BlockSize
 }
 
 // declareBufferedLength takes effect only if output still holds the whole response, and then saves the write of a final chunk.

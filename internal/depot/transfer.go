@@ -25,6 +25,8 @@ type transfer struct {
 	unpacedBytes   int
 	processedBytes atomic.Int64
 	activity       atomic.Int32
+
+	skipsBandwidthQueue bool
 }
 
 // beginTransfer returns a transfer, which the caller must end.
