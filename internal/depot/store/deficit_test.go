@@ -25,3 +25,13 @@ func TestUsedDiskReserveIsReportedAsADeficit(t *testing.T) {
 	require.Zero(t, s.GetUsage().FreeBytes)
 	require.EqualValues(t, 1000, s.GetUsage().DeficitBytes)
 }
+
+func TestBytesAboveALoweredCapacityAreReportedAsADeficit(t *testing.T) {
+	s := newTestStore(t, t.TempDir(), 1<<30)
+	s.storeAllocations(1, largeLength, 0)
+	usedBytes := s.GetUsage().UsedBytes
+
+	s.restart(func() { s.config.Capacity = usedBytes - 700 })
+
+	require.EqualValues(t, 700, s.GetUsage().DeficitBytes)
+}

@@ -199,7 +199,7 @@ func (s *Store) GetUsage() Usage {
 		AllocationCount: int64(len(s.index.slots)),
 		ExpiredCount:    s.expiredCount,
 		Damage:          s.damage.getRecent(),
-		DeficitBytes:    min(max(0, -diskFreeBytes), s.usedBytes),
+		DeficitBytes:    min(max(0, -diskFreeBytes, s.usedBytes-s.config.Capacity), s.usedBytes),
 		HasStalledRead:  s.stalledReadCount.Load() > 0,
 
 		FileSystemID: s.fileSystemID, FileSystemFreeBytes: usableBytes,
