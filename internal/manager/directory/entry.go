@@ -69,3 +69,6 @@ type Entry struct {
 
 // IsOffline reports whether the depot is known to be down.
 func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
+
+// HasBlocker reports whether the depot is offline although its heartbeats arrive. It may then still serve reads.
+func (e Entry) HasBlocker() bool { return e.blocker != "" }

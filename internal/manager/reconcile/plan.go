@@ -114,11 +114,11 @@ func listDistinctSites(lists ...[]exnode.Site) []exnode.Site {
 	return slices.Compact(sites)
 }
 
-// listUnreadableReplicas returns the reachable replicas whose last read failed. The error may have
-// been transient, and the target of a copy verifies every block, so they are the sources of last resort.
+// listUnreadableReplicas returns the reachable replicas whose last read failed, and those on running depots that are kept offline.
+// The fault may be transient or partial, and the target of a copy verifies every block, so they are the sources of last resort.
 func (e *extentState) listUnreadableReplicas() (indexes []int) {
 	for index, replica := range e.resolved {
-		if replica.State == exnode.StateUnknown && e.Replicas[index].State == exnode.StateUnknown {
+		if replica.State == exnode.StateUnknown && e.Replicas[index].State == exnode.StateUnknown || slices.Contains(e.blockedIndexes, index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -16,6 +16,8 @@ type extentState struct {
 	content    catalog.Content
 	resolved   []exnode.Replica // the effective state of each of Replicas
 	conditions depotConditions
+	// blockedIndexes are those of the unreachable replicas whose depots still send heartbeats.
+	blockedIndexes []int
 	// Displacements set these.
 	displacedDepots []catalog.DepotNumber
 	isUrgent        bool
@@ -62,8 +64,14 @@ func (s *snapshot) readUnresolvedExtent(id catalog.ExtentID) (*extentState, erro
 }
 
 func (s *snapshot) ensureResolved(extent *extentState) {
-	if extent.resolved == nil {
-		extent.resolved = s.resolver.ResolveStates(s.view, extent.Extent)
+	if extent.resolved != nil {
+		return
+	}
+	extent.resolved = s.resolver.ResolveStates(s.view, extent.Extent)
+	for index, replica := range extent.resolved {
+		if replica.State == exnode.StateUnreachable && s.resolver.Directory.Get(replica.Depot.ID).HasBlocker() {
+			extent.blockedIndexes = append(extent.blockedIndexes, index)
+		}
 	}
 }
 

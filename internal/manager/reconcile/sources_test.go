@@ -32,3 +32,18 @@ func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
 	}
 	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}), wire.MaxChainLength)
 }
+
+func TestLastReplicaIsCopiedFromARunningDepotThatIsKeptOffline(t *testing.T) {
+	f := newFixture(t, 6)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.StopDepot(2)
+	f.StopDepot(3)
+	f.Resolver.Directory.ReportUnreachable(f.Depots[1].ID)
+	require.Empty(t, f.planRound(newDispatcher(f.reconciler)).copies)
+	f.Resolver.Directory.SetUnreadable(f.Depots[1].ID, true)
+	require.Len(t, f.planRound(newDispatcher(f.reconciler)).copies, 1)
+
+	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))
+
+	require.Zero(t, f.surveyDamage().UnderReplicatedExtents)
+}
