@@ -42,6 +42,9 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 	if hasMore || len(prefix) == 0 || prefix[len(prefix)-1].End() != commit.GetPrefixLength() {
 		return nil, reject(connect.CodeFailedPrecondition, "prefix_length %d is not the end of one of the first %d extents", commit.GetPrefixLength(), maxConcatenatedExtents)
 	}
+	if !t.budget.canAffordRows(estimateMovedRows(prefix)) { // the client then sends the whole file
+		return nil, reject(connect.CodeFailedPrecondition, "the %d extents of the prefix have too many replicas to move in one command", len(prefix))
+	}
 	for _, extent := range prefix {
 		health.addExtent(extent)
 		if len(health.deficient) > 0 {
@@ -50,6 +53,16 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 		}
 	}
 	return prefix, nil
+}
+
+// estimateMovedRows returns an upper bound of the rows that takeOverPrefix is charged for extents.
+func estimateMovedRows(extents []Extent) (rowCount int) {
+	const rowsPerExtent = 8 // the lookups and writes of its old and new record, and of their unsettled rows
+	for _, extent := range extents {
+		recordBytes := extentHeaderSize + len(extent.Replicas)*replicaSize
+		rowCount += rowsPerExtent + 2*(len(extent.Replicas)+recordBytes/bytesPerCountedRow)
+	}
+	return rowCount
 }
 
 // outlivesRetention reports whether a saved content expires after one that is committed now with retention.

@@ -64,6 +64,11 @@ func (b *workBudget) exceedsFraction(divisor int) bool {
 	return b.rowCount > maxCommandRows/divisor || b.byteCount > maxCommandBytes/divisor
 }
 
+// canAffordRows reports whether an optional step of rowCount rows leaves 1/batchDivisor of the limit for the rest of the command.
+func (b *workBudget) canAffordRows(rowCount int) bool {
+	return !b.isEnforced || b.rowCount+rowCount <= maxCommandRows-maxCommandRows/batchDivisor
+}
+
 // errBatchFull means that a tick has discarded only some pending files of an expired upload. The next tick continues.
 var errBatchFull = errors.New("the command's batch is full")
 
