@@ -43,7 +43,7 @@ func (s *storage) checkNoDeletion() error {
 
 // describeFault returns the empty string if the storage works.
 func (s *storage) describeFault() string {
-	if err := cmp.Or(s.checkNoDeletion(), s.files.CheckWrites()); err != nil {
+	if err := cmp.Or(s.checkNoDeletion(), s.files.CheckWrites(), s.files.CheckReads()); err != nil {
 		return "its data directory has failed: " + err.Error()
 	}
 	return s.fault.String()

@@ -63,6 +63,8 @@ type Config struct {
 	// GetPolicy and GetDiskState must not block. Only a running node needs them.
 	GetPolicy    func() Policy
 	GetDiskState func() pb.DiskState
+	// HasStalledRead is optional, and must not block. While it is true, the node leads only if no other can.
+	HasStalledRead func() bool
 	// StorageFault, if set, says why the node must not write. It then takes no part in
 	// the group and refuses every request, but still reports its members and its log.
 	StorageFault string

@@ -53,6 +53,7 @@ type eventLoop struct {
 
 	leadership      leadership
 	lastLeaderTick  int
+	isImpaired      bool // see impairment.go
 	election        electionTimer
 	leader          leaderState
 	recentProposals *simplelru.LRU[requestID, proposalAttempt]
@@ -170,6 +171,7 @@ func (l *eventLoop) drainEvents(queue chan func(*eventLoop)) {
 func (l *eventLoop) handleTick() {
 	l.tick++
 	l.tickPeers()
+	l.updateImpairment()
 	l.updateFloor()
 	if l.isLeader() {
 		l.tickLeader()

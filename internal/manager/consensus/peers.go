@@ -27,6 +27,8 @@ type peer struct {
 	failedTickCount int
 	// bulkStallTickCount is the time for which the peer has heard this node while the bulk stream to it was stalled.
 	bulkStallTickCount int
+	// isInboundBlocked is the peer's isBulkBlocked for this node, from the same envelope as status.
+	isInboundBlocked bool
 	// nextProbeTick is when this node, as the leader, may repeat its search for the end of the peer's log.
 	nextProbeTick int
 
@@ -185,5 +187,6 @@ func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
 		Membership:    membership,
 		Tick:          int64(l.tick),
 		EchoedTick:    int64(peer.detector.peerTick),
+		IsBulkBlocked: peer.isBulkBlocked(),
 	}
 }

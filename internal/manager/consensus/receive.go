@@ -88,7 +88,7 @@ func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, envelope *pb.Raf
 	if status.GetSynced().GetIndex() > peer.status.GetSynced().GetIndex() {
 		peer.failedTickCount = 0
 	}
-	peer.status = status
+	peer.status, peer.isInboundBlocked = status, envelope.GetIsBulkBlocked()
 	peer.detector.recordMissedTicks(int(status.GetMissedTickCount()))
 	peer.lag.recordSyncedIndex(l.tick, status.GetSynced().GetIndex(), l.applied.GetIndex())
 	if peerID == l.leadership.leaderID && len(status.GetDurableIndexes()) > 0 {

@@ -207,6 +207,7 @@ func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 		MissedTickCount: uint32(l.missedTickCount),
 		IsLeader:        l.isLeader(),
 		IsReadyToVote:   l.isReadyToVote(),
+		IsImpaired:      l.isImpaired,
 		DiskState:       l.config.GetDiskState(),
 	}
 	if status.GetIsLeader() {

@@ -23,12 +23,13 @@ func (l *eventLoop) tickLeader() {
 		l.leader.deferredEntries = nil
 	}
 	l.resignIfStalled()
+	l.resignIfImpaired()
 }
 
-// TransferLeadership asks a voter to take over. It has no effect unless this node leads and the voter is caught up.
+// TransferLeadership asks a voter to take over. It has no effect unless this node leads and the voter is caught up and not impaired.
 func (n *Node) TransferLeadership(name string) {
 	_ = n.postEvent(func(l *eventLoop) { // a stopped node does not lead
-		if peer := l.findPeer(name); l.isLeader() && peer != nil && peer.isCaughtUp(l.tick) {
+		if peer := l.findPeer(name); l.isLeader() && peer != nil && peer.isCaughtUp(l.tick) && !peer.status.GetIsImpaired() {
 			l.startTransfer(peer)
 		}
 	})
@@ -41,15 +42,20 @@ func (l *eventLoop) startTransfer(successor *peer) {
 	}
 }
 
-// transferLeadership starts a transfer to the caught-up voter that has applied the most, and reports whether there is one.
-func (l *eventLoop) transferLeadership() bool {
-	var best *peer
+// chooseSuccessor returns the best caught-up voter, or nil.
+func (l *eventLoop) chooseSuccessor() (best *peer) {
 	for _, member := range l.describeMembers() {
 		peer := l.findPeer(member.Name)
-		if peer != nil && member.Voter && member.CaughtUp && (best == nil || ComparePositions(peer.status.GetApplied(), best.status.GetApplied()) > 0) {
+		if peer != nil && member.Voter && member.CaughtUp && (best == nil || peer.isBetterSuccessor(best)) {
 			best = peer
 		}
 	}
+	return best
+}
+
+// transferLeadership starts a transfer to the best caught-up voter, and reports whether there is one.
+func (l *eventLoop) transferLeadership() bool {
+	best := l.chooseSuccessor()
 	if best != nil {
 		l.startTransfer(best)
 	}

@@ -11,16 +11,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// stallTimeout is the duration from which a write or sync counts as a fault, and no longer as load.
-const stallTimeout = time.Minute
+const (
+	// stallTimeout is the duration from which a write or sync counts as a fault, and no longer as load.
+	stallTimeout = time.Minute
+	// readStallTimeout is the same for an open or read, which does not wait for other programs' dirty pages.
+	readStallTimeout = 30 * time.Second
+)
 
 // Monitor is a file system that finds the faults for which no call fails: a file
-// that another program has deleted while it is open, and a write that does not return.
+// that another program has deleted while it is open, and a read or write that does not return.
 type Monitor struct {
 	vfs.FS
 	// expectedPaths maps each file that must exist to a pointer that is unique to that use of the path.
 	expectedPaths sync.Map
-	pendingWrites sync.Map // *time.Time of the start to path
+
+	pendingReads, pendingWrites pendingCalls
 }
 
 // CheckFiles returns [ErrDamaged] if a file that was created, or opened as a table, is missing.
@@ -37,12 +42,12 @@ func (m *Monitor) CheckFiles() error {
 
 // CheckWrites returns an error while a write or sync has taken over stallTimeout. It does no I/O.
 func (m *Monitor) CheckWrites() error {
-	for startTime, path := range m.pendingWrites.Range {
-		if duration := time.Since(*startTime.(*time.Time)); duration > stallTimeout {
-			return fmt.Errorf("a write of %s has not returned for %s", path, duration.Round(time.Second))
-		}
-	}
-	return nil
+	return m.pendingWrites.checkDurations("write", stallTimeout)
+}
+
+// CheckReads returns an error while an open or read has taken over readStallTimeout. It does no I/O.
+func (m *Monitor) CheckReads() error {
+	return m.pendingReads.checkDurations("read", readStallTimeout)
 }
 
 func (m *Monitor) trackFile(path string, inner vfs.File, err error) (vfs.File, error) {
@@ -68,6 +73,7 @@ func (m *Monitor) ReuseForWrite(oldName, newName string, category vfs.DiskWriteC
 
 // Open implements [vfs.FS].
 func (m *Monitor) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer m.pendingReads.beginCall(name)()
 	inner, err := m.FS.Open(name, options...)
 	if !strings.HasSuffix(name, ".sst") {
 		return inner, err
@@ -106,10 +112,25 @@ type monitoredFile struct {
 	path  string
 }
 
+func (f *monitoredFile) beginRead() (endRead func()) { return f.owner.pendingReads.beginCall(f.path) }
+
 func (f *monitoredFile) beginWrite() (endWrite func()) {
-	startTime := new(time.Now())
-	f.owner.pendingWrites.Store(startTime, f.path)
-	return func() { f.owner.pendingWrites.Delete(startTime) }
+	return f.owner.pendingWrites.beginCall(f.path)
+}
+
+func (f *monitoredFile) Read(buffer []byte) (int, error) {
+	defer f.beginRead()()
+	return f.File.Read(buffer)
+}
+
+func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.beginRead()()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f *monitoredFile) Prefetch(offset, length int64) error {
+	defer f.beginRead()()
+	return f.File.Prefetch(offset, length)
 }
 
 func (f *monitoredFile) Write(data []byte) (int, error) {

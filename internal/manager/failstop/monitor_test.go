@@ -50,3 +50,27 @@ func TestMonitorReportsASyncOnlyWhileItIsStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestMonitorReportsAReadOnlyWhileItIsStalled(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileRead, errorfs.OpFileReadAt} {
+		synctest.Test(t, func(t *testing.T) {
+			monitor := &Monitor{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == kind {
+					time.Sleep(2 * readStallTimeout)
+				}
+				return nil
+			}))}
+			_, err := monitor.Create("table.sst", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			go func() {
+				table, _ := monitor.Open("table.sst")
+				_, _ = table.Read(make([]byte, 1))
+				_, _ = table.ReadAt(make([]byte, 1), 0)
+			}()
+			for _, isStalled := range []bool{false, true, false} {
+				time.Sleep(readStallTimeout * 3 / 4)
+				require.Equal(t, isStalled, monitor.CheckReads() != nil)
+			}
+		})
+	}
+}

@@ -459,6 +459,7 @@ type RaftPeerStatus struct {
 	DiskState       DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
 	IsReadyToVote   bool      `protobuf:"varint,9,opt,name=is_ready_to_vote,json=isReadyToVote,proto3" json:"is_ready_to_vote,omitempty"`      // the sender has no leader, and is not waiting for its floor or its disk
 	MissedTickCount uint32    `protobuf:"varint,10,opt,name=missed_tick_count,json=missedTickCount,proto3" json:"missed_tick_count,omitempty"` // just before the sender's last tick, for lack of a core
+	IsImpaired      bool      `protobuf:"varint,11,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`                  // a read of its disk is blocked, or its entries do not pass both ways between it and a quorum
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *RaftPeerStatus) GetMissedTickCount() uint32 {
 	return 0
 }
 
+func (x *RaftPeerStatus) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
+	}
+	return false
+}
+
 // RaftMemberRequest asks the leader to add, update or remove a member.
 type RaftMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,9 +636,10 @@ type RaftEnvelope struct {
 	Membership     *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	Messages       [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
 	MemberRequests []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
-	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                                     // of the sender's event loop
-	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`       // the receiver's newest tick that the sender has seen
-	ReceiverName   string               `protobuf:"bytes,10,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"` // a replacement may listen at the address of a lost member
+	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                                           // of the sender's event loop
+	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`             // the receiver's newest tick that the sender has seen
+	ReceiverName   string               `protobuf:"bytes,10,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`       // a replacement may listen at the address of a lost member
+	IsBulkBlocked  bool                 `protobuf:"varint,11,opt,name=is_bulk_blocked,json=isBulkBlocked,proto3" json:"is_bulk_blocked,omitempty"` // the sender's heartbeats reach the receiver, but its entries and proposals do not
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -735,6 +744,13 @@ func (x *RaftEnvelope) GetReceiverName() string {
 	return ""
 }
 
+func (x *RaftEnvelope) GetIsBulkBlocked() bool {
+	if x != nil {
+		return x.IsBulkBlocked
+	}
+	return false
+}
+
 // RaftSnapshotHeader precedes the state machine's bytes in a snapshot transfer.
 type RaftSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -834,7 +850,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa6\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc7\x03\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x06synced\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x06synced\x122\n" +
@@ -847,10 +863,12 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\x12'\n" +
 	"\x10is_ready_to_vote\x18\t \x01(\bR\risReadyToVote\x12*\n" +
 	"\x11missed_tick_count\x18\n" +
-	" \x01(\rR\x0fmissedTickCount\"[\n" +
+	" \x01(\rR\x0fmissedTickCount\x12\x1f\n" +
+	"\vis_impaired\x18\v \x01(\bR\n" +
+	"isImpaired\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xb7\x03\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xdf\x03\n" +
 	"\fRaftEnvelope\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12%\n" +
@@ -866,7 +884,8 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\vechoed_tick\x18\t \x01(\x03R\n" +
 	"echoedTick\x12#\n" +
 	"\rreceiver_name\x18\n" +
-	" \x01(\tR\freceiverName\"\x85\x01\n" +
+	" \x01(\tR\freceiverName\x12&\n" +
+	"\x0fis_bulk_blocked\x18\v \x01(\bR\risBulkBlocked\"\x85\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +
