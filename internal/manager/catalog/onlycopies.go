@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/filemode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -22,6 +23,15 @@ const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
 
 func (s *state) isOnlyCopy(entry *Entry) bool {
 	return entry != nil && (entry.Size > 0 || entry.isSymlink() && !s.predatesFormat(4)) && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
+}
+
+// mayBeOnlyCopy also holds for an entry with a local source from before the last restore or recovery, which may have lost its receipt.
+func (s *state) mayBeOnlyCopy(entry *Entry) bool {
+	if entry == nil || s.predatesFormat(4) || uint64(entry.Revision) >= consensus.GetEpochStart(uint64(s.revision)) {
+		return s.isOnlyCopy(entry)
+	}
+	_, hasSource := fingerprint.GetIdentity(entry.Attributes.GetSourceFingerprint())
+	return hasSource && (entry.Size > 0 || entry.isSymlink())
 }
 
 func (e Entry) isSymlink() bool { return e.Attributes.GetType() == pb.FileType_FILE_TYPE_SYMLINK }
@@ -66,7 +76,7 @@ func (s *fileSaver) issueReceipt(file Entry, content Content, sourceFingerprint 
 // preserveOnlyCopy makes destination unused if it has an only copy that commit must not replace.
 func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommit) error {
 	isImplied := !t.predatesFormat(4) && commit.IfVersion == nil // a version condition names the file to replace
-	if !commit.GetPreservesOnlyCopy() && !isImplied || !t.isOnlyCopy(destination.existing) {
+	if !commit.GetPreservesOnlyCopy() && !isImplied || !t.mayBeOnlyCopy(destination.existing) {
 		return nil
 	}
 	err := t.moveToNumberedName(*destination.existing)
@@ -86,7 +96,7 @@ func (t *transaction) inheritOnlyCopy(commit *pb.FileCommit, predecessor *Entry)
 
 // discardOverwrittenFile takes a file or symlink out of the way of a move.
 func (t *transaction) discardOverwrittenFile(file Entry) error {
-	if !t.predatesFormat(4) && t.isOnlyCopy(&file) {
+	if !t.predatesFormat(4) && t.mayBeOnlyCopy(&file) {
 		return t.moveToNumberedName(file)
 	}
 	return t.moveToTrash(file, true)
@@ -209,14 +219,14 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 
 func (r *reader) mayHoldOnlyCopy(root Entry) (bool, error) {
 	if !root.IsDirectory() {
-		return r.isOnlyCopy(&root), nil
+		return r.mayBeOnlyCopy(&root), nil
 	}
 	entryCount, limit := 0, maxSearchedEntries
 	if r.predatesFormat(4) {
 		limit = maxFormat3SearchedEntries
 	}
 	for entry, err := range r.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
-		if entryCount++; err != nil || entryCount > limit || r.isOnlyCopy(&entry) {
+		if entryCount++; err != nil || entryCount > limit || r.mayBeOnlyCopy(&entry) {
 			return true, err
 		}
 	}

@@ -44,12 +44,15 @@ func newDisplacedError(remotePath string) error {
 // checkEarlierSessions keeps a new session from saving only the rest of a tree, whose other sources an earlier session has removed.
 // It follows setRoot. A watch goes on after a removal below its root.
 func (p *pipeline) checkEarlierSessions() error {
+	if p.isCatalogRebuilt && p.tree.IsDirectory() {
+		return nil // declareLostFiles leaves the tree unfinished
+	}
 	if len(p.removals.files) > 0 && p.isRootNew {
 		return newDisplacedError(p.root)
 	} else if p.watch != nil {
 		return nil
 	}
-	for file, err := range mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles) {
+	for file, err := range p.listLostFiles() {
 		if err != nil {
 			return err
 		}

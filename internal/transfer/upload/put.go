@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -45,6 +46,8 @@ type put struct {
 	unaccounted map[string]bool
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
+	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
+	isCatalogRebuilt bool
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -82,6 +85,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err) || transport.IsPermanentRefusal(err)) {
 			return result, errors.Join(err, state.removals.getError())
 		}
+		state.isCatalogRebuilt = state.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)
 		}
@@ -129,6 +133,9 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	} else if len(localPaths) == 1 && state.tree.HasRootEntry() {
 		state.ownName = localsource.GetOwnName(localPaths[0])
 	}
+	if options.RemoveSource {
+		state.tree.DetectRepeatedDirectories()
+	}
 	state.upload = session.Options{Source: identifySources(localPaths, options), Kind: getUploadKind(state.tree.IsDirectory())}
 	if len(options.Include)+len(options.Exclude) > 0 || len(localPaths) > 1 || !state.tree.HasRootEntry() {
 		selection := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", options.Include, options.Exclude, state.tree.ListSourceNames()))
@@ -167,6 +174,8 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	result, err := p.run(func() error {
 		if err := p.resumePendingFiles(); err != nil {
 			return err
+		} else if err := p.declareLostFiles(); err != nil {
+			return err
 		}
 		if p.watch != nil {
 			if err := p.watch.followRun(p); err != nil {
@@ -199,7 +208,7 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	upload := p.upload
 	upload.GetClosedBits = func(remotePath string) os.FileMode { return p.tree.GetClosedBits(p.getRelativePath(remotePath)) }
 	mayBeNew := func() bool {
-		return p.watch == nil && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
+		return p.watch == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
 	}
 	if p.watch != nil {
 		p.cluster.Timeout = watchTimeout

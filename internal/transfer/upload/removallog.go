@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -75,7 +76,7 @@ func (l *removalLog) getTotals() (totals Result) {
 // Such files leave the totals. All stages must be idle.
 func (p *pipeline) checkRemovedFiles() error {
 	var lost entryCount
-	for file, err := range mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles) {
+	for file, err := range p.listLostFiles() {
 		if err != nil {
 			return err
 		}
@@ -86,6 +87,11 @@ func (p *pipeline) checkRemovedFiles() error {
 		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; see: depotfs trash ls %q", lost.count, lost.firstPath, p.root))
 	}
 	return nil
+}
+
+// listLostFiles yields the removed files that the cluster has at no path. All stages must be idle.
+func (p *pipeline) listLostFiles() iter.Seq2[removedFile, error] {
+	return mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles)
 }
 
 func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost []removedFile, _ error) {

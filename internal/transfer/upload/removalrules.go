@@ -32,7 +32,7 @@ func (p *pipeline) passesRemovalRules(entry *localsource.Entry, hasRunSucceeded 
 
 // mustDeferRemovals reports whether a watch must leave all sources to its last pass: a file may not be saved under its other path yet.
 func (p *pipeline) mustDeferRemovals() bool {
-	const message = "keeping all sources until the run ends, because one argument contains another"
+	const message = "keeping all sources until the run ends, because one argument contains another, or a directory has two paths"
 	if p.tree.HasOverlappingSources() {
 		p.sendKeepNotice(message, message)
 	}

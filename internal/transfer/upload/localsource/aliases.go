@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/suvela/depotfs/internal/base/platform"
 )
@@ -35,6 +36,20 @@ func (t *Tree) detectAliases() error {
 		t.hasOverlap = t.hasOverlap || count > 1
 	}
 	return nil
+}
+
+// DetectRepeatedDirectories makes HasOverlappingSources cover bind mounts, which no path shows. It lists all directories, and must precede concurrent use.
+func (t *Tree) DetectRepeatedDirectories() {
+	index := t.indexDirectories(time.Now())
+	for _, paths := range index {
+		t.hasOverlap = t.hasOverlap || len(paths) > 1
+	}
+	for _, source := range t.sources {
+		parentPath, _ := filepath.Split(source.path)
+		if parent, err := os.Stat(parentPath + "."); err == nil && !source.isDirectory && index[getDirectoryID(parent)] != nil {
+			t.hasOverlap = true
+		}
+	}
 }
 
 // resolvePath returns the absolute form of path, without symbolic links.

@@ -20,16 +20,14 @@ import (
 // hiddenPrefix is put before the name of a file for the last moments before its removal. No walk yields such a name.
 const hiddenPrefix = ".depotfs-unlinking-"
 
-// hideFile renames a file, and lets a process that had looked up its name just before finish opening it. Tests replace it.
+// hideFile renames a file. Tests replace it.
 var hideFile = func(directory *os.Root, name, hiddenName string) error {
-	release := acquireCallSlot()
-	err := directory.Rename(name, hiddenName)
-	release()
-	if err == nil {
-		time.Sleep(250 * time.Millisecond)
-	}
-	return err
+	defer acquireCallSlot()()
+	return directory.Rename(name, hiddenName)
 }
+
+// waitForOpens lets a process that had looked up a name just before hideFile finish opening it. Tests replace it.
+var waitForOpens = func() { time.Sleep(250 * time.Millisecond) }
 
 // Remove removes exactly this version of a regular file or symbolic link. It fails with ErrChanged, ErrHasWriter
 // or ErrLeased, and keeps the file, if the path has another version or a process is known to be writing it.
@@ -40,22 +38,41 @@ var hideFile = func(directory *os.Root, name, hiddenName string) error {
 // then checked again, and put back if anything has happened. [RestoreInterruptedRemovals] does that after a crash.
 func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
 	directoryPath, name := filepath.Split(e.Path)
-	directory, releaseDirectory, err := e.source.tree.directories.acquireDirectory(directoryPath)
+	tree := e.source.tree
+	directory, id, err := tree.directories.acquireDirectory(directoryPath)
 	if err != nil {
 		return err
 	}
-	defer releaseDirectory()
+	defer func() {
+		if directory != nil {
+			tree.directories.releaseDirectory(id)
+		}
+	}()
 	current, err := e.checkRemovable(directory, name, func(*os.File) error { return nil })
 	if err != nil {
 		return err
 	}
 	hiddenName := hiddenPrefix + name
 	if err := hideFile(directory, name, hiddenName); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG) {
-		hiddenName = name
+		return e.unlinkHiddenFile(directory, name, name, current, checkContent)
 	} else if err != nil {
 		return err
 	}
-	_, err = e.checkRemovable(directory, hiddenName, func(file *os.File) error {
+	if !tree.directories.isContended() {
+		waitForOpens()
+	} else {
+		tree.directories.releaseDirectory(id)
+		waitForOpens()
+		if directory, err = tree.reacquireDirectory(directoryPath, id); err != nil {
+			return fmt.Errorf("after its rename to %s: %w", hiddenName, err)
+		}
+	}
+	return e.unlinkHiddenFile(directory, name, hiddenName, current, checkContent)
+}
+
+// unlinkHiddenFile ends Remove. current is the version that the file had just before it got hiddenName.
+func (e *Entry) unlinkHiddenFile(directory *os.Root, name, hiddenName string, current fileVersion, checkContent func(io.ReaderAt) error) error {
+	_, err := e.checkRemovable(directory, hiddenName, func(file *os.File) error {
 		if isLocked(file) {
 			return ErrHasWriter
 		} else if current == e.version && e.HasReliableTimes() { // the removal of another hard link changes the ctime

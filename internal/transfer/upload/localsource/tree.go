@@ -29,9 +29,11 @@ type Tree struct {
 
 	filesystems sync.Map // by device number
 	// writers has the files with a writable descriptor, and mappings those with a shared writable mapping.
-	writers, mappings writerTable
-	directories       directoryTable
-	hasOverlap        bool
+	writers        writerTable
+	mappings       mappingTable
+	directories    directoryTable
+	directoryIndex directoryIndex
+	hasOverlap     bool
 }
 
 // source is one path that the user has named. Only there is a symbolic link followed.

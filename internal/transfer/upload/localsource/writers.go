@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 )
@@ -58,7 +57,7 @@ func (e *Entry) hasWriterSince(file *os.File, since time.Time) bool {
 	path, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd())))
 	tree, baseName := e.source.tree, filepath.Base(path)
 	return err == nil && (slices.Contains(tree.writers.findPaths(baseName, since, listWritableDescriptors), path) ||
-		slices.Contains(tree.mappings.findPaths(baseName, since, listWritableMappings), path))
+		tree.mappings.hasFile(file, path, e.version.Inode, since))
 }
 
 // writerTable has the paths that the caller's other processes can write. It serves the files for which
@@ -88,21 +87,6 @@ func listWritableDescriptors() (paths []string) {
 		if info, err := os.Lstat(link); err == nil && info.Mode()&0o200 != 0 {
 			target, _ := os.Readlink(link) // the descriptor may have been closed
 			paths = append(paths, target)
-		}
-	}
-	return paths
-}
-
-// listWritableMappings returns the paths of the shared ones, which outlast their descriptors.
-func listWritableMappings() (paths []string) {
-	tables, _ := filepath.Glob("/proc/[0-9]*/maps") // the pattern is well formed
-	for _, table := range tables {
-		content, _ := os.ReadFile(table) // the process may have exited, or be another user's
-		for line := range strings.SplitSeq(string(content), "\n") {
-			_, fields, _ := strings.Cut(line, " ") // as in "rw-s 00000000 fe:00 1234   /path"
-			if index := strings.IndexByte(fields, '/'); index > 3 && fields[1] == 'w' && fields[3] == 's' {
-				paths = append(paths, strings.ReplaceAll(fields[index:], `\012`, "\n"))
-			}
 		}
 	}
 	return paths

@@ -1,0 +1,68 @@
+package upload
+
+import (
+	"fmt"
+	"path"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+// declareLostFiles starts a session. It fails the Put if a restore or recovery has lost files whose sources
+// were removed, and declares them, so that their directories stay unfinished while the rest is saved.
+func (p *pipeline) declareLostFiles() error {
+	if !p.isCatalogRebuilt || !p.tree.IsDirectory() {
+		return nil
+	}
+	isLost := map[removedFile]bool{}
+	var relativePaths []string
+	for file, err := range p.listLostFiles() {
+		if err != nil {
+			return err
+		}
+		isLost[file], relativePaths = true, append(relativePaths, file.relativePath)
+	}
+	if len(relativePaths) > 0 {
+		if err := p.declareMissingFiles(relativePaths); err != nil {
+			return err
+		}
+		p.removals.files = slices.DeleteFunc(p.removals.files, func(file removedFile) bool { return isLost[file] })
+		p.removals.addError(connect.NewError(connect.CodeAborted, fmt.Errorf("a restore or recovery of the catalog has lost %d files of %s whose sources were removed, such as %q",
+			len(relativePaths), p.root, relativePaths[:min(len(relativePaths), maxReportedErrors)])))
+	}
+	p.isCatalogRebuilt = false
+	return nil
+}
+
+// declareMissingFiles declares files that have no source. If a directory has none either, it declares that instead.
+func (p *pipeline) declareMissingFiles(relativePaths []string) error {
+	d, batch := newDeclarations(p.marked), ancestorBatch{tree: p.tree, isListed: map[string]bool{"": true}}
+	p.addImplicitRoot(d)
+	if root, err := p.tree.Lookup(""); err == nil {
+		batch.entries = append(batch.entries, root)
+	}
+	names := map[string][]string{} // by parent
+	for _, relativePath := range relativePaths {
+		suffix := ""
+		for !batch.addAncestors(relativePath) {
+			relativePath, suffix = localsource.GetParent(relativePath), "/"
+		}
+		parentPath := localsource.GetParent(relativePath)
+		names[parentPath] = append(names[parentPath], path.Base(relativePath)+suffix)
+	}
+	for t, err := range p.compareEntries(slices.Values(batch.entries), nil) {
+		if err != nil {
+			return err
+		}
+		source, _ := p.newSourceFile(t) // only a symbolic link can fail
+		d.addDirectory(t.RelativePath, source, false)
+	}
+	for parentPath, missingNames := range names {
+		parent := d.addWork(parentPath)
+		parent.Names = append(parent.Names, missingNames...)
+	}
+	p.wasUnfinished = true
+	return p.startDeclarations(d)(p.recordFile)
+}
