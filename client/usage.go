@@ -52,18 +52,30 @@ func (c *Client) ListUsage(ctx context.Context, remotePath string, maxDepth int)
 	if err == nil && root.Unreadable && root.Type == exnode.TypeDirectory {
 		err = classifyError(listing.NewUnreadableError(root.File))
 	}
-	usages := []DirectoryUsage{newDirectoryUsage(root)}
-	for level := usages; maxDepth > 0 && len(level) > 0 && err == nil; maxDepth-- {
-		level, err = c.listSubdirectoryUsage(ctx, level)
-		usages = append(usages, level...)
+	var usages []DirectoryUsage
+	if err == nil && maxDepth > 0 {
+		usages, err = c.listUsageBelow(ctx, newDirectoryUsage(root), maxDepth)
 	}
 	if err != nil {
 		return nil, err
 	}
+	usages = append(usages, newDirectoryUsage(root))
 	slices.SortFunc(usages, func(a, b DirectoryUsage) int {
 		return strings.Compare(exnode.DirectoryPrefix(a.Path), exnode.DirectoryPrefix(b.Path))
 	})
 	return usages, nil
+}
+
+// listUsageBelow fails with ErrConflict if a move may have hidden or repeated a directory.
+func (c *Client) listUsageBelow(ctx context.Context, root DirectoryUsage, maxDepth int) (usages []DirectoryUsage, _ error) {
+	err := listing.Reader{Files: c.files}.GuardWalk(ctx, root.Path, func() (err error) {
+		for level := []DirectoryUsage{root}; maxDepth > 0 && len(level) > 0 && err == nil; maxDepth-- {
+			level, err = c.listSubdirectoryUsage(ctx, level)
+			usages = append(usages, level...)
+		}
+		return err
+	})
+	return usages, classifyError(err)
 }
 
 func (c *Client) listSubdirectoryUsage(ctx context.Context, parents []DirectoryUsage) ([]DirectoryUsage, error) {

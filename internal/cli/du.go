@@ -26,7 +26,7 @@ func (a *app) newUsageCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}
 	maxDepth := command.Flags().Uint16P("max-depth", "d", 0, "list each directory up to this many levels below REMOTE")
-	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 		usages, err := c.ListUsage(ctx, getPathOrRoot(arguments), int(*maxDepth))
 		if err != nil {
 			return err

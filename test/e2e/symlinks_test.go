@@ -46,6 +46,7 @@ func TestSymlinksInArgumentsAreResolved(t *testing.T) {
 	require.EqualValues(t, 101, harness.DecodeLastLine[client.Usage](cluster.MustRun("du", "/run/latest/", "--json")).Bytes)
 
 	require.Equal(t, "2/\n", cluster.MustRun("ls", "/run/latest/..").Stdout)
+	require.Equal(t, cluster.MustRun("du", "/run/outputs").Stdout, cluster.MustRun("du", "/run/latest/..").Stdout)
 	requireRemoteContent(t, cluster.User, "/run/latest/../2/f", content)
 	cluster.MustRun("put", source+"/outputs/2/f", "/run/latest/../sibling")
 	requireRemoteContent(t, cluster.User, "/run/outputs/sibling", content)

@@ -180,7 +180,8 @@ func (a *Access) checkNotShared(entry Entry, action string) error {
 		return nil
 	}
 	directory, err := a.reader.getDirectory(entry.Directory)
-	if err != nil || !directory.summary.hasOtherOwner(entry.Owner) {
+	isReserved := slices.Contains(format1MultipartPaths, entry.Path) && !a.reader.predatesFormat(4) // shared even while empty
+	if err != nil || !isReserved && !directory.summary.hasOtherOwner(entry.Owner) {
 		return err
 	}
 	return reject(connect.CodePermissionDenied, "%s may not %s %q: it has mode %04o and is shared with other users, so only an admin can", a.user, action, entry.Path, sharedDirectoryMode)

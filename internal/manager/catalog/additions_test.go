@@ -12,10 +12,10 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// requestPolicy proposes a change of /file as if every site could hold siteCapacityBytes.
-func (s session) requestPolicy(change *pb.PolicyChange, siteCapacityBytes int64) error {
+// requestPolicy proposes a change of /file as if every site could hold 1 MiB.
+func (s session) requestPolicy(change *pb.PolicyChange) error {
 	command := &pb.ChangePolicyCommand{Request: &pb.ChangePolicyRequest{Path: []byte("/file"), Change: change}}
-	space := s.NewSpace(siteCapacityBytes)
+	space := s.NewSpace(1 << 20)
 	for _, site := range space.GetSites() {
 		command.OnlineSites = append(command.OnlineSites, site.GetSite())
 	}
@@ -53,7 +53,7 @@ func TestReadersPayForAndRemoveOnlyTheirOwnReplicas(t *testing.T) {
 		{reader, &pb.PolicyChange{Sites: []string{"site-05"}}, denied, []int64{2, 0}},
 		{owner, &pb.PolicyChange{Trim: true}, 0, []int64{1, 0}},
 	} {
-		err, description := step.caller.requestPolicy(step.change, 1<<20), fmt.Sprint("step ", index)
+		err, description := step.caller.requestPolicy(step.change), fmt.Sprint("step ", index)
 		if step.expectedCode == 0 {
 			require.NoError(t, err, description)
 		} else {
@@ -71,9 +71,9 @@ func TestAugmentBeyondTheCallersQuotaChangesNothing(t *testing.T) {
 	owner.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_SetQuota{SetQuota: &pb.SetQuotaRequest{Name: "bob", QuotaBytes: catalogtest.ExtentLength}}})
 	reader := owner.switchUser("bob")
 
-	require.ErrorContains(t, reader.requestPolicy(&pb.PolicyChange{Replicas: 5}, 1<<20), "quota exceeded")
+	require.ErrorContains(t, reader.requestPolicy(&pb.PolicyChange{Replicas: 5}), "quota exceeded")
 	require.Zero(t, owner.getUsage("bob"))
-	require.NoError(t, reader.requestPolicy(&pb.PolicyChange{Replicas: 4}, 1<<20))
+	require.NoError(t, reader.requestPolicy(&pb.PolicyChange{Replicas: 4}))
 }
 
 func TestUploadThatLostItsReservationIsAdmittedAgain(t *testing.T) {

@@ -128,6 +128,9 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 		return err
 	}
 	replaced, err := t.getReplacedContent(destination.existing)
+	if err == nil {
+		replaced, err = t.withdrawAdditionsOverQuota(replaced, commit.GetSize())
+	}
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err != nil {
 		return nil, err
 	}
-	replaced, err := t.getReplacedContent(destination.existing)
+	replaced, err := t.getContentReplacedBySources(destination.existing, request.GetSources())
 	if err != nil {
 		return nil, err
 	}

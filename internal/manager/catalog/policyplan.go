@@ -60,7 +60,11 @@ func (e PolicyEditor) editFile(file File, onlineSites []exnode.Site) (_ Content,
 		policy, err = e.change.augmentAsReader(file.Content, user, completeSites, onlineSites)
 	}
 	content := file.Content
-	content.setPolicy(policy, e.caller.GetName())
+	if e.reader.predatesFormat(4) || e.change.IsTrim && e.mayWrite(file) {
+		content.setPolicy(policy, e.caller.GetName())
+	} else {
+		content.setSharedPolicy(policy, e.caller.GetName(), e.change)
+	}
 	return content, err
 }
 
@@ -138,7 +142,8 @@ func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Call
 		rowCount += 1 + file.ExtentCount
 		response.Files++
 		response.Bytes += file.Size
-		if !isSamePlacement(content.Policy, file.Policy) {
+		hasSamePins := len(content.getAddition(caller.GetName()).PinnedSites) == len(file.getAddition(caller.GetName()).PinnedSites)
+		if !isSamePlacement(content.Policy, file.Policy) || !hasSamePins && !r.predatesFormat(4) {
 			changed = append(changed, content)
 		}
 	}

@@ -47,6 +47,9 @@ func (f *changeFeed) countUploads() error {
 		}
 		if !slices.ContainsFunc(marks, func(mark catalog.Mark) bool { return mark.Upload == upload.ID }) {
 			mayAdd, err := f.mayAddWithoutMark(upload, exists)
+			if mayAdd && err == nil {
+				mayAdd, err = f.view.MayOwnerWriteRoot(upload)
+			}
 			if err != nil {
 				return err
 			}

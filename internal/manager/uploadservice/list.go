@@ -1,6 +1,7 @@
 package uploadservice
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -18,11 +19,16 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	if response.Uploads, err = access.ListUploads(string(request.GetPath())); err == nil && request.GetIncludeMissing() {
 		response.MissingPaths, err = access.ListMissingPaths(string(request.GetPath()))
 	}
-	return response, err
+	return response, cmp.Or(err, access.TruncateHiddenRoots(response.GetUploads(), string(request.GetPath())))
 }
 
 // AbortUploads ends the uploads to a tree, and clears its marks.
 func (s *Service) AbortUploads(ctx context.Context, request *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {
 	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_AbortUploads{AbortUploads: request}})
-	return result.GetAbortUploads(), err
+	if err != nil {
+		return nil, err
+	}
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	return result.GetAbortUploads(), view.NewAccess(catalog.GetCaller(ctx)).TruncateHiddenRoots(result.GetAbortUploads().GetUploads(), string(request.GetPath()))
 }

@@ -78,8 +78,11 @@ func ReplaceRoot(remotePath, oldRoot, newRoot string) string {
 	}
 }
 
-// withReportedRoot makes OnUnfinished get the directories of actualRoot under reportedRoot.
+// withReportedRoot makes OnUnfinished get the directories of actualRoot under reportedRoot, and translates StartAfter the other way.
 func (o Options) withReportedRoot(actualRoot, reportedRoot string) Options {
+	if strings.HasPrefix(o.StartAfter, exnode.DirectoryPrefix(reportedRoot)) {
+		o.StartAfter = ReplaceRoot(o.StartAfter, reportedRoot, actualRoot)
+	}
 	if onUnfinished := o.OnUnfinished; onUnfinished != nil {
 		o.OnUnfinished = func(directory exnode.File) {
 			directory.Path = ReplaceRoot(directory.Path, actualRoot, reportedRoot)
