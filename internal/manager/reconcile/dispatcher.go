@@ -9,7 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/placement"
@@ -40,6 +43,7 @@ type dispatcher struct {
 	sources          backoffTable
 	targets          backoffTable
 	readPenalties    penaltyTable[exnode.DepotID]
+	copyRates        *simplelru.LRU[string, copyRate]
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
@@ -53,6 +57,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		pacer:      newPacer(),
 		sources:    backoffTable{},
 		targets:    backoffTable{},
+		copyRates:  newCopyRateTable(),
 	}
 }
 
@@ -150,7 +155,12 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	d.runningBatches.Store(batch, nil)
 	d.jobs.Go(func() {
 		defer d.runningBatches.Delete(batch)
+		startedAt := time.Now()
+		stopChecks := wait.RunPeriodically(windowTime, func() {
+			d.postEvent(ctx, func() { d.checkCopyRate(batch, countedBytes.Load(), time.Since(startedAt)) })
+		})
 		transfer := d.transferBatch(ctx, batch, options)
+		stopChecks()
 		if len(transfer.copied) == len(batch.items) {
 			recordProgress(batch.cost)
 		}
@@ -164,6 +174,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			}
 			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
 			d.recordPenalties(batch.target.Depot, transfer, time.Now())
+			d.recordCopyRate(batch.target.Site, transfer, time.Since(startedAt))
 		})
 		outcome := d.completeBatch(ctx, batch, transfer)
 		d.postEvent(ctx, func() {
