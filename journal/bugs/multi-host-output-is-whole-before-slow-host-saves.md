@@ -8,6 +8,6 @@
 
 **Fix:** A watch holds a finished output open until every other running upload of the root has a mark on it and no name is missing, or has ended. The last host closes it for all. A watch that ends first sends `EXPECTATION_SHARED`, so that its open directories outlast it. Holding every output until the end of the run was rejected, because subscribers would get nothing before then. A host that has not started its watch looks like no host.
 
-**Test:** `TestWatch/output_waits_for_slow_host`, `rewrite_of_held_output_stays_unfinished`, `TestSharedDirectoriesStayOpenUntilTheLastUploadEnds`. In the model, every host now writes a part of the rewritten output.
+**Test:** `TestWatch/output_waits_for_slow_host`, `TestSharedDirectoriesStayOpenUntilTheLastUploadEnds`.
 
 **Cost:** An output that only some hosts write is unfinished until the others end. One more request for each finished output; not measured. New: `EXPECTATION_SHARED`, `MarkRecord.is_shared`.

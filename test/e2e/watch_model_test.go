@@ -143,8 +143,16 @@ func (m *runModel) deleteOutput(output string) {
 	}
 }
 
-func (m *runModel) deleteCurrentOutput() {
+// abandonCurrentOutput has a part of the current output saved, so that its deletion must leave the run unfinished.
+func (m *runModel) abandonCurrentOutput() {
 	m.waitForScans()
+	name := m.getCurrentOutput() + "/saved"
+	m.writeAndWait(name)
+	m.written[name], m.abandoned[m.getCurrentOutput()] = name, true
+}
+
+func (m *runModel) deleteCurrentOutput() {
+	m.abandonCurrentOutput()
 	m.written[m.getCurrentOutput()+"/unsaved"] = ""
 	m.writeUnsavedFile(m.getCurrentOutput() + "/unsaved")
 	if m.random.IntN(2) == 0 { // the deletion is slow
@@ -166,10 +174,10 @@ func (m *runModel) stopJob() {
 
 // loseScratch may let the simulation outlive its watches for a moment. The next job gets only the logs back, perhaps at another path.
 func (m *runModel) loseScratch() {
+	m.abandonCurrentOutput()
 	if m.stopJob(); m.random.IntN(2) == 0 {
 		m.addOutputFile()
 	}
-	m.abandoned[m.getCurrentOutput()] = true
 	for name := range m.written {
 		if output, _, isInOutput := strings.Cut(name, "/"); isInOutput {
 			m.deleteOutput(output)
@@ -199,12 +207,16 @@ func (m *runModel) closeRunByUnrelatedPut() {
 // removeAbandonedOutput is what the owner does about an output that keeps the run unfinished. A job may be running.
 func (m *runModel) removeAbandonedOutput() {
 	for _, output := range slices.Sorted(maps.Keys(m.abandoned)) {
-		m.checkOutput(output, nil)
-		m.waitForScans()
-		m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
-		delete(m.abandoned, output)
-		m.waitForScans()
+		m.removeDeletedOutput(output, nil)
 	}
+}
+
+func (m *runModel) removeDeletedOutput(output string, expected map[string]string) {
+	m.checkOutput(output, expected)
+	m.waitForScans()
+	m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
+	delete(m.abandoned, output)
+	m.waitForScans()
 }
 
 // renameFileAfterKill gives a saved or an unsaved file its final name while no watch is running.
@@ -232,17 +244,12 @@ func (m *runModel) rewriteOutputInNextJob() {
 	delete(m.deleted, rewrittenOutput)
 	m.waitForScans()
 	name := fmt.Sprint("/data", m.random.Uint32())
-	for index, host := range m.hosts { // the output is not finished before each host has begun its part
-		for _, file := range []string{"/Header", name} { // without a common name, the earlier version may be another host's part
-			file += strings.Repeat("b", index)
-			host.writeFile(rewrittenOutput+".temp"+file, name)
-			host.waitUntilSaved(rewrittenOutput+".temp"+file, []byte(name))
-			m.written[rewrittenOutput+file] = name
-		}
+	for _, file := range []string{"/Header", name} { // without a common name, the earlier version may be another host's part
+		m.writeFile(rewrittenOutput+".temp"+file, name)
+		m.waitUntilSaved(rewrittenOutput+".temp"+file, []byte(name))
+		m.written[rewrittenOutput+file] = name
 	}
-	for _, host := range m.hosts {
-		host.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
-	}
+	m.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
 	m.waitUntilSaved(rewrittenOutput+name, []byte(name))
 	harness.WaitUntil(m.t, rewrittenOutput+" is finished", func() bool { return m.runGet(rewrittenOutput).ExitCode == 0 })
 	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))
@@ -360,11 +367,17 @@ func (m *runModel) finishRun() {
 	if m.startJob(); len(m.hosts) > 1 {
 		m.hosts[1].waitForScan() // a watch fails for the unfinished part of a host that has not started
 	}
+	// Whether a complete output was saved before its deletion depends on timing. If only that could fail the run, the owner removes them first.
+	for output, expected := range m.deleted {
+		if len(m.abandoned) == 0 {
+			m.removeDeletedOutput(output, expected)
+		}
+	}
 	m.completeOutput()
 	for index, host := range m.hosts {
 		require.NoError(m.t, os.WriteFile(host.untilFile, nil, 0o644))
 		result, expectedExitCode := m.watches[index].Wait(), 0
-		if index == len(m.hosts)-1 && m.runGet("").ExitCode != 0 {
+		if index == len(m.hosts)-1 && len(m.abandoned) > 0 {
 			expectedExitCode = 6
 		}
 		if result.RequireExitCode(expectedExitCode); m.flags != nil {

@@ -15,7 +15,7 @@ func testOutputWaitsForSlowHost(t *testing.T, user harness.User) {
 	fast, slow := newWatchedRun(t, user, "/waits-for-host"), newWatchedRun(t, user, "/waits-for-host")
 	fastWatch, slowWatch := fast.startWatch("--remove-source", "--keep-last", "0"), slow.startWatch()
 	slow.waitForScan()
-	for _, output := range []string{"plt1", "chk1"} {
+	for _, output := range []string{"plt1", "plt2"} {
 		fast.writeAndWait(output + ".temp/level/fast")
 		fast.renameEntry(output+".temp", output)
 		fast.waitUntilRemoved(output + "/level/fast")
@@ -26,7 +26,7 @@ func testOutputWaitsForSlowHost(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "both parts are finished", func() bool { return fast.runGet("plt1").ExitCode == 0 })
 	require.Len(t, downloadFiles(t, user, fast.remotePath+"/plt1"), 2)
 	fast.endWatch(fastWatch)
-	fast.runGet("chk1").RequireExitCode(6)
+	fast.runGet("plt2").RequireExitCode(6)
 	slow.endWatch(slowWatch)
 	fast.runGet("").RequireExitCode(0)
 }
@@ -94,7 +94,7 @@ func testOnlyAnImportFinishesAnImportedPart(t *testing.T, user harness.User) {
 }
 
 // The output is still open for the other host, but has no missing name.
-func testRewriteOfHeldOutputStaysUnfinished(t *testing.T, user harness.User) {
+func testRenameReplacesHeldOutputOfKilledJob(t *testing.T, user harness.User) {
 	run, idle := newWatchedRun(t, user, "/held-rewritten"), newWatchedRun(t, user, "/held-rewritten")
 	watch, idleWatch := run.startWatch("--remove-source", "--keep-last", "0"), idle.startWatch()
 	idle.waitForScan()
@@ -108,7 +108,9 @@ func testRewriteOfHeldOutputStaysUnfinished(t *testing.T, user harness.User) {
 	run.writeAndWait("plt1.temp/Header")
 	run.renameEntry("plt1.temp", "plt1")
 	idle.endWatch(idleWatch)
-	require.Contains(t, run.endUnfinishedWatch(watch), `["/held-rewritten/plt1/stale"]`)
+	run.endWatch(watch)
+	require.Equal(t, map[string]string{"Header": "plt1.temp/Header"}, downloadFiles(t, user, run.remotePath+"/plt1"))
+	require.Regexp(t, `plt1\.~[0-9]+~/stale`, listRemoteNames(user, run.remotePath))
 }
 
 func testCommitRecreatesNoRenamedDirectory(t *testing.T, user harness.User) {

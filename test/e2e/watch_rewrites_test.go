@@ -102,19 +102,20 @@ func testSlowRewriteOfAllNamesIsWhole(t *testing.T, user harness.User) {
 	require.Equal(t, readFiles(t, second.source), downloadFiles(t, user, second.remotePath))
 }
 
-// The second job resumes the upload whose marks are on both outputs.
+// The second job resumes the upload whose marks are on all outputs.
 func testRenameOverHalfOutputOfOwnUpload(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/own-half")
-	run.writeVersion(".", "chk1/new plt1/stale", "first")
+	run.writeVersion(".", "chk1/new plt1/stale both1/new both1/stale", "first")
 	run.crashJob(run.startWatch())
-	run.deleteEntries("chk1", "plt1")
+	run.deleteEntries("chk1", "plt1", "both1")
 	watch := run.startWatch()
-	for _, output := range []string{"chk1", "plt1"} {
+	for _, output := range []string{"chk1", "plt1", "both1"} {
 		run.writeAndWait(output + ".temp/new")
 		run.renameEntry(output+".temp", output)
 	}
 	run.endUnfinishedWatch(watch)
-	run.requireExitCodes(map[string]int{"chk1": 0, "plt1": 6})
+	run.requireExitCodes(map[string]int{"chk1": 0, "plt1": 6, "both1": 0})
+	require.Equal(t, []string{"new"}, listRemoteNames(user, run.remotePath+"/both1"))
 	require.Equal(t, []string{"new", "stale"}, listRemoteNames(user, run.remotePath+"/plt1"))
 }
 

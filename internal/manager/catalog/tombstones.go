@@ -88,6 +88,15 @@ func (t *transaction) writeTombstone(entry Entry) {
 	t.writeChildTombstone(entry)
 }
 
+// HasDirectoryTombstone reports whether a directory has left a canonical path by itself. It is false unless the caller may list the parent.
+func (a *Access) HasDirectoryTombstone(path string) (bool, error) {
+	if _, found, err := a.reader.getTombstone(encodePathTombstoneKey(path)); err != nil || !found {
+		return false, err
+	}
+	parent, err := a.getParent(Entry{Path: path})
+	return err == nil && parent.IsDirectory() && a.MayRead(parent), ignoreRefusal(err)
+}
+
 // writeChildTombstone is called for an entry that is about to leave its parent, whose own tombstones then no longer lead to it.
 // It keeps a directory that is private in another way than its parent, and the directories above such a one.
 func (t *transaction) writeChildTombstone(entry Entry) {

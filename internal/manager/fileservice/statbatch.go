@@ -18,6 +18,7 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 	defer page.view.Close()
 	page.omitsReplicas = request.GetOmitReplicas()
 	var files []*pb.File
+	var tombstonePaths [][]byte
 	for index, path := range request.GetPaths() {
 		var byteRange *pb.StatBatchRequest_ByteRange
 		if index < len(request.GetExtentRanges()) {
@@ -28,11 +29,18 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 			return nil, err
 		}
 		files = append(files, file)
+		if request.GetIncludeTombstones() {
+			if hasTombstone, err := page.access.HasDirectoryTombstone(string(path)); err != nil {
+				return nil, err
+			} else if hasTombstone {
+				tombstonePaths = append(tombstonePaths, path)
+			}
+		}
 		if page.isFull() {
 			break
 		}
 	}
-	return &pb.StatBatchResponse{Files: files, Depots: page.encodeExtents()}, nil
+	return &pb.StatBatchResponse{Files: files, Depots: page.encodeExtents(), TombstonePaths: tombstonePaths}, nil
 }
 
 func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatchRequest_ByteRange) (*pb.File, error) {

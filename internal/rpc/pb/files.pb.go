@@ -142,10 +142,11 @@ type StatBatchRequest struct {
 	IncludeExtents bool                   `protobuf:"varint,2,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
 	// By index of path. If the length is positive, the file has the extents that
 	// overlap the range, or the first of them, instead of its first extents.
-	ExtentRanges  []*StatBatchRequest_ByteRange `protobuf:"bytes,3,rep,name=extent_ranges,json=extentRanges,proto3" json:"extent_ranges,omitempty"`
-	OmitReplicas  bool                          `protobuf:"varint,4,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"` // extents then have only their range and digest
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExtentRanges      []*StatBatchRequest_ByteRange `protobuf:"bytes,3,rep,name=extent_ranges,json=extentRanges,proto3" json:"extent_ranges,omitempty"`
+	OmitReplicas      bool                          `protobuf:"varint,4,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"` // extents then have only their range and digest
+	IncludeTombstones bool                          `protobuf:"varint,5,opt,name=include_tombstones,json=includeTombstones,proto3" json:"include_tombstones,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatBatchRequest) Reset() {
@@ -206,14 +207,23 @@ func (x *StatBatchRequest) GetOmitReplicas() bool {
 	return false
 }
 
+func (x *StatBatchRequest) GetIncludeTombstones() bool {
+	if x != nil {
+		return x.IncludeTombstones
+	}
+	return false
+}
+
 type StatBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of the first paths, until the page is full. It is empty if the path does not exist.
 	// If the caller may not search one of its ancestors, it has only path and unreadable.
-	Files         []*File  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Depots        []*Depot `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Files  []*File  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Depots []*Depot `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
+	// With include_tombstones, the paths of files from which a directory has been removed or moved.
+	TombstonePaths [][]byte `protobuf:"bytes,3,rep,name=tombstone_paths,json=tombstonePaths,proto3" json:"tombstone_paths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatBatchResponse) Reset() {
@@ -256,6 +266,13 @@ func (x *StatBatchResponse) GetFiles() []*File {
 func (x *StatBatchResponse) GetDepots() []*Depot {
 	if x != nil {
 		return x.Depots
+	}
+	return nil
+}
+
+func (x *StatBatchResponse) GetTombstonePaths() [][]byte {
+	if x != nil {
+		return x.TombstonePaths
 	}
 	return nil
 }
@@ -2694,18 +2711,20 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\x80\x02\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xaf\x02\n" +
 	"\x10StatBatchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12'\n" +
 	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12K\n" +
 	"\rextent_ranges\x18\x03 \x03(\v2&.depotfs.v1.StatBatchRequest.ByteRangeR\fextentRanges\x12#\n" +
-	"\romit_replicas\x18\x04 \x01(\bR\fomitReplicas\x1a;\n" +
+	"\romit_replicas\x18\x04 \x01(\bR\fomitReplicas\x12-\n" +
+	"\x12include_tombstones\x18\x05 \x01(\bR\x11includeTombstones\x1a;\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\x8f\x01\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xe1\x03\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12'\n" +
+	"\x0ftombstone_paths\x18\x03 \x03(\fR\x0etombstonePaths\"\xe1\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 // Each other watch of the root may have a part of an output. So a watch that has finished its own part holds the output open until
 // all the others have begun theirs and no name is missing, or until they have ended. The last one to finish closes it for all.
+// A host without a part says so; see emptyparts.go.
 
 // heldOutputsInterval is the period in which a watch with held outputs looks for hosts that have ended.
 const heldOutputsInterval = time.Second
@@ -34,7 +36,7 @@ func (w *watch) listOtherHosts() ([]*pb.UploadInfo, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(hosts, func(upload *pb.UploadInfo) bool {
-		return !slices.ContainsFunc(roots[0].Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return uint64(mark.Upload) == upload.GetId() })
+		return !hasMarkOf(roots[0].Tree.Unfinished, upload.GetId())
 	}), nil
 }
 
@@ -53,8 +55,11 @@ func (w *watch) hasStoppedDuringWatch(upload *pb.UploadInfo) bool {
 	return upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && (!isEarlier || getLastRequestTime(upload) > lastRequestTime)
 }
 
-func (w *watch) mayHaveUnsavedPart(upload *pb.UploadInfo) bool {
-	return w.isOtherActiveUpload(upload) || w.hasStoppedDuringWatch(upload)
+// selectAwaitedIDs returns the hosts that may have an unsaved part of output: the running ones, and the stopped ones unless their last part in its series was empty.
+func (w *watch) selectAwaitedIDs(output string, hosts []*pb.UploadInfo) []uint64 {
+	return selectUploadIDs(hosts, func(host *pb.UploadInfo) bool {
+		return w.isOtherActiveUpload(host) || w.hasStoppedDuringWatch(host) && !slices.Contains(w.emptyParts.hostIDs[getSeriesPrefix(output)], host.GetId())
+	})
 }
 
 // holdOutput takes an output whose own part is finished and confirmed. It closes it unless it must wait for one of awaitedIDs.
@@ -63,22 +68,37 @@ func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
 		listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.getRemotePath(output)), IncludeMissing: true})
 		begunIDs := selectUploadIDs(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return slices.Contains(awaitedIDs, upload.GetId()) })
 		if err != nil || len(begunIDs) < len(awaitedIDs) || len(listed.GetMissingPaths()) > 0 {
+			w.reportAwaitedHosts(output, awaitedIDs, begunIDs)
 			return ignoreInaccessible(err)
 		}
 	}
-	d := newDeclarations(map[string]bool{})
+	d, hasOtherParts := newDeclarations(map[string]bool{}), false
 	for remote, err := range w.reader.List(w.ctx, w.getRemotePath(output), listing.Options{Brief: true, Recursive: true, IncludeRoot: true}) {
 		if ignoreInaccessible(err) != nil {
 			return err
-		} else if remote.Type == exnode.TypeDirectory && len(remote.Tree.GetDirectMarks()) > 0 {
+		}
+		if remote.Type == exnode.TypeDirectory && len(remote.Tree.GetDirectMarks()) > 0 {
 			d.getDirectory(w.getRelativePath(remote.Path)).Expectation = pb.Expectation_EXPECTATION_CLOSED
+		} else if err == nil && remote.Type != exnode.TypeDirectory && !hasOtherParts {
+			relativePath := w.getRelativePath(remote.Path)
+			hasOtherParts = !w.isFormerFile(relativePath) && !w.hasLocalFile(relativePath)
 		}
 	}
+	w.emptyParts.recordOtherHosts(output, awaitedIDs, hasOtherParts)
 	err := w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // a rejection only leaves a mark
 	if err == nil {
 		delete(w.heldOutputs, output)
 	}
 	return err
+}
+
+// reportAwaitedHosts names each host once.
+func (w *watch) reportAwaitedHosts(output string, awaitedIDs, begunIDs []uint64) {
+	for _, id := range awaitedIDs {
+		if !slices.Contains(begunIDs, id) && w.markReported(fmt.Sprint("awaited upload ", id)) {
+			w.sendNotice(fmt.Sprintf("%s and later outputs stay unfinished while upload %d of the same root may add a part to them", w.getRemotePath(output), id))
+		}
+	}
 }
 
 func ignoreInaccessible(err error) error {
@@ -88,7 +108,7 @@ func ignoreInaccessible(err error) error {
 	return err
 }
 
-// releaseHeldOutputs stops waiting for the hosts that have ended.
+// releaseHeldOutputs stops waiting for the hosts that have ended, or have declared an empty part.
 func (w *watch) releaseHeldOutputs() error {
 	if len(w.heldOutputs) == 0 || time.Since(w.heldCheckedAt) < heldOutputsInterval {
 		return nil
@@ -97,26 +117,41 @@ func (w *watch) releaseHeldOutputs() error {
 	if w.heldCheckedAt = time.Now(); err != nil {
 		return err
 	}
-	for output, earlierIDs := range w.heldOutputs {
-		awaitedIDs := selectUploadIDs(hosts, func(host *pb.UploadInfo) bool {
-			return w.mayHaveUnsavedPart(host) && slices.Contains(earlierIDs, host.GetId())
-		})
-		if w.marked[output] { // it is being written again
+	return w.visitMarks(slices.Collect(maps.Keys(w.heldOutputs)), func(output string, marks []exnode.UnfinishedMark) error {
+		awaitedIDs := slices.DeleteFunc(w.selectAwaitedIDs(output, hosts), func(id uint64) bool { return !slices.Contains(w.heldOutputs[output], id) })
+		if w.marked[output] || len(marks) == 0 { // it is being written again, or another host has finished its part
 			delete(w.heldOutputs, output)
-		} else if len(awaitedIDs) == 0 || len(awaitedIDs) < len(earlierIDs) {
-			if err := w.holdOutput(output, awaitedIDs); err != nil {
-				return err
-			}
+			w.emptyParts.recordOtherHosts(output, nil, true)
+		} else if !slices.ContainsFunc(awaitedIDs, func(id uint64) bool { return !hasMarkOf(marks, id) }) {
+			return w.holdOutput(output, awaitedIDs)
+		}
+		return nil
+	})
+}
+
+// visitMarks calls visit with the marks at and below each of relativePaths.
+func (w *watch) visitMarks(relativePaths []string, visit func(relativePath string, marks []exnode.UnfinishedMark) error) error {
+	for page := range slices.Chunk(relativePaths, maxPageEntries) {
+		remotes, err := w.statPaths(w.ctx, page, false)
+		for index := 0; err == nil && index < len(page); index++ {
+			err = visit(page[index], remotes[index].Tree.Unfinished)
+		}
+		if ignoreInaccessible(err) != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func hasMarkOf(marks []exnode.UnfinishedMark, uploadID uint64) bool {
+	return slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool { return uint64(mark.Upload) == uploadID })
 }
 
 // holdLastOutputs follows the last pass of a watch that has other hosts, and takes the place of closing its finished outputs.
 func (w *watch) holdLastOutputs(hosts []*pb.UploadInfo) error {
 	for directory := range w.marked {
 		if len(hosts) > 0 && w.outputs.IsFinished(directory) {
-			if err := w.holdOutput(directory, selectUploadIDs(hosts, w.mayHaveUnsavedPart)); err != nil {
+			if err := w.holdOutput(directory, w.selectAwaitedIDs(directory, hosts)); err != nil {
 				return err
 			}
 		}

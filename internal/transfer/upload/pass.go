@@ -116,6 +116,7 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	}
 	if p.watch != nil {
 		p.watch.recordComparedDirectory(t)
+		p.watch.repeatChmod(t)
 	}
 	source, _ := p.newSourceFile(t) // only a symbolic link can fail
 	d.addDirectory(t.RelativePath, source, isWalked)
@@ -186,8 +187,8 @@ func (p *pass) planTree() error {
 
 // planTask takes one result of the compare stage.
 func (p *pass) planTask(t task) error {
-	if p.isEmptiedOutput(t) {
-		return nil
+	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied {
+		return err
 	}
 	p.addTask(p.declarations, t, true)
 	if t.isUnchanged() {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ import (
 // This file decides whether a renamed directory replaces the remote one at its new path, or is merged into it.
 
 // renameSavedDirectory takes the remote entries at the old and the new path, of which one may be absent.
-func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source, existing exnode.File, mustMerge bool) (err error) {
+func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing listing.Entry, mustMerge bool) (err error) {
 	var existingFiles map[string]listing.Entry
 	if existing.Type == exnode.TypeDirectory {
 		if existingFiles, err = p.listRemoteFiles(rename.NewPath); err != nil {
@@ -37,6 +38,9 @@ func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *locals
 	default:
 		err = p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
 	}
+	if err == nil && p.watch != nil && existing.Type == "" {
+		p.watch.renameDirectorySources(rename)
+	}
 	if err == nil && !mustMerge {
 		maps.DeleteFunc(p.unaccounted, func(relativePath string, _ bool) bool { return exnode.IsWithin(relativePath, rename.NewPath) })
 	}
@@ -53,9 +57,7 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 	if !isRenameOfOutput(rename) {
 		return nil
 	}
-	isShared := slices.ContainsFunc(source.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool {
-		return mark.State == exnode.UploadActive && mark.Upload != p.session.GetUploadID()
-	})
+	isShared := slices.ContainsFunc(source.Tree.Unfinished, p.isOtherActiveMark)
 	files, err := p.listRemoteFiles(rename.OldPath)
 	return cmp.Or(err, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
 		return p.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):]) || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
@@ -65,12 +67,12 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's
 // part if it has no name in common with this source, or has other files too and is being saved, or gained one since source or this Put began.
-func (p *pipeline) prepareMerge(rename localsource.Rename, source, existing exnode.File, files map[string]listing.Entry, mustMerge bool) (bool, error) {
-	isInUse, hasMissingNames, err := p.readSavingState(existing)
+func (p *pipeline) prepareMerge(rename localsource.Rename, source exnode.File, existing listing.Entry, files map[string]listing.Entry, mustMerge bool) (bool, error) {
+	version := min(p.startVersion, cmp.Or(source.Tree.Version, p.startVersion))
+	isInUse, hasSiblingsNames, err := p.readSavingState(existing, files, version)
 	if err != nil {
 		return false, err
 	}
-	version := min(p.startVersion, cmp.Or(source.Tree.Version, p.startVersion))
 	isOwn := func(relativePath string) bool { return p.isFormerFile(relativePath) || p.hasLocalFile(relativePath) }
 	isOtherPart := func(relativePath string) bool {
 		return !isOwn(relativePath) && (isInUse || p.isFromOtherHost(relativePath, files[relativePath], version))
@@ -82,17 +84,36 @@ func (p *pipeline) prepareMerge(rename localsource.Rename, source, existing exno
 		return true, nil
 	}
 	return true, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
-		isDeclared := hasMissingNames && isOtherPart(relativePath) // if it is stale, by the upload that is saving there
+		isDeclared := hasSiblingsNames && isOtherPart(relativePath) // if it is stale, by the watch that is saving there
 		return p.hasLocalFile(relativePath) || isDeclared || p.isFromOtherHost(relativePath, remote, version)
 	})
 }
 
-// readSavingState reports whether a running upload, which may be this one, has a mark in directory, and if so whether names are missing there.
-func (p *pipeline) readSavingState(directory exnode.File) (isInUse, hasMissingNames bool, _ error) {
-	if !slices.ContainsFunc(directory.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive }) {
+// readSavingState reports whether a running upload, which may be this one, is saving into directory. If so, hasSiblingsNames means
+// that a watch has an unfinished part there. Unlike a plain put, that has declared the stale files.
+func (p *pipeline) readSavingState(directory listing.Entry, files map[string]listing.Entry, version exnode.Version) (isInUse, hasSiblingsNames bool, _ error) {
+	if !slices.ContainsFunc(directory.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive }) || p.isLeftByEarlierJob(directory, files, version) {
 		return false, false, nil
 	}
 	listed, err := p.listSettledUploads(directory.Path)
 	isInUse = slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE })
-	return isInUse, len(listed.GetMissingPaths()) > 0, err
+	return isInUse, slices.ContainsFunc(listed.GetMissingPaths(), func(missingPath []byte) bool { return bytes.HasSuffix(missingPath, []byte("/*")) }), err
+}
+
+// isLeftByEarlierJob reports whether the marks of directory are active only because this Put has resumed their upload. Another host's rename may
+// have moved them there instead. That leaves the mark of another upload, an entry newer than version, or a file that is still in this source.
+func (p *pipeline) isLeftByEarlierJob(directory listing.Entry, files map[string]listing.Entry, version exnode.Version) bool {
+	return directory.LinkRevision <= version && !slices.ContainsFunc(directory.Tree.Unfinished, p.isOtherMark) && !containsPath(files, func(relativePath string) bool {
+		saved, hasIdentity := fingerprint.GetIdentity(files[relativePath].SourceFingerprint)
+		entry, err := p.tree.Lookup(relativePath)
+		return hasIdentity && err == nil && entry.GetIdentity() == saved || p.isFromOtherHost(relativePath, files[relativePath], version)
+	})
+}
+
+func (p *pipeline) isOtherMark(mark exnode.UnfinishedMark) bool {
+	return mark.Upload != p.session.GetUploadID()
+}
+
+func (p *pipeline) isOtherActiveMark(mark exnode.UnfinishedMark) bool {
+	return mark.State == exnode.UploadActive && p.isOtherMark(mark)
 }

@@ -57,7 +57,7 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) e
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
 	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
-		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].File, mustMerge)
+		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1], mustMerge)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
 	case !isFile || err == nil && entry.GetIdentity() == saved && (remotes[1].Type != exnode.TypeFile || hasSameReplicas(remote.Policy, remotes[1].Policy)):

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
@@ -53,9 +54,6 @@ func (p *pipeline) listRemoteFiles(directory string) (map[string]listing.Entry, 
 
 // declareUnaccounted declares the siblings name of each of files that isAccounted rejects, unless that is temporary, an earlier version or excluded.
 func (p *pipeline) declareUnaccounted(files map[string]listing.Entry, isAccounted func(relativePath string, remote listing.Entry) bool) error {
-	if p.watch != nil && p.options.Watch.ByAge { // each file is an output of its own
-		return nil
-	}
 	d := newDeclarations(map[string]bool{})
 	for relativePath, remote := range files {
 		if name := path.Base(relativePath); !isAccounted(relativePath, remote) && !temporarySuffixPattern.MatchString(name) &&
@@ -98,15 +96,26 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return nil // the commit reports it
 	}
-	if isRewrite = isRewrite || !containsPath(files, w.hasSource); err == nil && isRewrite {
+	if isRewrite = (isRewrite || !containsPath(files, w.hasSource)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
 		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
-			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion)
+			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) || !state.wasFinished && w.rotations.IsRotated(relativePath)
 		})
 	}
 	if err == nil {
 		w.rewrites[output] = rewriteState{isChecked: state.isChecked || isRewrite}
 	}
 	return err
+}
+
+// isAdditionAfterRemoval reports whether this watch has removed the sources of output, whose directory is still the same, and no removed name is in use again.
+func (w *watch) isAdditionAfterRemoval(output string, files map[string]listing.Entry) bool {
+	identity, isEmptied := w.emptiedOutputs[output]
+	if directory, err := w.tree.Lookup(output); !isEmptied || err != nil || directory.ReadDirectoryIdentity() != identity {
+		return false
+	}
+	return !containsPath(files, func(relativePath string) bool {
+		return fingerprint.IsMarkedForRemoval(files[relativePath].SourceFingerprint) && w.hasLocalFile(relativePath)
+	})
 }
 
 func containsPath(files map[string]listing.Entry, isMatch func(relativePath string) bool) bool {
@@ -139,7 +148,8 @@ func (p *pipeline) describeUnaccounted(isSelected func(relativePath string) bool
 	if len(remotePaths) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("an output was written again without some of its saved files, such as %q; put a source that has them, or remove the stale ones with \"depotfs rm\"", remotePaths)
+	return fmt.Sprintf("an output was written again without some of its saved files, such as %q; put a source that has them, "+
+		"or keep the valid ones, which may have no other copy, remove only stale ones with \"depotfs rm\"", remotePaths)
 }
 
 // reportUnaccounted names the unaccounted files of the selected outputs.

@@ -71,6 +71,11 @@ type watch struct {
 	// formerFiles has every path in a subdirectory that a file has left.
 	formerFiles map[string]bool
 	rewrites    map[string]rewriteState // by output
+	rotations   *outputs.Rotations
+	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
+	emptiedOutputs   map[string]localsource.DirectoryIdentity
+	emptyParts       emptyParts
+	directorySources map[string]directorySource
 	// heldOutputs has the IDs of the uploads for which each finished output is still open; see otherhosts.go.
 	heldOutputs   map[string][]uint64
 	heldCheckedAt time.Time
@@ -97,6 +102,8 @@ type watch struct {
 func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.heldOutputs, w.openFiles = map[string][]uint64{}, map[string]bool{}
+	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
+	w.directorySources = map[string]directorySource{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
@@ -142,7 +149,7 @@ func (w *watch) followUntilEnd() error {
 		if hasEnded, _ := w.untilFile.readStatus(); hasEnded { // finishRun reads the status again
 			return nil
 		}
-		for _, runStep := range []func() error{w.scanTree, w.saveReadyFiles, w.finishOutputs, w.releaseHeldOutputs} {
+		for _, runStep := range []func() error{w.scanTree, w.saveReadyFiles, w.finishOutputs, w.releaseHeldOutputs, w.declareEmptyParts, w.closeEmptyParts} {
 			if err := runStep(); err != nil {
 				return err
 			}
@@ -193,6 +200,7 @@ func (w *watch) collectChanges() {
 		delete(w.openOutputs, rename.NewPath)
 		w.renames = append(w.renames, rename)
 	}
+	w.rotations.FinishScan()
 	w.hasScanned = true
 }
 
@@ -230,6 +238,13 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 		w.undeclared[entry.RelativePath] = true
 		w.recordOutputWrite(directoryOutput)
 	}
+	if isNew {
+		w.emptyParts.recordOwnFile(entry.RelativePath)
+	}
+	if isNew && directoryOutput != "" {
+		directoryPath, name := path.Split(entry.RelativePath)
+		w.rotations.RecordCreation(directoryPath+getFinalName(name), entry.ModTime())
+	}
 	if directoryOutput == "" && !w.options.RemoveSource && !outputs.IsFileOutput(entry.RelativePath) {
 		return // nothing depends on whether the file is finished
 	}
@@ -247,6 +262,7 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	delete(w.removing, relativePath)
 	delete(w.openFiles, relativePath)
 	if isDirectory {
+		delete(w.emptiedOutputs, outputs.FindDirectoryOutput(relativePath))
 		if w.marked[relativePath] && relativePath != "" {
 			w.vanishedDirectories = append(w.vanishedDirectories, relativePath)
 		}
@@ -259,6 +275,7 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	}
 	if output := outputs.FindDirectoryOutput(parentPath); output != "" && !temporarySuffixPattern.MatchString(path.Base(relativePath)) {
 		w.rewrites[output] = rewriteState{wasFinished: w.rewrites[output].wasFinished, hasDeletion: true}
+		w.rotations.RecordRemoval(relativePath, time.Unix(0, identity.ModificationTime))
 	}
 	if directory := cmp.Or(outputs.FindDirectoryOutput(parentPath), parentPath); w.marked[directory] {
 		w.vanished[relativePath] = vanishedFile{identity: identity, wasFinished: w.finished[directory], noticedAt: time.Now()}

@@ -44,6 +44,9 @@ func (w *watch) finishOutputs() error {
 	})
 	for _, output := range removable {
 		if w.removing[output] = w.outputs.IsFinished(output); w.removing[output] { // a check may have found a late change in its series
+			if directory, err := w.tree.Lookup(output); err == nil && directory.IsDir() {
+				w.emptiedOutputs[output] = directory.ReadDirectoryIdentity()
+			}
 			// An argument stays until the end, so that a watch that is killed can be run again.
 			w.remover.addItems(slices.DeleteFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool { return entry.IsDir() || entry.IsArgument() })...)
 		}
@@ -123,7 +126,7 @@ func (w *watch) closeWholeUnits(d *declarations, isWhole map[string]bool, findUn
 	err = w.startDeclarations(d)(w.recordDirectory)
 	for output := range isWhole {
 		if err == nil && isWhole[output] && len(hosts) > 0 {
-			err = w.holdOutput(output, selectUploadIDs(hosts, w.isOtherActiveUpload))
+			err = w.holdOutput(output, w.selectAwaitedIDs(output, hosts))
 		}
 	}
 	return err

@@ -9,3 +9,8 @@ func (t *Tree) IsExcluded(relativePath string, isDirectory bool) bool {
 		return s.isSelected(relativePath, isDirectory) || isDirectory && s.mayContainSelected(relativePath)
 	})
 }
+
+// MayHaveDirectory reports whether the sources and patterns would cover a directory at relativePath.
+func (t *Tree) MayHaveDirectory(relativePath string) bool {
+	return len(t.findSources(relativePath)) > 0 && !t.IsExcluded(relativePath, true)
+}

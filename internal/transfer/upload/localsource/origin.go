@@ -8,3 +8,14 @@ func (e *Entry) IsModifiedSinceCreation() bool {
 	birthTime := readBirthTime(e.Path)
 	return birthTime > 0 && e.version.ModificationTime > birthTime
 }
+
+// DirectoryIdentity tells a directory from a later one at its path, which may reuse the inode number.
+type DirectoryIdentity struct {
+	inode     uint64
+	birthTime int64 // zero if the filesystem keeps none
+}
+
+// ReadDirectoryIdentity takes the entry of a directory.
+func (e *Entry) ReadDirectoryIdentity() DirectoryIdentity {
+	return DirectoryIdentity{e.version.Inode, readBirthTime(e.Path)}
+}
