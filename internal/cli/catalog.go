@@ -23,7 +23,12 @@ func (a *app) newCatalogBackupCommand() *cobra.Command {
 		Short:   "Write a consistent snapshot of the catalog",
 		Long:    "Write a consistent snapshot of the catalog. It holds the key of every replica, so keep it secret.",
 		Example: "  depotfs catalog backup catalog.snapshot",
-		Args:    cobra.ExactArgs(1),
+		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) error {
+			if arguments[0] == "-" {
+				return newUsageError(`FILE is "-", but a backup cannot go to standard output; name a file`)
+			}
+			return nil
+		}),
 		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
 			backup, err := a.newGroupClient(connection).BackUpCatalog(ctx, groupclient.DeriveClusterID(connection.Dialer.Credentials.Authority), arguments[0])
 			if err != nil {

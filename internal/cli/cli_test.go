@@ -31,6 +31,7 @@ func TestUsageErrors(t *testing.T) {
 		"cluster restart":              `unknown command "restart"`,
 		"rm":                           "at least 1 arg",
 		"get /file -":                  "depotfs cat",
+		"catalog backup -":             "standard output",
 		"ls --unknown":                 "unknown flag",
 		"ls --timeout soon":            "invalid duration",
 		"ls --timeout 0s":              "must be positive",
