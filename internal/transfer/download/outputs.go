@@ -44,6 +44,8 @@ type outputFollower struct {
 	getDiskSpace    diskSpaceFunc
 	// isRetirementReported has the remote paths whose copies could not be retired at the last attempt.
 	isRetirementReported map[string]bool
+	// isRootModeFinal means that restrictRootMode has nothing left to do.
+	isRootModeFinal bool
 }
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.

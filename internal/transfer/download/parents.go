@@ -11,6 +11,9 @@ import (
 // declareParents looks up the directories above an output whose attributes the tree lacks, as after a restart, so that
 // none is created more open than it is in the cluster. It returns [fetch.ErrSuperseded] if one is absent or hidden.
 func (f *outputFollower) declareParents(ctx context.Context, output string) error {
+	if err := f.restrictRootMode(ctx); err != nil {
+		return err
+	}
 	var paths []string
 	for parent := path.Dir(output); len(parent) > len(f.remoteRoot); parent = path.Dir(parent) {
 		if !f.tree.IsDeclared(f.getLocalName(parent)) {

@@ -67,7 +67,7 @@ func openStore(config Config) (*store, progress, error) {
 			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),
 		},
 	}
-	if err := cmp.Or(os.MkdirAll(s.localDirectory, fs.ModePerm), os.MkdirAll(s.stateDirectory, 0o700)); err != nil {
+	if err := download.CreateStateDirectory(s.localDirectory); err != nil {
 		return nil, progress{}, err
 	}
 	if err := filepath.WalkDir(s.stateDirectory, checkStateEntry); err != nil {

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -68,7 +69,7 @@ func (f *fixture) subscribeDuring(config Config, change func()) {
 	network := fetchtest.NewNetwork(3)
 	config.Downloads = download.NewEngine(download.Config{Depots: network, Files: f.files, Timeout: time.Minute, Network: network.NewLinkNetwork(f.t.Context(), "")})
 	defer config.Downloads.Close()
-	config.Files, config.RemoteRoot, config.LocalDirectory = f.files, "/run", f.t.TempDir()
+	config.Files, config.RemoteRoot, config.LocalDirectory = f.files, "/run", cmp.Or(config.LocalDirectory, f.t.TempDir())
 	config.Process, config.OnDelivered, config.OnNotice = f.processOutput, func(string) error { return nil }, func(notice string) { f.t.Log(notice) }
 	ctx, cancel := context.WithCancel(f.t.Context())
 	defer cancel()
