@@ -44,6 +44,8 @@ func TestAPI(t *testing.T) {
 		"legacy-presigned":   testLegacyPresignedURLs,
 		"md5":                testMD5OfOtherFiles,
 		"listing":            testListing,
+		"move-onto-itself":   testMoveOntoItselfWithMetadataKeepsObject,
+		"upload-during-list": testPagedListingShowsUploadThatBeginsDuringIt,
 		"multipart":          testMultipart,
 		"multipart-abort":    testMultipartAbort,
 		"part-during-abort":  testPartInFlightDuringAbort,

@@ -1,0 +1,28 @@
+package fileservice
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
+)
+
+func TestTotalsOmitAPrivateDirectory(t *testing.T) {
+	alice := newFixture(t)
+	bob := alice.switchUser("bob")
+	getVisibleBytes := func() int64 {
+		response, err := bob.service.Stat(bob.ctx, &pb.StatRequest{Path: []byte("/run")})
+		require.NoError(t, err)
+		return response.GetFile().GetTree().GetBytes()
+	}
+	alice.saveFile(catalogtest.NewFile("/run/inputs", 1))
+	alice.setMode("/run", 0o755)
+	publicBytes := getVisibleBytes()
+	require.Positive(t, publicBytes)
+	alice.saveFile(catalogtest.NewFile("/run/drafts/paper", 1))
+	alice.setMode("/run/drafts", 0o700)
+	knownbug.ExpectFailure(t, getVisibleBytes() == publicBytes, "totals reveal the size of a private directory")
+}

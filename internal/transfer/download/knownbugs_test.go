@@ -1,0 +1,73 @@
+package download
+
+import (
+	"io/fs"
+	"os"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+)
+
+// hasEditedFile reports whether any local file has the content that the script command "edit" writes.
+func (f *scriptFixture) hasEditedFile() (isFound bool) {
+	localFS := os.DirFS(f.localRoot)
+	require.NoError(f.t, fs.WalkDir(localFS, ".", func(name string, _ fs.DirEntry, err error) error {
+		content, _ := fs.ReadFile(localFS, name)
+		isFound = isFound || string(content) == "user"
+		return err
+	}))
+	return isFound
+}
+
+func TestFollowerKeepsAnEditedFileThatIsReplaced(t *testing.T) {
+	for name, script := range map[string]string{"new content": "put /run/a", "rename": "mv /run/b /run/a"} {
+		t.Run(name, func(t *testing.T) {
+			var isKept bool
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				require.NoError(t, f.followDuring("put /run/a /run/b; edit a;"+script, "/run", f.localRoot))
+				isKept = f.hasEditedFile()
+			})
+			knownbug.ExpectFailure(t, isKept, "get --follow overwrites an edited file")
+		})
+	}
+}
+
+func TestRenameAfterOtherChangesRepeatsNoDeletedOutput(t *testing.T) {
+	for name, script := range map[string]string{
+		"two renames":    "put /run/a/plt3/x; mv /run/a /run/c; mv /run/c /run/b",
+		"removal inside": "put /run/a/plt3/x; rm /run/a/plt2; mv /run/a /run/b",
+		"rename inside":  "put /run/a/plt3/x; mv /run/a/plt2 /run/a/plt4; mv /run/a /run/b",
+	} {
+		t.Run(name, func(t *testing.T) {
+			var statErr error
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				position := f.subscribeDuring("put /run/a/plt1/x /run/a/plt2/x", changefeed.Position{}, "plt*")
+				require.NoError(t, os.RemoveAll(f.localRoot+"/a/plt1"))
+				f.runScript(script)
+				f.subscribeDuring("wait", position, "plt*")
+				require.FileExists(t, f.localRoot+"/b/plt3/x")
+				_, statErr = os.Stat(f.localRoot + "/b/plt1")
+			})
+			knownbug.ExpectFailure(t, os.IsNotExist(statErr), "subscribe repeats the outputs of a renamed run")
+		})
+	}
+}
+
+func TestReplacedRootIsRetiredAfterTheDeliveryLogIsLost(t *testing.T) {
+	var statErr error
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/out/first", changefeed.Position{})
+		require.NoError(t, os.Truncate(f.localRoot+"/"+StateDirectoryName+"/delivered", 0))
+		f.subscribeDuring("rm /run; put /run/out/second", position)
+		require.FileExists(t, f.localRoot+"/out/second")
+		_, statErr = os.Stat(f.localRoot + "/out/first")
+	})
+	knownbug.ExpectFailure(t, os.IsNotExist(statErr), "subscribe mixes two roots after its delivery log has lost records")
+}

@@ -1,0 +1,41 @@
+"""Bugs that README.md lists as known issues. Each test asserts the correct behaviour."""
+
+import gc
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import dask.dataframe
+import fsspec
+import pandas
+import pytest
+from support import run_depotfs
+
+from depotfs import DepotFileSystem
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the pattern does not match the marker")
+def test_dask_does_not_read_an_unfinished_dataset_through_a_pattern(run_url: str, tmp_path: Path) -> None:
+    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part.0.parquet")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    with pytest.raises(OSError):
+        len(dask.dataframe.read_parquet(f"{run_url}/*.parquet"))
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a finalizer closes the archive's file")
+def test_failed_save_of_a_chained_archive_raises(run_url: str) -> None:
+    with ExitStack() as stack:
+        stack.enter_context(fsspec.open(f"zip://member::{run_url}/data.zip", "wb", zip={"mode": "w"})).write(b"new")
+        DepotFileSystem().pipe_file(f"{run_url}/data.zip/child", b"")  # a file cannot replace a directory
+        with pytest.raises(OSError):
+            stack.close()
+            gc.collect()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a missing name is taken for a pattern")
+@pytest.mark.parametrize("method", ["rm", "mv"])
+def test_missing_name_with_a_wildcard_selects_no_other_file(run_url: str, file_url: str, method: str) -> None:
+    filesystem, destinations = DepotFileSystem(), [f"{run_url}/moved"] if method == "mv" else []
+    with suppress(FileNotFoundError):
+        getattr(filesystem, method)(f"{run_url}/dat?", *destinations)
+    assert filesystem.exists(file_url)
