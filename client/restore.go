@@ -66,18 +66,22 @@ type treeRemoval struct {
 func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval, error) {
 	var items []TrashItem
 	var lastWhole, lastPart TrashID
+	var wholeItem TrashItem
 	omitted := map[string]uint64{}
 	for item, err := range c.listTrash(ctx, root, omitted) {
 		switch {
 		case err != nil:
 			return treeRemoval{}, err
 		case item.Path == root && !item.isEmptyDirectory():
-			lastWhole = max(lastWhole, item.ID)
+			if item.ID > lastWhole {
+				lastWhole, wholeItem = item.ID, item
+			}
 		case !item.WasOverwritten:
 			items, lastPart = append(items, item), max(lastPart, item.ID)
 		}
 	}
 	whole := treeRemoval{otherItemCount: int64(len(items))}
+	whole.isIncomplete = lastWhole != 0 && omitted[wholeItem.RemovedBy] == wholeItem.removedRevision // a part has expired or was purged
 	if lastPart <= lastWhole {
 		return whole, nil
 	}
@@ -103,8 +107,11 @@ func selectLastRemoval(items []TrashItem, omitted map[string]uint64) (removal tr
 	latest := map[string]TrashItem{}
 	for _, item := range items {
 		if item.removedRevision > lastSaved && item.ID > latest[item.Path].ID {
-			latest[item.Path], removal.isIncomplete = item, removal.isIncomplete || omitted[item.RemovedBy] > lastSaved
+			latest[item.Path] = item
 		}
+	}
+	for _, revision := range omitted {
+		removal.isIncomplete = removal.isIncomplete || revision > lastSaved
 	}
 	removal.parts = slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
 	removal.otherItemCount = int64(len(items) - len(latest))

@@ -44,8 +44,16 @@ func (a *app) newTrashCommand() *cobra.Command {
 		})
 }
 
+// resolveTrashRoot follows a final symlink only if "/" follows it.
+func resolveTrashRoot(ctx context.Context, c *client.Client, argument string) (string, error) {
+	if strings.HasSuffix(argument, "/") {
+		return c.ResolvePath(ctx, argument)
+	}
+	return c.ResolveParent(ctx, argument)
+}
+
 func (a *app) listTrash(ctx context.Context, c *client.Client, arguments []string) error {
-	root, err := c.ResolveParent(ctx, getPathOrRoot(arguments))
+	root, err := resolveTrashRoot(ctx, c, getPathOrRoot(arguments))
 	if err != nil {
 		return err
 	}
@@ -114,7 +122,7 @@ needs TO. It goes into TO if that ends in "/".`,
 }
 
 func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []string) error {
-	root, err := c.ResolveParent(ctx, getPathOrRoot(arguments))
+	root, err := resolveTrashRoot(ctx, c, getPathOrRoot(arguments))
 	if err != nil {
 		return err
 	}

@@ -160,18 +160,11 @@ func (t *transaction) recordFormerAncestors(upload Upload) error {
 // that the caller had at or above its root, and whose path an excluded user has taken since.
 func (t *transaction) recordSupersededAncestors(upload *Upload) error {
 	deepest, err := t.access.findDeepestEntry(upload.Root, false)
-	for directory := cmp.Or(deepest.self, deepest.above); directory != nil && err == nil; directory = directory.above {
-		var former Entry
-		if former, err = t.access.findOwnFormerDirectory(directory.Path); err == nil && former.IsDirectory() {
-			var owner *Access
-			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
-				for _, next := range listProtections(former.self) {
-					upload.addFormerProtection(next)
-				}
-			}
-		}
+	protections, listErr := t.listSupersededProtections(cmp.Or(deepest.self, deepest.above))
+	for _, next := range protections {
+		upload.addFormerProtection(next)
 	}
-	return ignoreRefusal(err)
+	return cmp.Or(ignoreRefusal(err), listErr)
 }
 
 func (u *Upload) addFormerProtection(former protection) {
@@ -199,6 +192,27 @@ type savedFile struct {
 	result     *pb.FileResult
 }
 
+// choosePredecessor returns the entry whose mode limits that of a saved one, or nil, and gives entry its group.
+func (t *transaction) choosePredecessor(entry *Entry, path string, replaced *Entry) (*Entry, error) {
+	isNewDirectory := entry.IsDirectory() && (replaced == nil || replaced.modePendingFrom == t.saving.upload.ID || replaced.modePendingFrom == anyUpload)
+	if isNewDirectory || replaced == nil || replaced.Path == "" { // an access tombstone has no path
+		if final, found, err := t.findEntryAtFinalName(*entry, path); err != nil || found {
+			entry.Group = final.Group
+			return &final, err
+		}
+	}
+	if !isNewDirectory {
+		return replaced, nil
+	}
+	recreated, err := t.findRecreatedDirectory(path)
+	if replaced = nil; recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
+		replaced, entry.Group = &recreated, recreated.Group
+	} else if recreated.hasOwnGroup() && !t.predatesFormat(4) {
+		entry.Group = recreated.Group
+	}
+	return replaced, err
+}
+
 // restrictSavedEntry is restrictEntry for an entry whose attributes come from a client. It
 // is at path in parent, where it succeeds replaced unless that is nil.
 func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry, replaced *Entry) (Entry, error) {
@@ -207,15 +221,9 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 	}
 	upload, requestedMode := t.saving.upload, entry.Attributes.GetMode()
 	entry.modeSentBy, entry.modeSource = upload.ID, crc32.ChecksumIEEE(upload.Source)
-	if entry.IsDirectory() && (replaced == nil || replaced.modePendingFrom == upload.ID || replaced.modePendingFrom == anyUpload) {
-		recreated, err := t.findRecreatedDirectory(path)
-		if replaced = nil; err != nil {
-			return entry, err
-		} else if recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
-			replaced, entry.Group = &recreated, recreated.Group
-		} else if recreated.hasOwnGroup() && !t.predatesFormat(4) {
-			entry.Group = recreated.Group
-		}
+	replaced, err := t.choosePredecessor(&entry, path, replaced)
+	if err := cmp.Or(err, t.checkSymlinkPath(entry, path)); err != nil {
+		return entry, err
 	}
 	if replaced != nil && (entry.IsFile() && replaced.IsFile() || entry.IsDirectory()) {
 		if !replaced.HasSourceMode() || replaced.Owner != t.caller.GetName() {
@@ -230,8 +238,13 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		return entry, err
 	}
 	var former []protection
+	if !t.predatesFormat(4) { // an upload of the gateway or of Python has the root "/"
+		if former, err = t.listSupersededProtections(parent.self); err != nil {
+			return entry, err
+		}
+	}
 	if isParentFixed || path == upload.Root {
-		former = upload.listFormerProtections()
+		former = append(former, upload.listFormerProtections()...)
 	}
 	if isParentFixed && t.saving.closedBits != 0 {
 		former = append(former, protection{owner: t.caller.GetName(), group: entry.Group, mode: 0o777 &^ t.saving.closedBits})

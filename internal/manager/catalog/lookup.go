@@ -172,7 +172,10 @@ func (a *Access) DescribeContent(content Content) (string, error) {
 	}
 	if !isLive {
 		item, found, err := a.reader.findTrashItemOf(content)
-		if found && a.MayRestore(item) {
+		if found {
+			found, err = a.MayRestore(item)
+		}
+		if found {
 			return fmt.Sprintf("(%s, in the trash)", item.Entry.Path), err
 		}
 		return fmt.Sprintf("(content %d in the trash)", content.ID), err

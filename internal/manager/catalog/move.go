@@ -47,7 +47,10 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 			return cmp.Or(t.access.Check(RightUnlink, file), t.discardOverwrittenFile(file))
 		}
 	}
-	err = mover.moveEntry(source, destinationPath)
+	if err = mover.moveEntry(source, destinationPath); err == nil && source.IsFile() && !t.predatesFormat(4) {
+		err = t.propagateChanges()
+		err = cmp.Or(err, t.admitChange(t.space, t.charges.space.live)) // the file may have inherited more replicas
+	}
 	return &pb.MoveResponse{Entries: totals.CountEntries(), RestrictedEntries: t.restrictedCount}, err
 }
 
@@ -89,6 +92,7 @@ type treeMover struct {
 func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 	m.writeTombstone(source)
 	destination, err := m.findTarget(destinationPath)
+	err = cmp.Or(err, m.checkSymlinkPath(source, destinationPath))
 	switch existing := destination.existing; {
 	case err != nil:
 		return err
@@ -101,6 +105,8 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 		return reject(connect.CodeFailedPrecondition, "%q already exists", destinationPath)
 	default:
 		if err := m.displaceFile(*existing); err != nil {
+			return err
+		} else if err := m.inheritPolicies(*existing, source); err != nil {
 			return err
 		} else if m.inherit != nil {
 			source = m.inherit(*existing, source)

@@ -142,7 +142,7 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 		return err
 	}
 	destination, err := s.findTarget(newPath)
-	if err := cmp.Or(err, s.checkDetachable(source), s.checkPathLengths(source, newPath)); err != nil {
+	if err := cmp.Or(err, s.checkDetachable(source), s.checkPathLengths(source, newPath), s.checkSymlinkPath(source, newPath)); err != nil {
 		return err
 	}
 	renamed := source
@@ -152,7 +152,7 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 	} else if existing != nil {
 		if err := s.displaceEntry(*existing); err != nil {
 			return err
-		} else if err := s.writeAccessTombstones(*existing); err != nil {
+		} else if err := cmp.Or(s.writeAccessTombstones(*existing), s.inheritPolicies(*existing, source)); err != nil {
 			return err
 		}
 		s.writeTombstone(*existing)

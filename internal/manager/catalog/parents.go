@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
@@ -71,7 +72,7 @@ func (t *transaction) createParents(destination target, modTimeSeconds int64) En
 
 // reviveParents makes the missing parents of a restored entry what its former ancestors were: the
 // innermost depth of them wherever the entry goes, and the others if they have the same path.
-func reviveParents(destination target, entry Entry, depth int) {
+func (t *transaction) reviveParents(destination target, entry Entry, depth int) (err error) {
 	ancestors := map[string]*Entry{}
 	for ancestor := entry.above; ancestor != nil; ancestor = ancestor.above {
 		ancestors[ancestor.Path] = ancestor
@@ -88,6 +89,10 @@ func reviveParents(destination target, entry Entry, depth int) {
 			if ancestor.Owner != "" { // an item of format 2 has neither owners nor groups
 				parent.Owner, parent.Group = ancestor.Owner, ancestor.Group
 			}
+			if parent.Path == ancestor.Path {
+				err = cmp.Or(err, t.applyLaterTombstone(parent, entry.Revision))
+			}
 		}
 	}
+	return err
 }

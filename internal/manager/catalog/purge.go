@@ -260,6 +260,11 @@ func (t *transaction) expireFile(content Content) error {
 	}
 	if top == rootDirectory {
 		err = t.recordRemoval(entry, "")
+	} else if top == trashDirectory && !t.predatesFormat(4) {
+		var part TrashItem
+		if part, found, err = t.findTrashItemOf(content); found {
+			t.writeTrashTombstone(part) // a restore of the tree then reports that it is incomplete
+		}
 	}
 	return cmp.Or(err, t.deleteEntry(entry))
 }

@@ -140,11 +140,6 @@ func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
 	}
 }
 
-// MayRestore reports whether the caller may see and restore an item.
-func (a *Access) MayRestore(item TrashItem) bool {
-	return (a.IsOwner(item.Entry.Owner) || a.user == item.RemovedBy) && (a.Permits(RightReach, item.Entry) || a.reader.predatesFormat(3))
-}
-
 // ScanNestedTrash iterates over the entries that were at a canonical path when one of
 // its ancestors was removed, as items with that ancestor's ID, if the caller may restore them.
 func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
@@ -153,9 +148,9 @@ func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
 			for item, err := range a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(ancestor, ""))) {
 				found := false
 				if err == nil {
-					item, found, err = a.reader.selectDescendant(item, path[len(ancestor)+1:])
+					item, found, err = a.selectRestorableDescendant(item, path[len(ancestor)+1:])
 				}
-				if (err != nil || found && a.MayRestore(item)) && !yield(item, err) || err != nil {
+				if (err != nil || found) && !yield(item, err) || err != nil {
 					return
 				}
 			}
@@ -168,10 +163,13 @@ func (a *Access) findLatestTrashItem(path string, id TrashID) (latest TrashItem,
 	direct := a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(path, "")).InReverse())
 	for _, scan := range []Scan[TrashItem]{direct, a.ScanNestedTrash(path)} {
 		for item, err := range scan {
+			mayRestore := false
+			if err == nil && item.ID > latest.ID && (id == 0 || item.ID == id) {
+				mayRestore, err = a.MayRestore(item)
+			}
 			if err != nil {
 				return TrashItem{}, err
-			}
-			if item.ID > latest.ID && (id == 0 || item.ID == id) && a.MayRestore(item) {
+			} else if mayRestore {
 				latest = item
 			}
 		}
@@ -225,8 +223,11 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if t.predatesFormat(3) {
 		item.Entry.above = decodeAncestors(path, listFormat2Ancestors(findFormat2PrivateAncestor(item.Entry)))
 	}
-	reviveParents(destination, item.Entry, int(request.GetDepth()))
-	if err := cmp.Or(t.attachEntry(item.Entry, destination), t.propagateChanges()); err != nil {
+	entry, err := t.access.withCurrentAncestors(item.Entry)
+	if err := cmp.Or(err, t.checkSymlinkPath(entry, destinationPath), t.reviveParents(destination, item.Entry, int(request.GetDepth()))); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(t.attachEntry(entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
 	if err := t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath); err != nil {
@@ -250,22 +251,37 @@ func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashR
 	if more {
 		response.NextCursor = []byte(items[len(items)-1].GetCursor())
 	}
+	if len(request.GetCursor()) == 0 && !t.predatesFormat(4) {
+		nested, _, err := Collect(t.access.ScanNestedTrash(path), -1)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, nested...)
+	}
 	for _, item := range items {
-		// Whoever overwrote or removed someone else's file may not also take away that owner's last copy.
-		if !t.access.IsOwner(item.Entry.Owner) || !t.access.MayRestore(item) {
-			continue
-		}
-		if err := t.access.checkRemoveDescendants(item.Entry); ignoreRefusal(err) != nil {
-			return nil, err
-		} else if err != nil && !t.predatesFormat(3) {
-			response.KeptItems++
-			continue
-		}
-		totals, err := t.countTree(item.Entry)
-		if err := cmp.Or(err, t.purgeTrashItem(item)); err != nil {
+		if err := t.purgeOwnItem(item, response); err != nil {
 			return nil, err
 		}
-		response.Entries, response.Bytes = response.GetEntries()+totals.CountEntries(), response.GetBytes()+totals.Bytes
 	}
 	return response, nil
+}
+
+// purgeOwnItem purges an item, or a part of one, if the caller may, and counts it in response.
+func (t *transaction) purgeOwnItem(item TrashItem, response *pb.EmptyTrashResponse) error {
+	// Whoever overwrote or removed someone else's file may not also take away that owner's last copy.
+	if mayRestore, err := t.access.MayRestore(item); !mayRestore || !t.access.IsOwner(item.Entry.Owner) {
+		return err
+	}
+	if err := t.access.checkRemoveDescendants(item.Entry); ignoreRefusal(err) != nil || err != nil && !t.predatesFormat(3) {
+		response.KeptItems++
+		return ignoreRefusal(err)
+	}
+	totals, err := t.countTree(item.Entry)
+	response.Entries, response.Bytes = response.GetEntries()+totals.CountEntries(), response.GetBytes()+totals.Bytes
+	if item.Entry.parent == trashDirectory {
+		return cmp.Or(err, t.purgeTrashItem(item))
+	}
+	t.writeChildTombstone(item.Entry)
+	t.writeTrashTombstone(item)
+	return cmp.Or(err, t.purgeEntry(item.Entry))
 }

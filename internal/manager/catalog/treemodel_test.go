@@ -153,6 +153,17 @@ func (m *namespaceModel) moveToTrash(root string, isOverwritten bool) {
 	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree), isOverwritten})
 }
 
+// isBelowReusedPath reports whether an ancestor is another user's directory at a path that a tree has left.
+func (m *namespaceModel) isBelowReusedPath(entryPath string) bool {
+	hasOtherOwner := false
+	for parent := path.Dir(entryPath); parent != "/"; parent = path.Dir(parent) {
+		if hasOtherOwner = hasOtherOwner || m.tree[parent].owner != m.user; hasOtherOwner && m.hasLeft[parent] {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
 	previous, exists := m.tree[filePath]
 	switch {
@@ -164,6 +175,9 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 	default:
 		m.createParents(filePath)
 		previous.group = m.tree[path.Dir(filePath)].group
+	}
+	if m.isBelowReusedPath(filePath) {
+		mode &= m.observe(filePath).mode | 0o700
 	}
 	m.tree[filePath] = modelEntry{m.user, previous.group, mode, content}
 	return true
@@ -227,7 +241,7 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 func (m *namespaceModel) restore(root, destination string) bool {
 	for index, item := range slices.Backward(m.trash) {
 		former := withTree(m.user, item.ancestors, item.entries)
-		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !former.mayReach(root) {
+		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !m.mayStillReach(former, root) {
 			continue
 		}
 		if parent := path.Dir(root); item.isOverwritten && item.entries[root].owner != m.user && !former.mayUnlink(root) &&
@@ -248,10 +262,26 @@ func (m *namespaceModel) restore(root, destination string) bool {
 	return false
 }
 
+// mayStillReach checks a removed entry's former ancestors, and the directories of the same owners that have their paths now.
+func (m *namespaceModel) mayStillReach(former *namespaceModel, entryPath string) bool {
+	for parent := path.Dir(entryPath); parent != "/"; parent = path.Dir(parent) {
+		if m.isDirectory(parent) && m.tree[parent].owner == former.tree[parent].owner && m.mayReach(parent) && !m.hasBits(parent, 1) {
+			return false
+		}
+	}
+	return former.mayReach(entryPath)
+}
+
 func (m *namespaceModel) emptyTrash(root string) {
+	for _, item := range m.trash {
+		former := withTree(m.user, item.ancestors, item.entries)
+		if root != item.root && item.entries[root].owner == m.user && m.mayStillReach(former, root) && former.mayRemoveDescendants(root) {
+			item.entries.extractSubtree(root)
+		}
+	}
 	m.trash = slices.DeleteFunc(m.trash, func(item modelTrashItem) bool {
 		former := withTree(m.user, item.ancestors, item.entries)
-		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user && former.mayReach(item.root) && former.mayRemoveDescendants(item.root)
+		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user && m.mayStillReach(former, item.root) && former.mayRemoveDescendants(item.root)
 	})
 }
 

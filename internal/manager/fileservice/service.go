@@ -28,7 +28,10 @@ func (s *Service) MakeDirectory(ctx context.Context, request *pb.MakeDirectoryRe
 
 // Move moves a file or tree.
 func (s *Service) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
-	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Move{Move: request}})
+	view := s.Catalog.OpenLocalView()
+	space := s.Resolver.EstimateSpace(view)
+	view.Close()
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: space, Operation: &pb.Command_Move{Move: request}})
 	return result.GetMove(), err
 }
 

@@ -32,10 +32,8 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	}
 	scannedCount := 0
 	for item, err := range page.view.ScanTrash(path, cursor) {
-		if err == nil && page.access.MayRestore(item) {
-			err = page.addTrashItem(response, item)
-		} else if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && page.access.Permits(catalog.RightReach, item.Entry) {
-			omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
+		if err == nil {
+			err = page.addOrOmitTrashItem(response, item)
 		}
 		if err != nil {
 			return nil, err
@@ -52,12 +50,32 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	return response, err
 }
 
+func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {
+	mayRestore, err := p.access.MayRestore(item)
+	if mayRestore {
+		return p.addTrashItem(response, item)
+	}
+	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.access.Permits(catalog.RightReach, item.Entry) {
+		omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
+	}
+	return err
+}
+
 func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {
+	expiry := item.GetExpiryTime(p.view.Settings())
+	if item.Entry.IsFile() {
+		content, err := p.view.RequireContent(item.Entry.Content)
+		if err != nil {
+			return err
+		} else if content.ExpiresAt != 0 {
+			expiry = min(expiry, content.ExpiresAt)
+		}
+	}
 	file, err := p.addEntry(item.Entry, false)
 	response.Items = append(response.Items, &pb.TrashItem{
 		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,
 		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision),
-		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, item.GetExpiryTime(p.view.Settings()).Sub(p.view.Time()))),
+		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, expiry.Sub(p.view.Time()))),
 	})
 	return err
 }

@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"cmp"
+	"strings"
+
+	"connectrpc.com/connect"
+)
+
+// listSupersededProtections returns the protection of each private directory that the
+// caller had at the path of directory or of an ancestor, if an excluded user has taken that path since.
+func (t *transaction) listSupersededProtections(directory *Entry) (protections []protection, err error) {
+	for ; directory != nil && err == nil; directory = directory.above {
+		if directory.Owner == t.caller.GetName() {
+			continue
+		}
+		var former Entry
+		if former, err = t.access.findOwnFormerDirectory(directory.Path); err == nil && former.IsDirectory() {
+			var owner *Access
+			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
+				protections = append(protections, listProtections(former.self)...)
+			}
+		}
+	}
+	return protections, err
+}
+
+// checkSymlinkPath rejects a symlink at the former path of a directory that excluded the caller. Clients
+// resolve symlinks, so it would redirect what is still saved there, and no manager could make that private.
+func (t *transaction) checkSymlinkPath(entry Entry, path string) error {
+	if entry.IsFile() || entry.IsDirectory() || t.predatesFormat(4) {
+		return nil
+	}
+	directories, err := t.access.listFormerDirectories(path)
+	for _, former := range directories {
+		if former.Owner != t.caller.GetName() && !t.access.Permits(RightSearch, former) {
+			return cmp.Or(t.access.groupsErr, reject(connect.CodePermissionDenied, "%s may not put a symlink at %q, where another user had a private directory", t.caller.GetName(), path))
+		}
+	}
+	return err
+}
+
+var temporarySuffixRemover = strings.NewReplacer(".tmp/", "/", ".temp/", "/")
+
+// findEntryAtFinalName takes a new entry whose path has a component NAME.tmp or NAME.temp. It returns the caller's
+// entry that a rename to NAME would replace, if chmod or chown has changed that one.
+func (t *transaction) findEntryAtFinalName(entry Entry, path string) (Entry, bool, error) {
+	if t.predatesFormat(4) || !t.saving.upload.isTree() {
+		return Entry{}, false, nil
+	}
+	finalPath := strings.TrimSuffix(temporarySuffixRemover.Replace(path+"/"), "/")
+	if isTemporary := finalPath != path && ValidatePath(finalPath) == nil; !isTemporary {
+		return Entry{}, false, nil
+	}
+	final, _, err := t.access.GetEntry(finalPath)
+	if final.Owner == t.caller.GetName() && final.Attributes.GetType() == entry.Attributes.GetType() && final.modePendingFrom == 0 && (!final.HasSourceMode() || final.hasOwnGroup()) {
+		return final, true, nil
+	}
+	return Entry{}, false, ignoreRefusal(err)
+}

@@ -1,0 +1,79 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestSavingAtATakenPrivatePathStaysPrivate(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	s.saveFileWithMode("/run/first", 0o644)
+	s.mustSetMode("/run", 0o700, "")
+	require.NoError(t, s.moveTree("/run", "/old"))
+	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/link"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("/bob")}}})
+	requireErrorCode(t, connect.CodePermissionDenied, bob.moveTree("/link", "/run"))
+	bob.saveFileWithMode("/run/notes", 0o644)
+	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/second", 0o644)))
+}
+
+func TestTrashHonoursALaterChmod(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	saved := s.saveFileWithMode("/project/table", 0o644)
+	s.mustSetMode("/project", 0o777, "")
+	require.NoError(t, bob.removeTree("/project/table"))
+	s.mustSetMode("/project", 0o700, "")
+	requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/table", "/taken"))
+	require.NoError(t, s.restore("/project/table", "/table"))
+	require.False(t, s.mayRead("bob", saved))
+}
+
+func TestRestoreDoesNotReopenAClosedParent(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	s.saveFileWithMode("/project/table", 0o644)
+	bob.saveFileWithMode("/project/notes", 0o644)
+	require.NoError(t, bob.removeTree("/project/notes"))
+	s.mustSetMode("/project", 0o700, "")
+	require.NoError(t, s.moveTree("/project", "/old"))
+	require.NoError(t, bob.restore("/project/notes", ""))
+	require.False(t, s.mayRead("bob", s.saveFileWithMode("/project/result", 0o644)))
+}
+
+func TestTemporaryNameInheritsChmodOfTheFinalName(t *testing.T) {
+	s := startSession(t)
+	s.saveTreeWithModes("/run/plt", 0o755, 0o644)
+	s.mustSetMode("/run/plt", 0o700, "")
+	require.False(t, s.mayRead("bob", s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)))
+	require.True(t, s.mayRead("bob", s.saveTreeWithModes("/run/other.tmp", 0o755, 0o644)))
+}
+
+func TestEmptyingTheTrashPurgesAPartOfARemovedTree(t *testing.T) {
+	s := startSession(t)
+	s.saveFileWithMode("/runs/41/file", 0o644)
+	s.saveFileWithMode("/runs/42/file", 0o644)
+	require.NoError(t, s.removeTree("/runs"))
+	require.NoError(t, s.emptyTrash("/runs/42"))
+	requireErrorCode(t, connect.CodeNotFound, s.restore("/runs/42/file", ""))
+	require.NoError(t, s.restore("/runs/41/file", ""))
+	checkInvariants(t, s.GetView())
+}
+
+func TestExpiryInsideARemovedTreeCountsAsAPurge(t *testing.T) {
+	s := startSession(t)
+	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
+	command := &pb.ExpireFilesCommand{Contents: []uint64{s.saveFileWithMode("/run/file", 0o644).GetContentId()}}
+	require.NoError(t, s.removeTree("/run"))
+	item := collectAll(t, s.GetView().ScanTrash("/run", ""))[0]
+	s.AdvanceTime(time.Minute)
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
+	revisions := map[string]uint64{}
+	require.NoError(t, s.GetView().NewAccess(nil).AddPurgedRemovals(revisions, "/run"))
+	require.EqualValues(t, item.Entry.Revision, revisions["alice"])
+}
