@@ -36,6 +36,9 @@ func TestSymlinksInArgumentsAreResolved(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "absent", target)
 
+	cluster.MustRun("rm", "/run/latest/g")
+	require.Contains(t, cluster.MustRun("trash", "ls", "/run/latest/").Stdout, "/run/outputs/2/g")
+	cluster.MustRun("trash", "restore", "/run/latest/g")
 	requireRemoteContent(t, cluster.User, "/run/latest/f", content)
 	requireRemoteContent(t, cluster.User, "/run/chain", content)
 	require.Contains(t, cluster.Run("cat", "/run/loop").RequireExitCode(1).Stderr, "too many levels")

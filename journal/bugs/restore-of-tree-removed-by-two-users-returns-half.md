@@ -1,0 +1,8 @@
+# A tree that two users removed was half restored
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** `trash restore` exited 0 with 5 of 10 files.
+- **Cause:** Only omitted items of the visible items' removers counted.
+- **Fix:** Those of any remover count.
+- **Test:** `TestRemovalIsIncompleteWithoutTheItemsOfAnotherUser`.
+- **Cost:** None known.
