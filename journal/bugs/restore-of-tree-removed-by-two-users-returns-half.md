@@ -6,3 +6,4 @@
 - **Fix:** Those of any remover count.
 - **Test:** `TestRemovalIsIncompleteWithoutTheItemsOfAnotherUser`.
 - **Cost:** None known.
+- **Script:** it required a plain `get` to exit 0 after the failed restore, which now leaves the tree unfinished. It passes with `--partial` in that case.

@@ -175,7 +175,9 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 	}
 	content.Policy = s.upload.getFilePolicy(update)
 	if update.PendingMode != nil {
-		content.pendingMode = update.GetPendingMode() & modeMask &^ update.GetClosedBits()
+		if content.pendingMode, err = s.restrictPendingMode(path, update.GetPendingMode()&modeMask&^update.GetClosedBits()); err != nil {
+			return Content{}, false, err
+		}
 	}
 	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
 	if err != nil {

@@ -25,6 +25,19 @@ func (t *transaction) listSupersededProtections(directory *Entry) (protections [
 	return protections, err
 }
 
+// restrictPendingMode closes a file in flight to other users if its commit will be restricted by listSupersededProtections.
+func (t *transaction) restrictPendingMode(path string, mode uint32) (uint32, error) {
+	if t.predatesFormat(4) {
+		return mode, nil
+	}
+	parent, err := t.access.getParent(Entry{Path: path})
+	protections, listErr := t.listSupersededProtections(parent.self)
+	if len(protections) > 0 {
+		mode &^= 0o077
+	}
+	return mode, cmp.Or(ignoreRefusal(err), listErr)
+}
+
 // checkSymlinkPath rejects a symlink at the former path of a directory that excluded the caller. Clients
 // resolve symlinks, so it would redirect what is still saved there, and no manager could make that private.
 func (t *transaction) checkSymlinkPath(entry Entry, path string) error {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -20,6 +21,9 @@ func TestSavingAtATakenPrivatePathStaysPrivate(t *testing.T) {
 	requireErrorCode(t, connect.CodePermissionDenied, bob.moveTree("/link", "/run"))
 	bob.saveFileWithMode("/run/notes", 0o644)
 	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/second", 0o644)))
+	update := newRegistration("/run/pending", catalogtest.NewExtent(0, 1, 2, 3))
+	update.PendingMode = new(uint32(0o644))
+	require.False(t, s.mayRead("bob", s.saveFile(update)))
 }
 
 func TestTrashHonoursALaterChmod(t *testing.T) {
