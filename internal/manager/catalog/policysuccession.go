@@ -41,6 +41,10 @@ func (t *transaction) inheritFilePolicy(replacedEntry, successor Entry) error {
 		return err
 	}
 	content, err := t.RequireContent(successor.Content)
+	if err == nil {
+		replaced.Size = 0 // it has left its path, so no refund is still to come
+		replaced, err = t.withdrawAdditionsOverQuota(replaced, content.Size)
+	}
 	if err != nil {
 		return err
 	}
