@@ -7,15 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
-func TestRepairAtASlowTargetIsRepeatedOnceItsSourcesAreKnownToBeFast(t *testing.T) {
+func planOneRepair(t *testing.T) (*fixture, *dispatcher, *copyBatch) {
 	f := newFixture(t, 6)
 	f.SetRepairWindow(4 * time.Hour)
 	f.SaveFile("/file", 1, 1, 2, 3)
 	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	d := newDispatcher(f.reconciler)
-	slow := f.planRound(d).copies[0]
+	return f, d, f.planRound(d).copies[0]
+}
+
+func TestFirstRepairAtASlowTargetIsRepeated(t *testing.T) {
+	f, d, slow := planOneRepair(t)
+	d.checkCopyRate(slow, slow.byteCount/10, 4*slow.progressTimeout)
+	knownbug.ExpectFailure(t, len(f.planRound(d).copies) > 0, "a slow repair is not repeated until another from its source sites has completed")
+}
+
+func TestRepairAtASlowTargetIsRepeatedOnceItsSourcesAreKnownToBeFast(t *testing.T) {
+	f, d, slow := planOneRepair(t)
 	planCopiesAfter := func(batch *copyBatch, receivedBytes int64, duration time.Duration) []*copyBatch {
 		d.checkCopyRate(batch, receivedBytes, duration)
 		return f.planRound(d).copies
