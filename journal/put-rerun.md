@@ -13,7 +13,7 @@ That missed a second write to a mapped page that is still dirty: it causes no fa
 even after `msync` and `close`. A check found `put` exiting 0 with the old content. Syncing the source
 before the first read write-protects its pages, but would cost an fsync per new file, so it is skipped
 when a read lease shows that nobody has the file open for writing. tmpfs never write-protects, so its
-files are always hashed. Files unchanged for 10 minutes are assumed to have been written back.
+files are always hashed. Without a lease, a file unchanged for 10 minutes gets only a `sync_file_range`, which costs no I/O if it is clean.
 
 **Still saved.** The first version asked depots to refresh the file's leases. An independent check
 deleted all three replicas from disk, and `put` skipped the file with exit 0: a refresh consults only

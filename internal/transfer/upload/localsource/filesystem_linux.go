@@ -62,6 +62,9 @@ func protectMappedPages(file *os.File, filesystem filesystem, isRecent bool) (ma
 		releaseLease(file)
 	} else if hasWriter || isRecent {
 		_ = platform.SyncData(file) // a read-only filesystem refuses it, and has no dirty pages
+	} else {
+		// A write-back protects the pages too, and costs no I/O if none is dirty, as in most old files.
+		_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	}
 	return hasWriter || isRecent && errors.Is(err, unix.EACCES)
 }
