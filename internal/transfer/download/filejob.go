@@ -18,10 +18,6 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
-// maxMissingBytes is how much of a file may be missing before only the last block of each further extent is
-// read. The file cannot be delivered, and that block shows whether an extent is absent or has a false length.
-const maxMissingBytes = 1 << 30
-
 // fileJob writes extents of one content to one local file.
 type fileJob struct {
 	transfer     *treeDownload
@@ -138,7 +134,9 @@ func (j *fileJob) keepIfIdentical(ctx context.Context) (bool, error) {
 // planExtents queues the extents that the partial file does not hold. It goes
 // on after a missing extent, so that the error names them all.
 func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Extent, error]) error {
-	var verifiers errgroup.Group
+	var verifiers, probes errgroup.Group
+	probes.SetLimit(maxConcurrentProbes)
+	defer func() { _ = probes.Wait() }() // pieces record their own errors
 	verifiers.SetLimit(runtime.GOMAXPROCS(0))
 	for extent, err := range extents {
 		if err != nil {
@@ -148,14 +146,14 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 			return cmp.Or(verifiers.Wait(), err)
 		}
 		if !j.partial.MayReuse(extent) {
-			j.queueExtent(extent)
+			j.queueExtent(extent, &probes)
 			continue
 		}
 		verifiers.Go(func() error {
 			if j.partial.ReuseExtent(extent) {
 				j.transfer.results.addLocalBytes(extent.Length)
 			} else {
-				j.queueExtent(extent)
+				j.queueExtent(extent, &probes)
 			}
 			return nil
 		})
@@ -163,19 +161,32 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 	return verifiers.Wait()
 }
 
-func (j *fileJob) queueExtent(extent exnode.Extent) {
-	firstOffset := extent.Offset
-	if j.missingBytes.Load() >= maxMissingBytes {
-		firstOffset += (extent.Length - 1) / exnode.BlockSize * exnode.BlockSize
+// queueExtent may leave the work to probes, for which the caller must wait.
+func (j *fileJob) queueExtent(extent exnode.Extent, probes *errgroup.Group) {
+	if j.missingBytes.Load() < maxMissingBytes {
+		j.queuePrefix(extent, extent.End())
+		return
 	}
-	for offset := firstOffset; offset < extent.End() && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
-		j.references.Add(1)
-		j.transfer.batcher.addPiece(&piece{
-			Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
-			length:   min(fetch.MaxRequestBytes, extent.End()-offset),
-			onFinish: j.finishPiece,
-		})
+	probes.Go(func() error {
+		j.probeExtent(extent)
+		return nil
+	})
+}
+
+// queuePrefix queues extent up to endOffset in the file, unless it is found to be missing.
+func (j *fileJob) queuePrefix(extent exnode.Extent, endOffset int64) {
+	for offset := extent.Offset; offset < endOffset && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
+		j.queuePiece(extent, offset, min(offset+fetch.MaxRequestBytes, endOffset), j.finishPiece)
 	}
+}
+
+func (j *fileJob) queuePiece(extent exnode.Extent, offset, endOffset int64, onFinish func(*fetch.Range)) {
+	j.references.Add(1)
+	j.transfer.batcher.addPiece(&piece{
+		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
+		length:   endOffset - offset,
+		onFinish: onFinish,
+	})
 }
 
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
