@@ -19,6 +19,7 @@ type SubscribeOptions struct {
 	// OnDelivered is called for each output once it is whole and on disk. An error ends the subscription.
 	OnDelivered func(localPath string) error
 	// Process is then called for one output at a time, while downloads go on. After an error or a restart, the call is repeated.
+	// To go on after a failure, as "subscribe --exec" does, return nil.
 	Process func(ctx context.Context, localPath string) error
 	// OnNotice is told what the subscription waits for or may not read, and what was removed before it arrived. It may be called concurrently.
 	OnNotice func(message string)

@@ -12,11 +12,11 @@ type ReplicaState string
 const (
 	// StateVerified means that the depot confirmed the digest and is reachable.
 	StateVerified ReplicaState = "verified"
-	// StateUnknown means that nothing recent is known about the depot or the lease.
+	// StateUnknown means that the digest was never confirmed, the last read failed, or the lease is not known to be running.
 	StateUnknown ReplicaState = "unknown"
 	// StateUnreachable means that the depot does not answer. The data may still exist.
 	StateUnreachable ReplicaState = "unreachable"
-	// StateCorrupt means that the depot holds bytes that do not match the digest.
+	// StateCorrupt means that the depot has the allocation, but its bytes are missing, truncated or do not match the digest.
 	StateCorrupt ReplicaState = "corrupt"
 	// StateAbsent means that the depot no longer has the allocation.
 	StateAbsent ReplicaState = "absent"
