@@ -12,8 +12,8 @@ import (
 
 const falseCount, falseLength, trueLength = 500, 64 << 20, 4 * exnode.BlockSize
 
-// saveFileWithFalseLengths returns the last extent of /run/a, which is the only one that is stored.
-func (f *fixture) saveFileWithFalseLengths() exnode.Extent {
+// saveFileWithFalseLengths returns /run/a and its last extent, which is the only one that is stored.
+func (f *fixture) saveFileWithFalseLengths() (*fakeFile, exnode.Extent) {
 	file := f.storeContent("/run/a", fetchtest.GenerateData(1, trueLength), trueLength)
 	stored, invented := file.extents[0], f.storeContent("/other", fetchtest.GenerateData(2, 100), 100).extents[0]
 	f.FreeReplicas(invented.Replicas...)
@@ -26,7 +26,7 @@ func (f *fixture) saveFileWithFalseLengths() exnode.Extent {
 	file.extents = append(file.extents, stored)
 	file.Size, file.ExtentCount = falseCount*falseLength+trueLength, falseCount+1
 	f.commitFile(file)
-	return stored
+	return file, stored
 }
 
 func TestFileWithManyFalseExtentLengthsIsOnlyProbed(t *testing.T) {

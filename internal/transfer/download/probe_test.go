@@ -1,6 +1,7 @@
 package download
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,15 +9,20 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-func TestExtentWithACorruptFirstBlockIsNamedAfterManyMissingOnes(t *testing.T) {
+func TestExtentWithACorruptMiddleBlockIsNamedAfterManyMissingOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		stored := f.saveFileWithFalseLengths()
+		file, stored := f.saveFileWithFalseLengths()
 		for _, replica := range stored.Replicas {
-			f.CorruptBlock(replica, 0)
+			f.CorruptBlock(replica, 1)
 		}
 		_, err := f.getRun(Options{})
 		var missing *exnode.MissingExtentsError
 		require.ErrorAs(t, err, &missing)
 		require.Equal(t, newMissingExtent("/run/a", stored), missing.Extents[len(missing.Extents)-1])
+
+		_, err = f.openReader(file).WriteRange(WithExactMissingExtents(t.Context()), io.Discard, 0, file.Size)
+		var streamed *exnode.MissingExtentsError
+		require.ErrorAs(t, err, &streamed)
+		require.Equal(t, missing.Extents, streamed.Extents)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -94,15 +93,16 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 		missing[extent], offset = known.Cause, extent.Offset+extent.Length
 	}
 	var mutex sync.Mutex
-	var missingBytes atomic.Int64
 	isExact := ctx.Value(exactMissingExtentsKey{}) != nil
 	recordProbe := func(probe *fetch.Range) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if errors.Is(probe.Err, fetch.ErrMissing) && missing[newMissingExtent(r.entry.Path, probe.Extent)] == nil {
-			missingBytes.Add(probe.Extent.Length)
-		}
 		_ = collectMissing(missing, r.entry.Path, probe) // only missing extents are of interest
+	}
+	isMissing := func(extent exnode.Extent) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return missing[newMissingExtent(r.entry.Path, extent)] != nil
 	}
 	probes := startBatcher(ctx, r.cache.engine)
 	for offset < end {
@@ -111,10 +111,10 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 			break
 		}
 		probeEnd := offset + 1
-		if isExact && missingBytes.Load() < maxMissingBytes {
+		if isExact {
 			probeEnd = min(end, extent.End())
 		}
-		for ; offset < probeEnd; offset += fetch.MaxRequestBytes {
+		for ; offset < probeEnd && !isMissing(extent); offset += fetch.MaxRequestBytes {
 			probes.addPiece(&piece{
 				Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: min(fetch.MaxRequestBytes, probeEnd-offset), onFinish: recordProbe,
 			})

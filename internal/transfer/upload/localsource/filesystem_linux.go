@@ -58,11 +58,12 @@ func classifyFilesystem(magic uint32) filesystem {
 func protectMappedPages(file *os.File, filesystem filesystem, isRecent bool) (mayHaveWriter bool) {
 	err := acquireReadLease(file, filesystem)
 	hasWriter := errors.Is(err, ErrHasWriter)
-	if err == nil {
+	switch {
+	case err == nil:
 		releaseLease(file)
-	} else if hasWriter || isRecent {
+	case hasWriter || isRecent:
 		_ = platform.SyncData(file) // a read-only filesystem refuses it, and has no dirty pages
-	} else {
+	default:
 		// A write-back protects the pages too, and costs no I/O if none is dirty, as in most old files.
 		_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	}
