@@ -49,6 +49,7 @@ func TestSources(t *testing.T) {
 		"writer on another host":  f.testWriterOnAnotherHost,
 		"unseen writer, no watch": f.testUnseenWriterWithoutWatch,
 		"locked file that grows":  f.testLockedFileThatGrows,
+		"removal after a lock":    f.testRemovalAfterLock,
 		"full scratch disk":       f.testFullScratch,
 		"reader on another host":  f.testReaderOnAnotherHost,
 		"writer of another user":  f.testWriterOfAnotherUser,
@@ -292,6 +293,54 @@ func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	f.upload(t, arguments...)
 	require.Equal(t, content+"step 2", f.readRemoteFile(t, "/locked/series"))
 	require.NotContains(t, f.cluster.ForTest(t).MustRun("ls", "/locked").Stdout, "~")
+}
+
+func (f sourceFixture) testRemovalAfterLock(t *testing.T) {
+	f.checkRemovalAfterLock(t, "/unlocked", "")
+	f.checkRemovalAfterLock(t, "/unlocked-longer", "step 2")
+}
+
+// checkRemovalAfterLock lets a watch find a finished output locked. The writer then appends suffix, and ends.
+func (f sourceFixture) checkRemovalAfterLock(t *testing.T, remotePath, suffix string) {
+	backing, untilFile := makeDirectory(t, 0o777), makeDirectory(t, 0o755)+"/DONE"
+	scratch := mountFileSystem(t, "bindfs", "--multithreaded", "--enable-lock-forwarding", backing)
+	writer, err := os.Create(backing + "/plt1")
+	require.NoError(t, err)
+	defer writer.Close()
+	content := strings.Repeat("s", 17<<20)
+	_, err = writer.WriteString(content)
+	require.NoError(t, errors.Join(err, writer.Chown(firstUser, firstUser), syscall.Flock(int(writer.Fd()), syscall.LOCK_EX)))
+	require.NoError(t, os.Chtimes(writer.Name(), time.Time{}, time.Now().Add(-time.Hour)))
+	harness.WriteRandomFile(t, backing+"/plt2", 1)
+	renames, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC) // a poll could miss the hidden name
+	require.NoError(t, err)
+	defer syscall.Close(renames)
+	_, err = syscall.InotifyAddWatch(renames, writer.Name(), syscall.IN_MOVE_SELF)
+	require.NoError(t, err)
+	hasSource := func() bool {
+		_, err := os.Stat(writer.Name())
+		return err == nil
+	}
+
+	watch := f.newUpload(t, scratch, remotePath, "--watch", "--min-age", "100ms", "--keep-last", "0", "--until-file", untilFile, "--remove-source").Start()
+	harness.WaitUntil(t, "the removal has begun", func() bool {
+		length, _ := syscall.Read(renames, make([]byte, 1024))
+		return length > 0
+	})
+	harness.WaitUntil(t, "the lock has been found, and the file is back", hasSource)
+	_, err = writer.WriteString(suffix)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	if suffix == "" { // an output that changes after its successor stays until the end
+		harness.WaitUntil(t, "the same watch has removed the file", func() bool {
+			remaining, err := os.ReadDir(backing)
+			return err == nil && fmt.Sprint(remaining) == "[- plt2]"
+		})
+	}
+	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	watch.Wait().RequireExitCode(0)
+	require.Equal(t, content+suffix, f.readRemoteFile(t, remotePath+"/plt1"))
+	require.False(t, hasSource())
+	require.NotContains(t, f.cluster.ForTest(t).MustRun("ls", remotePath).Stdout, "~")
 }
 
 // The disk has no free block and no free inode when the watch starts.

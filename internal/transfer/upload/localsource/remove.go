@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -119,6 +120,17 @@ func (e *Entry) checkRemovable(directory *os.Root, name string, checkFile func(*
 	default:
 		return getFileVersion(info), nil
 	}
+}
+
+// isBeingRemoved reports whether a file that a scan has missed was only hidden by Remove. If it is put back, it must not count as a new output.
+func (i *scanItem) isBeingRemoved() bool {
+	if i.directory != nil || i.parent == nil {
+		return false
+	}
+	return slices.ContainsFunc([]string{hiddenPrefix + i.name, i.name}, func(name string) bool {
+		_, info, err := i.source.readStatus(filepath.Join(i.parent.getRelativePath(), name))
+		return err == nil && getFileVersion(info).getIdentity() == i.version.getIdentity()
+	})
 }
 
 // isLocked reports whether a process has a write lock on file, as HDF5 has on every file that it writes. Most shared filesystems

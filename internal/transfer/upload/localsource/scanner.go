@@ -207,6 +207,9 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 		s.options.OnError(status.err)
 		return nil
 	}
+	if status.err != nil && item.isBeingRemoved() {
+		return nil
+	}
 	if status.err != nil || entry.IsDir() != (item.directory != nil) || entry.version.Inode != item.version.Inode {
 		s.replaceItem(item, entry)
 		return nil
@@ -264,7 +267,9 @@ func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 		}
 	}
 	for _, child := range unlisted {
-		s.removeItem(child)
+		if !child.isBeingRemoved() {
+			s.removeItem(child)
+		}
 	}
 }
 
