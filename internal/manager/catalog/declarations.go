@@ -145,6 +145,10 @@ func (s *fileSaver) deleteVanishedDirectory(directory Entry) error {
 func (t *transaction) confirmName(upload Upload, directory Entry, name string) error {
 	if t.predatesFormat(3) {
 		return nil
+	} else if upload.isFile() && !strings.Contains(name, "/") && !t.predatesFormat(4) { // it sends no declaration that could confirm this
+		if err := t.confirmName(upload, directory, getOpenName(name)); err != nil {
+			return err
+		}
 	}
 	return t.visitMarksWithName(directory, name, func(id markID, record *pb.MarkRecord) error {
 		switch {

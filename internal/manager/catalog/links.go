@@ -150,6 +150,10 @@ func (t *transaction) recordRemoval(entry Entry, destination string) error {
 			return err
 		}
 		removal.Version, removal.WasUnfinished = max(removal.Version, directory.version), len(whole.marks) > 0
+	} else if destination == "" {
+		if _, err := t.takeOpenName(entry); err != nil {
+			return err
+		}
 	}
 	t.getTreeChange(entry.parent).hasRemoval = true
 	t.recordNameChange(entry)

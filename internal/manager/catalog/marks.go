@@ -68,7 +68,7 @@ func (r *reader) ListMarks(tree Tree) (marks []Mark, err error) {
 }
 
 // ListMarksAt describes the uploads that have yet to finish a canonical path. If that is
-// not a directory, they are the uploads of that file, and if it does not exist, also the
+// not a directory, they are the uploads of that file and those that have marked it, and if it does not exist, also the
 // uploads of the tree in which it may yet appear.
 func (a *Access) ListMarksAt(path string) ([]Mark, error) {
 	deepest, err := a.findDeepestEntry(path, true)
@@ -88,12 +88,17 @@ func (a *Access) ListMarksAt(path string) ([]Mark, error) {
 		return a.reader.ListMarks(tree)
 	}
 	marks, err := a.reader.listDirectMarks(directory.Directory)
-	return slices.DeleteFunc(marks, func(mark Mark) bool {
+	marks = slices.DeleteFunc(marks, func(mark Mark) bool {
 		if name := string(mark.record.GetFileName()); name != "" {
 			return joinPath(directory.Path, name) != path
 		}
 		return exists
-	}), err
+	})
+	if err != nil || !exists {
+		return marks, err
+	}
+	fileMarks, err := a.reader.ListFileMarks(deepest)
+	return append(marks, fileMarks...), err
 }
 
 func (r *reader) listDirectMarks(id DirectoryID) (marks []Mark, err error) {

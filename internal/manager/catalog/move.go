@@ -112,7 +112,10 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 			source = m.inherit(*existing, source)
 		}
 	}
-	return cmp.Or(m.recordRemoval(source, destinationPath), m.attachEntry(source, destination))
+	if err := cmp.Or(m.recordRemoval(source, destinationPath), m.attachEntry(source, destination)); err != nil {
+		return err
+	}
+	return m.moveOpenName(source, destinationPath, destination.existing)
 }
 
 // attachEntry moves an entry, which may be in the trash, to a target that is unused by now.

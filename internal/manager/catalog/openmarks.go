@@ -105,7 +105,7 @@ func (t *transaction) closeCompletedUpload(upload Upload) (isShared bool, _ erro
 func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
 	candidates, err := r.listDirectMarks(file.parent)
 	for _, mark := range candidates {
-		if isMissing, err := r.isMissing(markID{mark.Upload, file.parent}, undeclaredRest+file.name+"/"); err != nil {
+		if isMissing, err := r.isMissing(markID{mark.Upload, file.parent}, getOpenName(file.name)); err != nil {
 			return nil, err
 		} else if isMissing {
 			marks = append(marks, mark)

@@ -33,7 +33,7 @@ func (w *watch) isFileOutput(entry *localsource.Entry) bool {
 }
 
 func (w *watch) isUnfinishedFile(entry *localsource.Entry) bool {
-	return w.isFileOutput(entry) && !w.outputs.IsFinished(entry.RelativePath)
+	return w.isFileOutput(entry) && w.outputs.IsStepOfSeries(entry.RelativePath) && !w.outputs.IsFinished(entry.RelativePath)
 }
 
 // addReadyFile takes a file that the watch is about to save, or has found to be saved.

@@ -1,0 +1,20 @@
+package outputs
+
+import (
+	"path"
+	"regexp"
+)
+
+var (
+	// counterPattern matches a number that is long, ends a name or is a field of its own, unlike those of "sn42.dat" and "inputs.3d".
+	counterPattern   = regexp.MustCompile(`\d{3}|\d$|(^|[._-])\d+[._-]`)
+	logSuffixPattern = regexp.MustCompile(`\.(log|out|err)$`)
+)
+
+// IsStepOfSeries reports whether the series of an output has another member, or its name suggests that one may follow.
+func (t *Tracker) IsStepOfSeries(outputPath string) bool {
+	if o := t.outputs[outputPath]; o != nil && len(o.series.outputs) > 1 {
+		return true
+	}
+	return counterPattern.MatchString(path.Base(outputPath)) && !logSuffixPattern.MatchString(outputPath)
+}
