@@ -18,6 +18,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -50,6 +51,7 @@ func TestSources(t *testing.T) {
 		"unseen writer, no watch": f.testUnseenWriterWithoutWatch,
 		"locked file that grows":  f.testLockedFileThatGrows,
 		"removal after a lock":    f.testRemovalAfterLock,
+		"mapping of another user": f.testMappingOfAnotherUser,
 		"full scratch disk":       f.testFullScratch,
 		"reader on another host":  f.testReaderOnAnotherHost,
 		"writer of another user":  f.testWriterOfAnotherUser,
@@ -255,8 +257,8 @@ func waitForSize(t *testing.T, path string, size int) {
 	})
 }
 
-// overlayfs grants a lease on a mapped file, and a write through the mapping changes no time.
-func (f sourceFixture) testMappingOnOverlay(t *testing.T) {
+// mapFileOnOverlay returns a new overlayfs mount, and a mapping without a descriptor of its file "field".
+func mapFileOnOverlay(t *testing.T) (string, []byte) {
 	layers := mountFileSystem(t, "mount", "-t", "tmpfs", "tmpfs")
 	runProgram(t, "mkdir", "-m", "777", layers+"/lower", layers+"/upper", layers+"/work")
 	scratch := mountFileSystem(t, "mount", "-t", "overlay", "-o", fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers), "overlay")
@@ -265,9 +267,24 @@ func (f sourceFixture) testMappingOnOverlay(t *testing.T) {
 	require.NoError(t, file.Truncate(1))
 	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	require.NoError(t, errors.Join(err, file.Close()))
+	return scratch, mapping
+}
+
+func (f sourceFixture) testMappingOfAnotherUser(t *testing.T) {
+	scratch, mapping := mapFileOnOverlay(t)
+	require.NoError(t, os.Chown(scratch+"/field", firstUser, firstUser))
+	f.upload(t, scratch, "/overlay-other-user", "--remove-source")
+	_, err := os.Stat(scratch + "/field")
+	require.NoError(t, syscall.Munmap(mapping))
+	knownbug.ExpectFailure(t, err == nil, "on overlayfs, a file that another user's process has mapped is removed")
+}
+
+// overlayfs grants a lease on a mapped file, and a write through the mapping changes no time.
+func (f sourceFixture) testMappingOnOverlay(t *testing.T) {
+	scratch, mapping := mapFileOnOverlay(t)
 	owner := f.cluster.ForTest(t)
 	mapping[0] = 'a'
-	require.Contains(t, owner.MustRun("put", scratch, "/overlay", "--remove-source").Stderr, "kept "+file.Name())
+	require.Contains(t, owner.MustRun("put", scratch, "/overlay", "--remove-source").Stderr, "kept "+scratch+"/field")
 	mapping[0] = 'b'
 	require.NoError(t, syscall.Munmap(mapping))
 	owner.MustRun("put", scratch, "/overlay")

@@ -157,7 +157,7 @@ func (f *changeFeed) addSavedPath(entryPath string) error {
 	if !found {
 		return err
 	}
-	file, err := f.addEntry(entry, true)
+	file, err := f.addRoot(entry, true)
 	f.response.Files = append(f.response.Files, file)
 	return err
 }

@@ -183,6 +183,10 @@ func (l *listing) addDescendants(ctx context.Context, page *page, response *pb.L
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}
+	addEntry := page.addEntry
+	if l.request.GetAllowsMoves() { // the scan of a change feed delivers files one by one
+		addEntry = page.addRoot
+	}
 	scannedCount, sizeLimit, startTime := 0, l.request.GetExtentsSizeLimit(), time.Now()
 	for entry, err := range page.view.ScanDescendants(l.root, walk) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -200,7 +204,7 @@ func (l *listing) addDescendants(ctx context.Context, page *page, response *pb.L
 		} else if !hasChanged || !l.isSelected(entry) {
 			continue
 		}
-		file, err := page.addEntry(entry, l.request.GetIncludeExtents() && (sizeLimit == 0 || entry.Size <= sizeLimit))
+		file, err := addEntry(entry, l.request.GetIncludeExtents() && (sizeLimit == 0 || entry.Size <= sizeLimit))
 		if err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	return file, err
 }
 
-// addRoot is addEntry for the root of a listing. A file gets its own marks, which a listing of its directory has on that.
+// addRoot is addEntry for an entry that is read by itself, as the root of a listing is. A file gets its own marks, which a listing of its directory has on that.
 func (p *page) addRoot(entry catalog.Entry, includeExtents bool) (*pb.File, error) {
 	file, err := p.addEntry(entry, includeExtents)
 	if err != nil || !entry.IsFile() {

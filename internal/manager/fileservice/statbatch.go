@@ -55,7 +55,7 @@ func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatch
 	case err != nil:
 		return nil, err
 	}
-	file, err := p.addEntry(entry, includeExtents && byteRange.GetLength() <= 0)
+	file, err := p.addRoot(entry, includeExtents && byteRange.GetLength() <= 0)
 	if err != nil || file.GetUnreadable() {
 		return file, err
 	}

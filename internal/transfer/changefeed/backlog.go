@@ -132,7 +132,7 @@ func (f *Feed) addUnreadable(itemPath string, after exnode.Version, err error) {
 // isDeliverable reports whether an entry waits in the backlog, and is finished and unchanged since the feed's revision. The caller holds the mutex.
 func (f *Feed) isDeliverable(e entry) bool {
 	waiting := f.backlog[e.Path]
-	return waiting != nil && !waiting.isRunning && !waiting.IsUnreadable && max(e.linkRevision, e.Tree.Version) <= f.revision && len(e.Tree.Unfinished) == 0
+	return waiting != nil && !waiting.isRunning && !waiting.IsUnreadable && max(e.linkRevision, e.Tree.Version) <= f.revision && (!e.isDirectory() || len(e.Tree.Unfinished) == 0)
 }
 
 func (f *Feed) startDelivery(ctx context.Context, e entry) {

@@ -251,7 +251,7 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	switch wasOversized := f.oversized[delivery.Path]; {
-	case wasOversized && !f.checkSpace(delivery):
+	case len(delivery.Tree.Unfinished) > 0, wasOversized && !f.checkSpace(delivery): // no change announces the end of a file's mark
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
 	case wasOversized || f.isDiskFull.Load():
 		f.deliverAlone(ctx, delivery)

@@ -79,7 +79,7 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 	hasSameAttributes := mode == remote.Mode && source.ModTime.Equal(remote.ModTime) && source.LinkTarget == remote.LinkTarget &&
 		(source.SourceFingerprint == nil || fingerprint.IsSame(source.SourceFingerprint, remote.SourceFingerprint))
 	c, isPermanent := newMismatch(remote), remote.Policy.Retention == 0
-	c.isMarked = len(remote.Tree.GetDirectMarks()) > 0
+	c.isMarked = remote.Type == exnode.TypeDirectory && len(remote.Tree.GetDirectMarks()) > 0
 	c.saved = &savedEntry{
 		Saved:       session.Saved{Version: remote.Version, Content: remote.Content, HasStricterMode: source.Mode&^mode != 0},
 		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,

@@ -189,8 +189,8 @@ func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
 	message := o.options.newCommit(source.attributes, source.size)
 	message.IsSameContent, message.SameContentId = source.sameContent != 0, uint64(source.sameContent)
 	message.IsDeclared = source.parent != nil && !source.hasContent() && o.options.Watch == nil // a watch keeps its directories open
-	// Another host's rename may have moved the directory. A running watch declares it again; the commit would create it private and unmarked.
-	if o.options.Watch != nil && source.parent == nil && source.path != o.root && len(message.GetRequiredDirectory()) == 0 {
+	// Another host's rename may have moved the directory. A watch declares it again; the commit would create it private and unmarked.
+	if o.options.Watch != nil && source.path != o.root && len(message.GetRequiredDirectory()) == 0 {
 		message.RequiredDirectory = []byte(path.Dir(source.path))
 	}
 	if source.saved != nil {

@@ -119,7 +119,9 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 		p.watch.repeatChmod(t)
 	}
 	source, _ := p.newSourceFile(t) // only a symbolic link can fail
-	d.addDirectory(t.RelativePath, source, isWalked)
+	if d.addDirectory(t.RelativePath, source, isWalked); isWalked {
+		d.confirmListed(t.Entry)
+	}
 }
 
 // addImplicitRoot declares the root of several sources, which no local directory stands for.
@@ -173,7 +175,7 @@ func (p *pass) planTree() error {
 		if walkErr, _ := errors.AsType[*localsource.WalkError](err); localsource.IsAbsent(err) {
 			p.reportVanished(err)
 		} else if p.recordError(err); p.tree.IsDirectory() {
-			p.declarations.addWork(walkErr.Directory).HasUnknownNames = true
+			p.declareUnlisted(walkErr.Directory)
 		}
 	}
 	if err := p.setExpectations(); err != nil {
@@ -303,6 +305,10 @@ func (p *pass) recordSent(version sentVersion, err error) {
 		p.entryMutex.Lock()
 		defer p.entryMutex.Unlock()
 		p.vanished[entry.RelativePath] = vanishedFile{identity: entry.GetIdentity()}
+		return
+	}
+	if p.watch != nil && p.mayRepeat && connect.CodeOf(err) == connect.CodeNotFound { // another host has renamed its directory
+		p.hasVanished.Store(true)
 		return
 	}
 	if p.recordFile(source, version.Saved, err); err != nil {
