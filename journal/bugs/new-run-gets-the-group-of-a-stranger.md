@@ -6,3 +6,4 @@
 - **Fix:** Only its owner and members inherit the group.
 - **Test:** `TestNewTreeDoesNotInheritTheGroupOfAnUnrelatedUser`.
 - **Cost:** None known.
+- **Follow-up:** a second tester (a model) found that the run then had no group. It inherits its parent's: `TestTreeAtAnUnrelatedUsersFormerPathInheritsTheParentsGroup`.

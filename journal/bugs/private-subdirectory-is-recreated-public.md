@@ -6,3 +6,4 @@
 - **Fix:** The first `chmod` or `chown` after a move leaves a tombstone, and a path keeps the last 8 directories of each owner, 32 in all. Earlier ones are still forgotten.
 - **Test:** `TestPrivateSubdirectoryIsRecreatedPrivate`.
 - **Cost:** More tombstones, and up to 32 times the lookups for a new directory at a reused path. Not measured.
+- **Follow-up:** a second tester (a model) lost the mode by moving a directory above it out of the moved tree, and by a `chmod` after each of two moves. That directory now leaves a tombstone, and so does the first change after each move. The same test has both cases.

@@ -204,10 +204,10 @@ func (t *transaction) choosePredecessor(entry *Entry, path string, replaced *Ent
 	if !isNewDirectory {
 		return replaced, nil
 	}
-	recreated, err := t.findRecreatedDirectory(path)
+	recreated, hadOwnGroup, err := t.findRecreatedDirectory(path, entry.Group)
 	if replaced = nil; recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
 		replaced, entry.Group = &recreated, recreated.Group
-	} else if recreated.hasOwnGroup() && !t.predatesFormat(4) {
+	} else if hadOwnGroup {
 		entry.Group = recreated.Group
 	}
 	return replaced, err

@@ -17,7 +17,7 @@ func encodeEarlierTombstonePrefix(path string) key {
 	return newKey(tableTombstone).withString("e").withString(path).withString("\x00")
 }
 
-// encodeChangedChildTombstoneKey is the key of what a subdirectory was before a chmod or chown.
+// encodeChangedChildTombstoneKey starts the key of what a subdirectory was before a chmod or chown. "\x00" and the revision follow.
 func encodeChangedChildTombstoneKey(parent DirectoryID, name string) key {
 	return newKey(tableTombstone).withString("o").withUint64(uint64(parent)).withString(name)
 }
@@ -90,19 +90,23 @@ func (t *transaction) writeChangedChildTombstone(entry Entry) error {
 	if !entry.IsDirectory() || t.predatesFormat(4) || entry.LinkRevision != entry.above.LinkRevision {
 		return nil
 	}
-	rowKey := encodeChangedChildTombstoneKey(entry.parent, entry.name)
-	previous, _, err := t.getTombstone(rowKey)
-	isFirstChange := Revision(previous.GetEntry().GetLinkRevision()) <= entry.LinkRevision
-	if isFirstChange && (entry.getProtection().hidesAnything() || entry.hasOwnGroup()) {
-		t.setDirectoryTombstone(rowKey, entry, t.revision)
+	_, isRecorded, err := t.findChangedChildTombstone(entry.parent, entry.name, entry.LinkRevision)
+	if !isRecorded && (entry.getProtection().hidesAnything() || entry.hasOwnGroup()) {
+		t.setDirectoryTombstone(encodeChangedChildTombstoneKey(entry.parent, entry.name+"\x00").withUint64(uint64(t.revision)), entry, t.revision)
 	}
 	return err
 }
 
+// findChangedChildTombstone returns what a subdirectory was before its first change after a revision.
+func (r *reader) findChangedChildTombstone(parent DirectoryID, name string, after Revision) (*pb.TombstoneRecord, bool, error) {
+	prefix := slices.Clip(encodeChangedChildTombstoneKey(parent, name+"\x00"))
+	return rowstore.GetFirst(&r.rows, rowstore.WithPrefix(prefix).StartAfter(prefix.withUint64(uint64(after))), rowstore.DecodeMessage[pb.TombstoneRecord])
+}
+
 // findFormerChild returns a subdirectory as it was when its parent left its path, or else an entry that is no directory.
 func (r *reader) findFormerChild(parent Entry, name string) (Entry, error) {
-	record, _, err := r.getTombstone(encodeChangedChildTombstoneKey(parent.Directory, name))
-	if err == nil && Revision(record.GetEntry().GetLinkRevision()) <= parent.LinkRevision {
+	record, isChanged, err := r.findChangedChildTombstone(parent.Directory, name, parent.LinkRevision)
+	if err == nil && !isChanged {
 		if child, _, err := r.getChild(parent, name, true); err != nil || child.IsDirectory() {
 			return child, err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func (s session) saveFileWithMode(filePath string, mode uint32) *pb.FileResult {
@@ -66,12 +67,7 @@ func TestRecreatedPublicDirectoryKeepsItsGroup(t *testing.T) {
 		"tree": func(s session) *pb.FileResult { return s.saveTreeWithModes("/project/team", 0o755, 0o640) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startSession(t)
-			s.addGroup("project", "alice", "bob", "carol")
-			s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: "team", Users: []string{"alice", "bob"}}}})
-			s.saveFileWithMode("/project/team/first", 0o640)
-			s.mustSetMode("/project", 0o775, "project")
-			s.mustSetMode("/project/team", 0o775, "team")
+			s := startNestedGroups(t, "project", "team")
 			require.NoError(t, s.moveTree("/project/team", "/project/old"))
 			saved := save(s.switchUser("bob"))
 			require.False(t, s.mayRead("carol", saved))
@@ -91,6 +87,12 @@ func TestPrivateSubdirectoryIsRecreatedPrivate(t *testing.T) {
 			publishCopy(s)
 			require.NoError(s.t, s.purgeTree("/moved"))
 			collectAllGarbage(s.t, s.Fixture)
+		},
+		"moved parent": func(s session) { require.NoError(s.t, s.moveTree("/moved/sub", "/archive")) },
+		"chmod after each of two moves": func(s session) {
+			s.mustSetMode("/moved/sub/private", 0o711, "")
+			require.NoError(s.t, s.moveTree("/moved", "/archive"))
+			s.mustSetMode("/archive/sub/private", 0o755, "")
 		},
 		"later parents": func(s session) {
 			for index := range 3 {
@@ -117,4 +119,64 @@ func TestPrivateSubdirectoryIsRecreatedPrivate(t *testing.T) {
 			checkInvariants(t, s.GetView())
 		})
 	}
+}
+
+// startNestedGroups gives /project and /project/team mode 0775 and the given groups. carol is in "project", but not in "team".
+func startNestedGroups(t *testing.T, outerGroup, innerGroup string) session {
+	s := startSession(t)
+	s.addGroup("project", "alice", "bob", "carol")
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: "team", Users: []string{"alice", "bob"}}}})
+	s.saveFileWithMode("/project/team/first", 0o640)
+	s.mustSetMode("/project", 0o775, outerGroup)
+	s.mustSetMode("/project/team", 0o775, innerGroup)
+	return s
+}
+
+func TestFormerPublicDirectoryDoesNotWidenTheGroup(t *testing.T) {
+	s := startNestedGroups(t, "team", "project")
+	require.NoError(t, s.purgeTree("/project/team"))
+	saved := s.switchUser("bob").saveTreeWithModes("/project/team", 0o750, 0o640)
+	require.Equal(t, []bool{true, false}, []bool{s.mayRead("alice", saved), s.mayRead("carol", saved)})
+}
+
+func TestTreeAtAnUnrelatedUsersFormerPathInheritsTheParentsGroup(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	s.mustSetMode("/project/team", 0o751, "team")
+	require.NoError(t, s.purgeTree("/project/team"))
+	require.True(t, s.mayRead("bob", s.switchUser("carol").saveTreeWithModes("/project/team", 0o750, 0o640)))
+}
+
+func TestSubdirectoryKeepsItsGroupAfterItsTreeIsCollected(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	require.NoError(t, s.purgeTree("/project"))
+	collectAllGarbage(t, s.Fixture)
+	require.False(t, s.mayRead("carol", s.saveFileWithMode("/project/team/next", 0o640)))
+}
+
+func TestTrashHonoursAChmodThatPrecededAMove(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	bob := s.switchUser("bob")
+	require.NoError(t, bob.removeTree("/project/team/first"))
+	s.mustSetMode("/project", 0o700, "")
+	require.NoError(t, s.moveTree("/project", "/old"))
+	knownbug.ExpectFailure(t, bob.restore("/project/team/first", "/taken") != nil, "the trash ignores a chmod of a directory that has left its path")
+}
+
+func TestPrivateSubdirectoryOutlastsManyLaterParents(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	s.mustSetMode("/project/team", 0o700, "")
+	for index := range 10 {
+		require.NoError(t, s.moveTree("/project", fmt.Sprint("/old-", index)))
+		s.saveFileWithMode("/project/logs/log", 0o644)
+	}
+	knownbug.ExpectFailure(t, !s.mayRead("bob", s.saveFileWithMode("/project/team/next", 0o644)), "a path keeps only 8 former directories of one owner")
+}
+
+func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	s.mustSetMode("/project", 0o700, "")
+	require.NoError(t, s.purgeTree("/project"))
+	bob := s.switchUser("bob")
+	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/links/team"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("/bob")}}})
+	knownbug.ExpectFailure(t, bob.moveTree("/links", "/project") != nil, "a symlink inside a moved tree redirects a former private path")
 }

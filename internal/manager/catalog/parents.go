@@ -16,7 +16,7 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 	for start := len(ancestor.SortKey()); strings.Contains(path[start:], "/"); {
 		end := start + strings.IndexByte(path[start:], '/')
 		parent, mode := Entry{Path: path[:end], name: path[start:end], Owner: t.caller.GetName()}, uint32(sharedDirectoryMode)
-		former, err := t.findRecreatedDirectory(parent.Path)
+		former, hadOwnGroup, err := t.findRecreatedDirectory(parent.Path, group)
 		switch {
 		case err != nil:
 			return nil, err
@@ -24,7 +24,7 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 			mode = format1ParentMode
 		case upload.isTree() && exnode.IsWithin(parent.Path, upload.Root):
 			mode, parent.modePendingFrom = privateDirectoryMode, t.chooseModeSender()
-			if former.hasOwnGroup() && !t.predatesFormat(4) {
+			if hadOwnGroup {
 				group = former.Group
 			}
 		case former.IsDirectory():
@@ -34,18 +34,6 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		parents, start = append(parents, parent), end+1
 	}
 	return parents, nil
-}
-
-// findRecreatedDirectory returns the directory that a new one at path succeeds, or else the zero value.
-// It has no group unless the caller owned it or is a member.
-func (t *transaction) findRecreatedDirectory(path string) (Entry, error) {
-	former, err := t.access.findOwnFormerDirectory(path)
-	if former.Group != "" && former.Owner != t.caller.GetName() && !t.access.isMember(former.Group) && !t.predatesFormat(4) {
-		mode := former.Attributes.GetMode()
-		former = former.withMode(mode &^ (^mode >> 3 & 0o007)) // the members now count as others
-		former.Group = ""
-	}
-	return former, err
 }
 
 // chooseModeSender returns the modePendingFrom of a directory that a tree upload creates before its commit.

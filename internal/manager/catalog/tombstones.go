@@ -86,6 +86,13 @@ func (t *transaction) writeTombstone(entry Entry) {
 	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), t.writeErr)
 	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), entry, t.revision)
 	t.writeChildTombstone(entry)
+	// If it has moved with an ancestor, the former paths of its subdirectories lead through it.
+	if entry.IsDirectory() && !t.predatesFormat(4) && entry.LinkRevision == entry.above.LinkRevision {
+		tree, err := t.GetTree(entry)
+		if t.writeErr = cmp.Or(t.writeErr, err); tree.Directories > 0 {
+			t.setDirectoryTombstone(encodeChildTombstoneKey(entry.parent, entry.name), entry, 0)
+		}
+	}
 }
 
 // HasDirectoryTombstone reports whether a directory has left a canonical path by itself. It is false unless the caller may list the parent.
@@ -103,7 +110,7 @@ func (t *transaction) writeChildTombstone(entry Entry) {
 	if !entry.IsDirectory() {
 		return
 	}
-	isKept := entry.getProtection().hidesAnything() && entry.getProtection() != entry.above.getProtection()
+	isKept := entry.getProtection().hidesAnything() && entry.getProtection() != entry.above.getProtection() || entry.hasOwnGroup() && !t.predatesFormat(4)
 	for _, prefix := range []key{encodeChildTombstoneKey(entry.Directory, ""), encodeChangedChildTombstoneKey(entry.Directory, "")} {
 		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(prefix), func(_, _ []byte) bool {
 			isKept = true
