@@ -81,6 +81,9 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 	}
 }
 
+// GetRevision returns a version of the catalog such that every later Stat and List shows all changes up to it.
+func (t *TreeCache) GetRevision() exnode.Version { return t.cache.GetRevision() }
+
 // HoldDirectory returns for how long the caller may assume that the directory of an entry still exists, without
 // asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.
 func (t *TreeCache) HoldDirectory(entry Entry) time.Duration {

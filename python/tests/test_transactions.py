@@ -1,6 +1,7 @@
 """A transaction covers the writes through its own file system instance."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -37,3 +38,33 @@ def test_whole_file_write_belongs_to_the_transaction(run_url: str, file_url: str
         with filesystem.open(file_url, "ab") as output:
             output.write(b" row")
     assert dict(filesystem.get_mapper(run_url)) == {"data": b"new row", "index": b""}
+
+
+def test_commit_skips_a_file_whose_exception_was_handled(run_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with filesystem.transaction:
+        filesystem.pipe(f"{run_url}/data", b"new")
+        with pytest.raises(KeyError), filesystem.open(f"{run_url}/plot", "wb") as output:
+            output.write(b"part")
+            raise KeyError
+        filesystem.pipe(f"{run_url}/index", b"new")
+    assert dict(filesystem.get_mapper(run_url)) == {"data": b"new", "index": b"new"}
+
+
+def test_commit_does_not_undo_a_later_removal_or_put(run_url: str, file_url: str, tmp_path: Path) -> None:
+    filesystem = DepotFileSystem()
+    (tmp_path / "index").write_bytes(b"second")
+    with filesystem.transaction:
+        filesystem.pipe({file_url: b"first", f"{run_url}/index": b"first", f"{run_url}/other": b"first"})
+        filesystem.rm(file_url)
+        filesystem.put_file(str(tmp_path / "index"), f"{run_url}/index")
+    assert dict(filesystem.get_mapper(run_url)) == {"index": b"second", "other": b"first"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a transaction does not defer removals")
+def test_rollback_keeps_a_removed_key(run_url: str, file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with pytest.raises(ZeroDivisionError), filesystem.transaction:
+        filesystem.get_mapper(run_url).clear()
+        raise ZeroDivisionError
+    assert filesystem.exists(file_url)

@@ -3,6 +3,8 @@ package s3
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
@@ -14,7 +16,11 @@ func TestAbsentChunkOfAnUnfinishedZarrStoreIsAnError(t *testing.T) {
 	harness.WriteRandomFile(t, source+"/rho/zarr.json", 1)
 	cluster.Run("put", "--partial", source, "/runs/a").RequireExitCode(0)
 	marked.send("GET", "a/rho/c/0/1", "").requireError(409, "UnfinishedTree")
+	require.Equal(t, 409, marked.send("HEAD", "a/rho/c/0/1", "").status)
+	require.Equal(t, 409, marked.send("HEAD", "a/%21UNFINISHED/zarr.json", "").status)
 	marked.send("GET", "a/rho/.zattrs", "").requireError(404, "NoSuchKey")
+	marked.send("PUT", "a/analysis/zarr.json", "{}").requireSuccess()
+	marked.send("GET", "a/analysis/c/0", "").requireError(404, "NoSuchKey")
 	partial.send("GET", "a/rho/c/0/1", "").requireError(404, "NoSuchKey")
 	cluster.Run("put", source, "/runs/a").RequireExitCode(0)
 	marked.send("GET", "a/rho/c/0/1", "").requireError(404, "NoSuchKey")

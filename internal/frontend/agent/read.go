@@ -79,7 +79,7 @@ func (c *call) findFile(offset, length int64) (client.Entry, error) {
 			}
 			if errors.Is(err, client.ErrNotFound) {
 				if parent, _ := cache.Stat(c.ctx, path.Dir(c.path)); parent.Type == exnode.TypeDirectory {
-					return c.confirmAbsence(c.path, err)
+					return c.confirmAbsence(cache, c.path, err)
 				}
 			}
 		}
@@ -87,15 +87,19 @@ func (c *call) findFile(offset, length int64) (client.Entry, error) {
 	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
 		entry, err := c.Client.StatRange(ctx, remotePath, offset, length)
 		if errors.Is(err, client.ErrNotFound) {
-			return c.confirmAbsence(path.Clean(remotePath), err)
+			return c.confirmAbsence(nil, path.Clean(remotePath), err)
 		}
 		return entry, err
 	})
 }
 
-func (c *call) confirmAbsence(remotePath string, notFoundErr error) (client.Entry, error) {
+// confirmAbsence takes the cache that has returned notFoundErr, or nil.
+func (c *call) confirmAbsence(cache *client.TreeCache, remotePath string, notFoundErr error) (client.Entry, error) {
 	if c.query.Has("partial") {
 		return client.Entry{}, notFoundErr
+	}
+	if cache != nil {
+		return c.chunkResults.ConfirmAbsence(c.ctx, c.Client, cache, remotePath, notFoundErr)
 	}
 	return zarrchunk.ConfirmAbsence(c.ctx, c.Client, remotePath, notFoundErr)
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -33,7 +34,8 @@ type Server struct {
 	// ClusterID distinguishes the file handles of this cluster from those of others, whose content IDs may be equal.
 	ClusterID uint64
 
-	names nameCaches
+	names        nameCaches
+	chunkResults zarrchunk.ResultCache
 }
 
 // call is one request.

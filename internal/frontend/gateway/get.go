@@ -15,7 +15,7 @@ import (
 const maxReadAttempts = 5
 
 func (c *call) headObject() error {
-	object, err := c.store.StatObject(c.ctx, c.name)
+	object, err := c.store.HeadObject(c.ctx, c.name)
 	if err != nil {
 		return err
 	}

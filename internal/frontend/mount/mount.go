@@ -20,6 +20,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 const maxReadSize = 1 << 20
@@ -50,6 +51,7 @@ type fileSystem struct {
 	names *client.TreeCache
 	// kernelCacheTime is how long the kernel may reuse a lookup.
 	kernelCacheTime time.Duration
+	chunkResults    zarrchunk.ResultCache
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -23,22 +24,39 @@ var (
 
 // ConfirmAbsence takes a canonical path whose lookup has failed with notFoundErr. It returns a [client.UnfinishedError]
 // for a chunk of an unfinished zarr store, the entry of a chunk that has been saved since, and otherwise [client.ErrNotFound].
+// Metadata below an unfinished marker gets the same error, because zarr looks for it when it lists the arrays of a group.
 func ConfirmAbsence(ctx context.Context, c *client.Client, remotePath string, notFoundErr error) (client.Entry, error) {
+	if slices.Contains(metadataNames, path.Base(remotePath)) {
+		marker, found, err := c.StatMarker(ctx, path.Dir(remotePath))
+		if found {
+			err = newUnfinishedError(path.Dir(marker.Path), marker.Tree.Unfinished)
+		}
+		return client.Entry{}, cmp.Or(err, notFoundErr)
+	}
 	if !chunkNamePattern.MatchString(path.Base(remotePath)) {
 		return client.Entry{}, notFoundErr
 	}
-	var ancestorPaths []string
-	for ancestor := remotePath; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
-		ancestorPaths = append(ancestorPaths, path.Dir(ancestor))
-	}
-	ancestors, err := statExisting(ctx, c, ancestorPaths)
-	if err == nil {
-		err = checkStoreFinished(ctx, c, ancestors)
-	}
-	if err != nil {
+	if _, err := checkAncestors(ctx, c, remotePath); err != nil {
 		return client.Entry{}, err
 	}
 	return c.Stat(ctx, remotePath) // an upload may have saved it, and finished, since the first lookup
+}
+
+func newUnfinishedError(directory string, marks []exnode.UnfinishedMark) error {
+	return fmt.Errorf("%w; partial=True in Python, or --partial, reads what is saved", &client.UnfinishedError{Path: directory, Marks: marks})
+}
+
+// checkAncestors returns the existing ancestors of chunkPath, innermost first, and an error if its store is unfinished.
+func checkAncestors(ctx context.Context, c *client.Client, chunkPath string) ([]client.Entry, error) {
+	var ancestorPaths []string
+	for ancestor := chunkPath; ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
+		ancestorPaths = append(ancestorPaths, path.Dir(ancestor))
+	}
+	ancestors, err := statExisting(ctx, c, ancestorPaths)
+	if err != nil {
+		return nil, err
+	}
+	return ancestors, checkStoreFinished(ctx, c, ancestors)
 }
 
 // checkStoreFinished takes the ancestors of a chunk, innermost first. A running upload marks each directory that it
@@ -58,12 +76,15 @@ func checkStoreFinished(ctx context.Context, c *client.Client, ancestors []clien
 		return err
 	}
 	storeRoot := path.Dir(metadataFiles[len(metadataFiles)-1].Path)
+	// Python and the gateway save files that have no source. A store that they have created is no part of the run around it.
+	hasSource := slices.ContainsFunc(metadataFiles, func(file client.Entry) bool { return len(file.SourceFingerprint) > 0 }) ||
+		slices.ContainsFunc(ancestors, func(ancestor client.Entry) bool { return ancestor.Path == storeRoot && ancestor.HasSourceMode }) // an import saves no fingerprints
 	for _, ancestor := range ancestors {
 		marks := ancestor.Tree.GetDirectMarks()
 		if slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool {
-			return mark.State == exnode.UploadEnded || exnode.IsWithin(ancestor.Path, storeRoot)
+			return hasSource && mark.State == exnode.UploadEnded || exnode.IsWithin(ancestor.Path, storeRoot)
 		}) {
-			return &client.UnfinishedError{Path: ancestor.Path, Marks: marks}
+			return newUnfinishedError(ancestor.Path, marks)
 		}
 	}
 	return nil

@@ -99,6 +99,13 @@ func (c *Cache) Close() {
 	}
 }
 
+// GetRevision returns the last revision of the catalog whose changes the cache has applied.
+func (c *Cache) GetRevision() exnode.Version {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return exnode.Version(c.revision)
+}
+
 // Stat returns the entry at remotePath, without extents. The policy, version and tree summary of a cached entry may be out of date.
 func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, error) {
 	isRoot, parentPath := remotePath == c.config.Root, path.Dir(remotePath)

@@ -36,8 +36,12 @@ class CompressedWriter(io.BufferedIOBase):
 
     def close(self) -> None:
         if not self.closed:
-            with self._writer:
+            try:
                 self._codec.close()
+            except BaseException:
+                self._writer.discard()
+                raise
+            self._writer.close()
 
     def _dealloc_warn(self, source: object) -> None:
         self._writer._dealloc_warn(source)

@@ -2,6 +2,7 @@
 
 import atexit
 import errno
+import io
 import os
 import sys
 import warnings
@@ -13,7 +14,7 @@ from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from depotfs._client import Client, Request
-from depotfs._unwinding import get_propagating_error, get_uncaught_error
+from depotfs._unwinding import CallingTask, can_be_suppressed, get_propagating_error, get_uncaught_error
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
 READ_BUFFER_SIZE = 32 << 10
@@ -54,6 +55,7 @@ class FileWriter(AbstractBufferedFile):
         self._pid = self._last_writer_pid = os.getpid()
         self._conditions = conditions
         self._errors_before_open = (sys.exception(), get_uncaught_error())
+        self._opening_task = CallingTask()
         self._is_finalizing = False
         self._request: Request | None = None
         self._last_chunk = b""
@@ -72,13 +74,18 @@ class FileWriter(AbstractBufferedFile):
             self.discard()
             if self._last_writer_pid == os.getpid() and not self._is_finalizing:
                 raise OSError(errno.EBADF, "Only the process that has opened a file can save it", self.path)
-        elif self._is_finalizing and (self.loc == 0 or self._is_new_error(get_uncaught_error())):
+        elif self._is_finalizing and self._may_be_incomplete():
             self._discard_unclosed()
         elif (error := get_propagating_error()) is not None and self._is_new_error(error):
             self.discard()
             error.add_note(f"depotfs has not saved {self.path!r}, because this exception was raised while it was open")
+            if can_be_suppressed(error):  # the block must not end normally without its file
+                raise error
         else:
             super().close()
+
+    def _may_be_incomplete(self) -> bool:
+        return self.loc == 0 or self._is_new_error(get_uncaught_error()) or self._opening_task.has_ended()
 
     def _is_new_error(self, error: BaseException | None) -> bool:
         return error is not None and all(error is not earlier for earlier in self._errors_before_open)
@@ -135,6 +142,7 @@ class FileWriter(AbstractBufferedFile):
     def discard(self) -> None:
         self._abort_upload()
         self.closed: bool = True
+        self.autocommit = True  # the commit of its transaction skips it
 
     def _dealloc_warn(self, _source: object) -> None:
         """Record that a finalizer calls ``close``. That of ``io.TextIOWrapper`` calls this method first."""
@@ -144,6 +152,13 @@ class FileWriter(AbstractBufferedFile):
         self._dealloc_warn(self)
         if not self._is_discarded:
             super().__del__()
+
+
+class TextWriter(io.TextIOWrapper):
+    """Has an ``__exit__`` method whose arguments ``FileWriter.close`` can read."""
+
+    def __exit__(self, *_exception_info: object) -> None:
+        self.close()
 
 
 # The key is the object's ID, because fsspec's hash of a file can send a request.

@@ -26,7 +26,7 @@ from depotfs._agent import Agent
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
-from depotfs._file import FileReader, FileWriter
+from depotfs._file import FileReader, FileWriter, TextWriter
 from depotfs._local import download_file, upload_file
 from depotfs._parquet import check_dataset_finished
 
@@ -114,6 +114,14 @@ class DepotFileSystem(AsyncFileSystem):
         if operation not in ("stat", "list"):
             call = defer_cancellation()(call)
         return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
+
+    def _discard_deferred_writes(self, path: str, recursive: bool = False) -> None:
+        """Keep the commit of a transaction from undoing the removal or replacement of ``path``, which was immediate."""
+        changed_path = PurePosixPath(to_absolute_path(self._strip_protocol(path)))
+        for file in list(self.transaction.files) if self._intrans else []:
+            file_path = PurePosixPath(to_absolute_path(file.path))
+            if file.closed and (file_path == changed_path or (recursive and changed_path in file_path.parents)):
+                file.discard()
 
     # Names. Only a missing path reads as absent: the inherited methods would also hide an outage or a refusal.
 
@@ -277,8 +285,9 @@ class DepotFileSystem(AsyncFileSystem):
         if "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **kwargs)
         if "b" not in mode:
-            text = super().open(path, mode, block_size, cache_options, compression, **kwargs)
-            return order_finalizers(text, text.buffer)
+            text_options = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
+            binary = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **kwargs)
+            return order_finalizers(TextWriter(binary, **text_options), binary)
         compression = get_compression(self._strip_protocol(path), compression)
         writer = super().open(path, mode, block_size, cache_options, **kwargs)
         if compression is None:
@@ -344,6 +353,7 @@ class DepotFileSystem(AsyncFileSystem):
     ) -> None:
         path = self._strip_protocol(rpath)
         await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
+        self._discard_deferred_writes(path)
 
     async def _copy(
         self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
@@ -353,6 +363,7 @@ class DepotFileSystem(AsyncFileSystem):
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
+        self._discard_deferred_writes(path2)
 
     # Changes to the namespace. Each file or tree is moved or removed by one atomic command.
 
@@ -368,7 +379,11 @@ class DepotFileSystem(AsyncFileSystem):
         await self._call("remove", path, directory=True)
 
     async def _rm_file(self, path: str, **_: Any) -> None:
-        await self._call("remove", path)
+        await self._remove_entry(path, recursive=False)
+
+    async def _remove_entry(self, path: str, recursive: bool) -> None:
+        await self._call("remove", path, recursive=recursive)
+        self._discard_deferred_writes(path, recursive)
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Remove exactly the given paths. zarr passes names that need not exist, and that are never patterns."""
@@ -376,7 +391,7 @@ class DepotFileSystem(AsyncFileSystem):
         if recursive and maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but a tree is removed whole")
         paths = select_outermost_paths(paths) if recursive else list(dict.fromkeys(paths))
-        await gather_results(lambda name: self._call("remove", name, recursive=bool(recursive)), paths)
+        await gather_results(lambda name: self._remove_entry(name, bool(recursive)), paths)
 
     async def _remove_matches(self, path: Any, *args: Any, **kwargs: Any) -> None:
         """Remove one path or several, in which ``*`` and ``?`` are wildcards."""

@@ -5,12 +5,17 @@ the state of the interpreter shows whether a file is complete.
 """
 
 import dis
+import inspect
 import sys
+import traceback
 from types import FrameType
 
 # Names of instructions.
-AWAIT_OPERATIONS = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "RESUME", "JUMP_BACKWARD_NO_INTERRUPT"}
-NO_FALLTHROUGH_PREFIXES = ("RERAISE", "RAISE_VARARGS", "RETURN_", "JUMP_FORWARD", "JUMP_BACKWARD")
+NO_FALLTHROUGH_PREFIXES = ("RERAISE", "RAISE_VARARGS", "JUMP_FORWARD", "JUMP_BACKWARD")
+# The context managers of these packages never suppress an exception.
+NON_SUPPRESSING_PACKAGES = ("depotfs", "fsspec", "pandas")
+# These packages run tasks, and catch the exceptions that end them.
+WORKER_PACKAGES = ("concurrent", "multiprocessing", "threading")
 
 
 def get_propagating_error() -> BaseException | None:
@@ -21,7 +26,33 @@ def get_propagating_error() -> BaseException | None:
     error = sys.exception()
     if error is None or isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code):
         return None
+    if (exit_frame := find_exit_frame(error)) is not None:
+        return error if has_argument(exit_frame, error) else None
     return None if error.__traceback__ and can_resume(error.__traceback__.tb_frame) else error
+
+
+def can_be_suppressed(error: BaseException) -> bool:
+    """Report whether the caller runs in an ``__exit__`` method that may yet suppress ``error``."""
+    frame = find_exit_frame(error)
+    return frame is not None and get_package_name(frame) not in NON_SUPPRESSING_PACKAGES
+
+
+def get_package_name(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def find_exit_frame(error: BaseException) -> FrameType | None:
+    """Return the innermost running ``__exit__`` method that was called since ``error`` was last caught."""
+    frame, handler_frame = inspect.currentframe(), error.__traceback__ and error.__traceback__.tb_frame
+    while frame is not None and frame.f_code.co_name not in ("__exit__", "__aexit__"):
+        frame = None if frame is handler_frame else frame.f_back
+    return frame
+
+
+def has_argument(frame: FrameType, value: object) -> bool:
+    names, variadic_name, _, variables = inspect.getargvalues(frame)
+    arguments = [*map(variables.get, names), *variables.get(variadic_name or "", ())]
+    return any(argument is value for argument in arguments)
 
 
 def get_uncaught_error() -> BaseException | None:
@@ -30,10 +61,10 @@ def get_uncaught_error() -> BaseException | None:
 
 
 def can_resume(frame: FrameType) -> bool:
-    """Report whether ``frame``, which is handling an exception, is in a clause that can end without raising."""
+    """Report whether ``frame``, which has caught an exception, has left that clause or can do so without raising."""
     instructions = list(dis.get_instructions(frame.f_code))
     preceding = [instruction.opname for instruction in instructions if instruction.offset <= frame.f_lasti]
-    if next((name for name in reversed(preceding) if name not in AWAIT_OPERATIONS), None) == "WITH_EXCEPT_START":
+    if preceding[-1] == "WITH_EXCEPT_START":  # a built-in __exit__, as of gzip.GzipFile, has no frame
         return False
     indexes = {instruction.offset: index for index, instruction in enumerate(instructions)}
     pending, unvisited = [len(preceding) - 1], dict(enumerate(instructions))
@@ -41,10 +72,31 @@ def can_resume(frame: FrameType) -> bool:
         index = pending.pop()
         if (instruction := unvisited.pop(index, None)) is None:
             continue
-        if instruction.opname == "POP_EXCEPT":
+        if instruction.opname.startswith(("POP_EXCEPT", "RETURN_")):
             return True
         if instruction.opcode in dis.hasjrel:
             pending.append(indexes[instruction.argval])
         if not instruction.opname.startswith(NO_FALLTHROUGH_PREFIXES):
             pending.append(index + 1)
     return False
+
+
+class CallingTask:
+    """The thread, worker's task or main program that creates this object.
+
+    A task that returns releases its local variables first. After an exception, its traceback keeps them for longer.
+    """
+
+    def __init__(self) -> None:
+        frames = [frame for frame in list_frames() if get_package_name(frame) in WORKER_PACKAGES]
+        self._call_offsets = {frame: frame.f_lasti for frame in frames}
+
+    def has_ended(self) -> bool:
+        """Report whether a worker's task is over, or the caller runs between ``sys.exit`` and Python's shutdown."""
+        if self._call_offsets:
+            return any(frame.f_lasti != offset for frame, offset in self._call_offsets.items())
+        return not sys.is_finalizing() and {*map(get_package_name, list_frames())} <= {"depotfs", "fsspec"}
+
+
+def list_frames() -> list[FrameType]:
+    return [frame for frame, _ in traceback.walk_stack(inspect.currentframe())]

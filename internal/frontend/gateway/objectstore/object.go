@@ -137,11 +137,15 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 
 // StatObject returns an object without fetching its extents.
 func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
-	entry, isMarker, err := s.statUnfinishedMarker(ctx, name)
-	if err == nil && !isMarker {
-		entry, err = s.Client.Stat(ctx, name.getPath())
-	}
+	entry, err := s.statEntry(ctx, name)
 	return s.decodeLookup(ctx, name, entry, err)
+}
+
+func (s Store) statEntry(ctx context.Context, name Name) (client.Entry, error) {
+	if marker, isMarker, err := s.statUnfinishedMarker(ctx, name); err != nil || isMarker {
+		return marker, err
+	}
+	return s.Client.Stat(ctx, name.getPath())
 }
 
 // LookUpArrivalTime gives the result of a write the ModTime that reads will report, if its object is still current.
@@ -161,6 +165,17 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 		return Object{}, s3error.UnfinishedTree.Errorf("%v", &client.UnfinishedError{Path: path.Dir(marker.Path), Marks: marker.Tree.Unfinished})
 	}
 	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	return s.decodeReadLookup(ctx, name, entry, err)
+}
+
+// HeadObject is StatObject for a client that may take a missing zarr chunk for its fill value. s3fs sends a HEAD before each GET.
+func (s Store) HeadObject(ctx context.Context, name Name) (Object, error) {
+	entry, err := s.statEntry(ctx, name)
+	return s.decodeReadLookup(ctx, name, entry, err)
+}
+
+// decodeReadLookup is decodeLookup, except that a missing chunk of an unfinished zarr store is an error.
+func (s Store) decodeReadLookup(ctx context.Context, name Name, entry client.Entry, err error) (Object, error) {
 	if errors.Is(err, client.ErrNotFound) && !s.Partial {
 		entry, err = zarrchunk.ConfirmAbsence(ctx, s.Client, name.getPath(), err)
 		if errors.As(err, new(*client.UnfinishedError)) {
