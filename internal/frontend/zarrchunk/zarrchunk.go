@@ -77,12 +77,13 @@ func checkStoreFinished(ctx context.Context, c *client.Client, ancestors []clien
 	}
 	storeRoot := path.Dir(metadataFiles[len(metadataFiles)-1].Path)
 	// Python and the gateway save files that have no source. A store that they have created is no part of the run around it.
-	hasSource := slices.ContainsFunc(metadataFiles, func(file client.Entry) bool { return len(file.SourceFingerprint) > 0 }) ||
-		slices.ContainsFunc(ancestors, func(ancestor client.Entry) bool { return ancestor.Path == storeRoot && ancestor.HasSourceMode }) // an import saves no fingerprints
+	hasSource := slices.ContainsFunc(metadataFiles, func(file client.Entry) bool { return len(file.SourceFingerprint) > 0 })
+	// The import of an unfinished export saves no fingerprints, has only the export's marks, and stays interrupted.
+	isImported := !hasSource && slices.ContainsFunc(ancestors, func(ancestor client.Entry) bool { return ancestor.Path == storeRoot && ancestor.HasSourceMode })
 	for _, ancestor := range ancestors {
 		marks := ancestor.Tree.GetDirectMarks()
 		if slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool {
-			return hasSource && mark.State == exnode.UploadEnded || exnode.IsWithin(ancestor.Path, storeRoot)
+			return hasSource && mark.State == exnode.UploadEnded || isImported && mark.State != exnode.UploadActive || exnode.IsWithin(ancestor.Path, storeRoot)
 		}) {
 			return newUnfinishedError(ancestor.Path, marks)
 		}
