@@ -8,3 +8,4 @@
 - **Cost:** The operator may have to release more than once.
 - **Rejected:** requiring `--force` while any extent is lost. Files purged after the backup make that true of most restores, and a routine `--force` would also skip the other checks.
 - **Failed attempt:** restarting the hold only for unknown names. A second tester (a model) lost a copy on a forgotten depot that had returned after the backup.
+- **Same cause:** a release just after the restored manager started, before newer depots had reconnected. Another tester (a model) found that.
