@@ -53,7 +53,10 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 			return info.ModTime()
 		}
 		require.Equal(t, readModTime(source+"/modules"), readModTime(mount.directory+"/modules"))
-		for _, command := range [][]string{{"put", source + "/old", "/run/modules/"}, {"rm", "/run/modules/old"}, {"mv", "/run/old", "/run/modules/old"}} {
+		for _, command := range [][]string{
+			{"put", source + "/old", "/run/modules/"}, {"rm", "/run/modules/old"}, {"mv", "/run/old", "/run/modules/old"},
+			{"put", source + "/first/Header", source + "/first/cells", "/run/modules/"},
+		} {
 			previous := readModTime(mount.directory + "/modules")
 			cluster.ForTest(t).MustRun(command...)
 			require.Greater(t, readModTime(mount.directory+"/modules"), previous, command)

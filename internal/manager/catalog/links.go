@@ -176,7 +176,8 @@ func (t *transaction) recordNameChange(entry Entry) {
 		return
 	}
 	changeTime := t.proposeTime
-	if upload := t.saving.upload; upload.isTree() && entry.Path != upload.Root {
+	// An upload with a selection, such as one of several files, may save no mtime for its root.
+	if upload := t.saving.upload; upload.isTree() && entry.Path != upload.Root && (len(upload.Selection) == 0 || entry.Path != joinPath(upload.Root, entry.name)) {
 		changeTime = 0
 	}
 	t.getTreeChange(entry.parent).nameChangeTime = &changeTime
