@@ -125,6 +125,7 @@ func TestWatch(t *testing.T) {
 		"addition after removal finishes the run":             testAdditionAfterRemovalFinishesTheRun,
 		"empty numbered directory is saved":                   testEmptyNumberedDirectoryIsSaved,
 		"chmod of filled directory is repeated":               testChmodOfFilledDirectoryIsRepeated,
+		"late first part of a series":                         testLateFirstPartOfSeries,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,
 		"step is rewritten during watch":                      testStepIsRewrittenDuringWatch,

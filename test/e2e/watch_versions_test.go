@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -161,4 +162,20 @@ func testChmodOfFilledDirectoryIsRepeated(t *testing.T, user harness.User) {
 	run.renameEntry("plt1.temp", "plt1")
 	run.endWatch(watch)
 	requireRemoteTree(t, reader, run.remotePath, run.source)
+}
+
+// Until it writes, the late host looks like the one that has only plots in testHostsWithOtherSeriesHoldUpNothing.
+func testLateFirstPartOfSeries(t *testing.T, user harness.User) {
+	early, late := newWatchedRun(t, user, "/late-first-part"), newWatchedRun(t, user, "/late-first-part")
+	earlyWatch, lateWatch := early.startWatch(), late.startWatch()
+	late.writeAndWait("plt0/b")
+	early.renameIntoPlace("chk0", "a")
+	early.renameIntoPlace("slice0", "a")
+	early.waitUntilWhole("slice0")
+	exitCode := early.runGet("chk0").ExitCode
+	late.renameIntoPlace("chk0", "b")
+	early.endWatch(earlyWatch)
+	late.endWatch(lateWatch)
+	require.Len(t, downloadFiles(t, user, early.remotePath+"/chk0"), 2)
+	knownbug.ExpectFailure(t, exitCode != 0, "an output reads as whole before a late host has begun its first part of that series")
 }

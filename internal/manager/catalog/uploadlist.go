@@ -70,20 +70,24 @@ func (r *reader) describeMark(mark Mark) (*pb.UploadInfo, error) {
 	if mark.State != pb.UploadState_UPLOAD_STATE_ENDED {
 		return info, nil
 	}
-	root := ""
+	root, rootID := "", DirectoryID(0)
 	for directory, err := range r.scanMarkedDirectories(mark.Upload) {
 		if err != nil {
 			return nil, err
 		}
 		if directory.path != "" && (root == "" || cmp.Or(cmp.Compare(len(directory.path), len(root)), cmp.Compare(directory.path, root)) < 0) {
-			root = directory.path
+			root, rootID = directory.path, directory.id
 		}
 	}
 	if name := string(mark.record.GetFileName()); name != "" {
 		root = joinPath(root, name)
 	}
-	info.Root = []byte(root)
-	return info, nil
+	if info.Root = []byte(root); rootID == 0 || r.predatesFormat(4) {
+		return info, nil
+	}
+	rootMark, err := r.getFirstMark(mark.Upload, encodeMarkKey(mark.Upload, rootID))
+	info.HasOpenRoot = !rootMark.record.GetIsClosed()
+	return info, err
 }
 
 func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {

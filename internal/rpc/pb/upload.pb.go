@@ -1677,6 +1677,7 @@ type UploadInfo struct {
 	IdleNanos       int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                    // since its last request; zero if it has ended
 	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened; zero if it has ended
 	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
+	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1779,6 +1780,13 @@ func (x *UploadInfo) GetProgress() *UploadProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *UploadInfo) GetHasOpenRoot() bool {
+	if x != nil {
+		return x.HasOpenRoot
+	}
+	return false
 }
 
 // AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
@@ -2211,7 +2219,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xde\x02\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\x82\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2225,7 +2233,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
-	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\"g\n" +
+	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12\"\n" +
+	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +

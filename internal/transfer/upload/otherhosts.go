@@ -49,10 +49,14 @@ func selectUploadIDs(uploads []*pb.UploadInfo, isSelected func(*pb.UploadInfo) b
 	return ids
 }
 
-// hasStoppedDuringWatch tells a host that has failed from an earlier job.
+// hasStoppedDuringWatch tells a host that has failed from an earlier job. It remembers the result, because an interrupted upload ends when it expires.
 func (w *watch) hasStoppedDuringWatch(upload *pb.UploadInfo) bool {
+	if upload.GetState() == pb.UploadState_UPLOAD_STATE_ENDED {
+		return w.stoppedUploads[upload.GetId()] && upload.GetHasOpenRoot()
+	}
 	lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
-	return upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && (!isEarlier || getLastRequestTime(upload) > lastRequestTime)
+	w.stoppedUploads[upload.GetId()] = upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && (!isEarlier || getLastRequestTime(upload) > lastRequestTime)
+	return w.stoppedUploads[upload.GetId()]
 }
 
 // selectAwaitedIDs returns the hosts that may have an unsaved part of output: the running ones, and the stopped ones unless their last part in its series was empty.

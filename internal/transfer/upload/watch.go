@@ -62,6 +62,7 @@ type watch struct {
 	hasScanned bool
 	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
 	earlierUploads map[uint64]int64
+	stoppedUploads map[uint64]bool // see hasStoppedDuringWatch
 	// hasEarlierRenames means that an unfinished remote entry may have been renamed without a scan seeing it.
 	hasEarlierRenames bool
 	// hasChanged means that an output may have become finished or removable since the last check.
@@ -103,7 +104,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.heldOutputs, w.openFiles = map[string][]uint64{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
-	w.directorySources = map[string]directorySource{}
+	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {

@@ -1,0 +1,19 @@
+package upload
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestStoppedHostIsAwaitedAfterItsUploadExpires(t *testing.T) {
+	w := &watch{stoppedUploads: map[uint64]bool{}}
+	ended := &pb.UploadInfo{Id: 1, State: pb.UploadState_UPLOAD_STATE_ENDED, HasOpenRoot: true}
+	require.False(t, w.hasStoppedDuringWatch(ended), "an earlier job")
+	require.True(t, w.hasStoppedDuringWatch(&pb.UploadInfo{Id: 1, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED}))
+	require.True(t, w.hasStoppedDuringWatch(ended), "the upload has expired")
+	ended.HasOpenRoot = false
+	require.False(t, w.hasStoppedDuringWatch(ended), "the upload has been completed")
+}
