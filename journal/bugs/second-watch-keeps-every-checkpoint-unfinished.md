@@ -9,6 +9,6 @@
 
 Two pairs of executions look the same. A host without any output may be slow, or may only write logs: it is awaited. A host with other series
 may never write this one, or may begin its first part more than `--min-age` after the others have finished: it is not awaited, since the parts of one
-step must appear within `--min-age` anyway, and waiting leaves a killed job without a checkpoint. Its late part marks the output again.
+step must appear within `--min-age` anyway, and waiting leaves a killed job without a checkpoint. Its late part marks the output again. `TestWatch/late_first_part_of_a_series` shows this, and is expected to fail.
 
 The sources of a held output are still removed, each on a receipt. Keeping them would fill the scratch disk whenever another host's watch has died.

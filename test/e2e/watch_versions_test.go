@@ -170,8 +170,10 @@ func testLateFirstPartOfSeries(t *testing.T, user harness.User) {
 	earlyWatch, lateWatch := early.startWatch(), late.startWatch()
 	late.writeAndWait("plt0/b")
 	early.renameIntoPlace("chk0", "a")
-	early.renameIntoPlace("slice0", "a")
-	early.waitUntilWhole("slice0")
+	for _, output := range []string{"slice0", "slice1"} { // the second is decided in a later round than chk0
+		early.renameIntoPlace(output, "a")
+		early.waitUntilWhole(output)
+	}
 	exitCode := early.runGet("chk0").ExitCode
 	late.renameIntoPlace("chk0", "b")
 	early.endWatch(earlyWatch)
