@@ -4,7 +4,7 @@ Developers and testers (models) reported these while they fixed [other bugs](bug
 
 ## Reproduced
 
-Each test is marked as expected to fail.
+Each test is marked as expected to fail. The README's other known issues are described in [suspected bugs](suspected-bugs.md), or with the [fix](bugs) that left them open.
 
 | Bug | Test | Why it is open |
 |---|---|---|
@@ -23,9 +23,9 @@ Each test is marked as expected to fail.
 | Totals include private directories | `TestTotalsOmitAPrivateDirectory` | Downloads and caches use the same totals, so hiding them needs a walk for each listed directory. No fix was tried |
 | `chmod` leaves ctime unchanged | `TestKnownMountBugs` | ctime is the time of arrival. No fix was tried |
 
-## Not reproduced
+## Without a test
 
-There was no time to try these. Each comes from reading the code, unless it says otherwise.
+There was no time to write tests for these. Each comes from reading the code, unless it says otherwise.
 
 ### Could lose data
 
@@ -34,6 +34,7 @@ There was no time to try these. Each comes from reading the code, unless it says
 - A program that keeps taking the disk space that a depot frees can exhaust the trash.
 - A proposal that outlives its leader can list a reclaimed copy until the next sweep.
 - A plain `put` can skip a file of another disk that has the same inode number, size and times.
+- `simplecache::` uploads a half-written file after an exception (seen).
 - Files that earlier releases saved without an MD5 need `depotfs checksum` before `rclone move --checksum`.
 - An [abandoned PUT](bugs/s3-abandoned-put-overwrites-later-write.md) still commits if a manager has already proposed it.
 - A [depot's restart may again purge the trash](bugs/depot-restart-purges-trash.md) under a leader that has just restarted.
@@ -47,7 +48,8 @@ There was no time to try these. Each comes from reading the code, unless it says
 - The hourly check of the catalog's rows reads through Pebble's cache.
 - A new leader may skip shards of the audit. Only the leader knows that a depot is unreadable.
 - Hosts that share one network file system each count its free space.
-- Go's `WriteRange` probes only the first block of each extent.
+- After a failure, the gateway and Go's `WriteRange` [may not name every missing extent](bugs/cat-omits-later-corrupt-extents.md).
+- The rollback of a Python transaction keeps zarr's writes (seen).
 
 ### Could fail or block
 
