@@ -169,7 +169,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical, instance: b}
-            exp_annotations: {summary: "Manager b only renews leases, because its disk is full or its catalog is damaged."}
+            exp_annotations: {summary: "Manager b only renews leases, because its disk is full or failing, or its catalog is damaged."}
       - {alertname: DepotfsCatalogFull, eval_time: 9m}
       - alertname: DepotfsCatalogFull
         eval_time: 30m
