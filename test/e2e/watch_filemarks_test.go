@@ -23,6 +23,8 @@ func TestMarksOfUnsavedParts(t *testing.T) {
 		"last pass recreates no directory":    testLastPassRecreatesNoDirectory,
 		"cat and subscribe see the mark":      testCatAndSubscribeSeeTheMark,
 		"restored file has its mark":          testRestoredFileHasItsMark,
+		"run finishes after move of mark":     testRunFinishesAfterMoveOfMark,
+		"copy finishes unlisted directory":    testCopyFinishesUnlistedDirectory,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,12 +65,42 @@ func testLogsAndInputsGetNoMark(t *testing.T, user harness.User) {
 	run.requireExitCodes(expected)
 }
 
+// putUnlistedDirectory writes a file in source's plt, and runs a put that cannot list it. source ends with a slash.
+func putUnlistedDirectory(t *testing.T, user harness.User, source, remotePath string) (relativePath string) {
+	relativePath = "plt/" + strings.Repeat("n", 250)
+	harness.WriteRandomFile(t, source+relativePath, 1)
+	// The path of the file exceeds PATH_MAX, which fails for root too.
+	user.Run("put", source+strings.Repeat("./", (4000-len(source))/2), remotePath).RequireExitCode(1)
+	return relativePath
+}
+
+func testCopyFinishesUnlistedDirectory(t *testing.T, user harness.User) {
+	source, original := t.TempDir()+"/run/", t.TempDir()+"/original"
+	relativePath := putUnlistedDirectory(t, user, source, "/unlisted-copy")
+	require.NoError(t, os.Rename(source, original))
+	require.NoError(t, os.CopyFS(source, os.DirFS(original)))
+	user.MustRun("put", source, "/unlisted-copy")
+	user.MustRun("stat", "/unlisted-copy/"+relativePath)
+	knownbug.ExpectFailure(t, user.Run("get", "/unlisted-copy", t.TempDir()).ExitCode == 0, "a complete copy does not finish a directory that a put could not list")
+}
+
+func testRunFinishesAfterMoveOfMark(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/moved-marks/run"), newWatchedRun(t, user, "/moved-marks/run")
+	watch := first.startWatch()
+	first.writeAndWait("plt_1", "chk_1")
+	first.crashJob(watch)
+	user.MustRun("mv", "/moved-marks/run/plt_1", "/moved-marks/bad_1")
+	user.MustRun("mv", "/moved-marks/run/chk_1", "/moved-marks/run/restart")
+	second.writeFile("restart", "the whole file")
+	second.endWatch(second.startWatch())
+	second.runGet("").RequireExitCode(0)
+	user.Run("get", "/moved-marks/bad_1", t.TempDir()).RequireExitCode(6)
+}
+
 func testUnlistedDirectoryNeedsItsSource(t *testing.T, user harness.User) {
 	source, other := t.TempDir()+"/", t.TempDir()+"/"
-	harness.WriteRandomFile(t, source+"plt/"+strings.Repeat("n", 250), 1)
 	harness.WriteRandomFile(t, other+"plt/other", 1)
-	// The path of the file exceeds PATH_MAX, which fails for root too.
-	user.Run("put", source+strings.Repeat("./", (4000-len(source))/2), "/unlisted").RequireExitCode(1)
+	putUnlistedDirectory(t, user, source, "/unlisted")
 	user.MustRun("put", other, "/unlisted")
 	user.Run("get", "/unlisted/plt", t.TempDir()).RequireExitCode(6)
 	user.MustRun("put", source, "/unlisted")

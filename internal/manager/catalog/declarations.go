@@ -200,6 +200,7 @@ func (t *transaction) completeTree(upload Upload) error {
 }
 
 // visitRootMarks is visitMarks for the directory at path, if there is one. It skips the uploads that have marked its parent too.
+// A closed mark that moveOpenName has created there does not count. No command before format 4 creates one.
 func (t *transaction) visitRootMarks(path string, visit func(root Entry, id markID, record *pb.MarkRecord) error) error {
 	root, found, err := t.GetEntry(path)
 	if err != nil || !found || !root.IsDirectory() {
@@ -215,7 +216,10 @@ func (t *transaction) visitRootMarks(path string, visit func(root Entry, id mark
 	}
 	return t.visitMarks(root.Directory, func(id markID, record *pb.MarkRecord) error {
 		if slices.Contains(marksAbove, id.upload) {
-			return nil
+			above, err := t.getFirstMark(id.upload, encodeMarkKey(id.upload, root.parent))
+			if err != nil || !above.record.GetIsFromMove() || !above.record.GetIsClosed() {
+				return err
+			}
 		}
 		return visit(root, id, record)
 	})

@@ -45,7 +45,7 @@ func (t *transaction) moveOpenName(source Entry, destinationPath string, replace
 			return err
 		}
 		closed := proto.CloneOf(original)
-		closed.MissingCount, closed.IsClosed, closed.IsShared = 0, true, false
+		closed.MissingCount, closed.IsClosed, closed.IsShared, closed.IsFromMove = 0, true, false, true
 		names := [][]byte{[]byte(getOpenName(moved.name))}
 		if err := cmp.Or(t.setMark(moved.parent, id.upload, closed), t.addMissingNames(markID{id.upload, moved.parent}, names)); err != nil {
 			return err

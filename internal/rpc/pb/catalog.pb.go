@@ -2657,7 +2657,8 @@ type MarkRecord struct {
 	IsClosed      bool                   `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`             // no more is to come than the missing names
 	MissingCount  int64                  `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"` // of the mark's rows in the table of missing names
 	Selection     []byte                 `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
-	IsShared      bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"` // set on a root by EXPECTATION_SHARED
+	IsShared      bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`          // set on a root by EXPECTATION_SHARED
+	IsFromMove    bool                   `protobuf:"varint,10,opt,name=is_from_move,json=isFromMove,proto3" json:"is_from_move,omitempty"` // the move of a half-written file has created the mark, possibly outside the upload's root
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2751,6 +2752,13 @@ func (x *MarkRecord) GetSelection() []byte {
 func (x *MarkRecord) GetIsShared() bool {
 	if x != nil {
 		return x.IsShared
+	}
+	return false
+}
+
+func (x *MarkRecord) GetIsFromMove() bool {
+	if x != nil {
+		return x.IsFromMove
 	}
 	return false
 }
@@ -4003,7 +4011,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\x97\x02\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xb9\x02\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -4015,7 +4023,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12#\n" +
 	"\rmissing_count\x18\a \x01(\x03R\fmissingCount\x12\x1c\n" +
 	"\tselection\x18\b \x01(\fR\tselection\x12\x1b\n" +
-	"\tis_shared\x18\t \x01(\bR\bisShared\"\x9b\x02\n" +
+	"\tis_shared\x18\t \x01(\bR\bisShared\x12 \n" +
+	"\fis_from_move\x18\n" +
+	" \x01(\bR\n" +
+	"isFromMove\"\x9b\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +

@@ -46,12 +46,13 @@ func newEmptyParts() emptyParts {
 	return emptyParts{ownSeries: map[string]bool{}, declared: marksByOutput{}, hostIDs: map[string][]uint64{}}
 }
 
-func (e *emptyParts) recordOwnFile(relativePath string) {
-	output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath))
-	if output != "" {
-		e.ownSeries[getSeriesPrefix(output)] = true
+// recordOwnFile takes a new file that w.outputs has recorded.
+func (w *watch) recordOwnFile(relativePath string) {
+	if output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath)); output != "" {
+		w.emptyParts.ownSeries[getSeriesPrefix(output)], w.emptyParts.hasOwnOutput = true, true
+	} else if !w.emptyParts.hasOwnOutput {
+		w.emptyParts.hasOwnOutput = outputs.IsFileOutput(relativePath) && !outputs.IsLogFile(relativePath) && w.outputs.IsStepOfSeries(relativePath)
 	}
-	e.hasOwnOutput = e.hasOwnOutput || output != "" || outputs.IsFileOutput(relativePath)
 }
 
 // recordOtherHosts takes an output that all of hostIDs have marked.
@@ -69,8 +70,12 @@ func (w *watch) mayHavePart(output string) bool {
 		return true
 	}
 	return w.tree.MayHaveDirectory(output) && (!w.emptyParts.hasOwnOutput || slices.ContainsFunc([]string{"", ".tmp", ".temp"}, func(suffix string) bool {
-		_, err := w.tree.Lookup(output + suffix)
-		return !localsource.IsAbsent(err)
+		for _, err := range w.tree.EntriesAt(output + suffix) { // it omits a directory in which the patterns select nothing
+			if !localsource.IsAbsent(err) {
+				return true
+			}
+		}
+		return false
 	}))
 }
 

@@ -19,9 +19,9 @@ func (d *declarations) addOpenFile(relativePath string) {
 	parent.Names = append(parent.Names, getOpenName(relativePath))
 }
 
-// confirmOpenFile takes any file whose source is whole.
+// confirmOpenFile takes any file whose source is whole. A move can give an open name to a file that is not an output.
 func (d *declarations) confirmOpenFile(relativePath string) {
-	if parentPath := localsource.GetParent(relativePath); d.marked[parentPath] && outputs.IsFileOutput(relativePath) {
+	if parentPath := localsource.GetParent(relativePath); d.marked[parentPath] {
 		parent := d.getDirectory(parentPath)
 		parent.ConfirmedNames = append(parent.ConfirmedNames, getOpenName(relativePath))
 	}

@@ -239,9 +239,6 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 		w.undeclared[entry.RelativePath] = true
 		w.recordOutputWrite(directoryOutput)
 	}
-	if isNew {
-		w.emptyParts.recordOwnFile(entry.RelativePath)
-	}
 	if isNew && directoryOutput != "" {
 		directoryPath, name := path.Split(entry.RelativePath)
 		w.rotations.RecordCreation(directoryPath+getFinalName(name), entry.ModTime())
@@ -255,6 +252,9 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 	}
 	if w.outputs.RecordChange(change) == "" && isNew && w.options.RemoveSource && !w.options.Watch.ByAge {
 		w.reportKept(entry.RelativePath, "it until the run ends, because it is not a numbered output")
+	}
+	if isNew {
+		w.recordOwnFile(entry.RelativePath)
 	}
 }
 

@@ -16,5 +16,8 @@ func (t *Tracker) IsStepOfSeries(outputPath string) bool {
 	if o := t.outputs[outputPath]; o != nil && len(o.series.outputs) > 1 {
 		return true
 	}
-	return counterPattern.MatchString(path.Base(outputPath)) && !logSuffixPattern.MatchString(outputPath)
+	return counterPattern.MatchString(path.Base(outputPath)) && !IsLogFile(outputPath)
 }
+
+// IsLogFile reports whether relativePath has the suffix of a log.
+func IsLogFile(relativePath string) bool { return logSuffixPattern.MatchString(relativePath) }
