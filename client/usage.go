@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-const maxConcurrentListings = 16
+const maxConcurrentListings, maxUsageWalks = 16, 4
 
 // DirectoryUsage is the size of one directory's tree.
 type DirectoryUsage struct {
@@ -66,8 +66,21 @@ func (c *Client) ListUsage(ctx context.Context, remotePath string, maxDepth int)
 	return usages, nil
 }
 
-// listUsageBelow fails with ErrConflict if a move may have hidden or repeated a directory.
-func (c *Client) listUsageBelow(ctx context.Context, root DirectoryUsage, maxDepth int) (usages []DirectoryUsage, _ error) {
+// listUsageBelow repeats a walk during which anything in the tree was moved, until two in a row find the same directories.
+func (c *Client) listUsageBelow(ctx context.Context, root DirectoryUsage, maxDepth int) (usages []DirectoryUsage, err error) {
+	for attempt := range maxUsageWalks {
+		previous := usages
+		if usages, err = c.walkUsageBelow(ctx, root, maxDepth); !errors.Is(err, ErrConflict) {
+			break
+		} else if attempt > 0 && slices.EqualFunc(usages, previous, func(a, b DirectoryUsage) bool { return a.Path == b.Path }) {
+			return usages, nil
+		}
+	}
+	return usages, err
+}
+
+// walkUsageBelow fails with ErrConflict if a move may have hidden or repeated a directory.
+func (c *Client) walkUsageBelow(ctx context.Context, root DirectoryUsage, maxDepth int) (usages []DirectoryUsage, _ error) {
 	err := listing.Reader{Files: c.files}.GuardWalk(ctx, root.Path, func() (err error) {
 		for level := []DirectoryUsage{root}; maxDepth > 0 && len(level) > 0 && err == nil; maxDepth-- {
 			level, err = c.listSubdirectoryUsage(ctx, level)

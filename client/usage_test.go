@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,15 +32,24 @@ func TestPagedListingThroughASymlinkContinues(t *testing.T) {
 	require.Equal(t, []string{"/runs/latest/b"}, paths)
 }
 
-func TestUsageOfSubdirectoriesFailsAfterAMove(t *testing.T) {
-	ctx, c, files := newInProcessClient(t, catalogtest.NewFile("/tree/z/inner/file", 0))
+func TestUsageListsEachDirectoryOnceDespiteMoves(t *testing.T) {
+	ctx, c, files := newInProcessClient(t, catalogtest.NewFile("/tree/z/inner/file", 0), catalogtest.NewFile("/tree/busy/0", 0))
+	moveCount := 0
 	root := DirectoryUsage{Path: "/tree", Usage: Usage{Directories: 2}}
 	files.OnMessage = func(message proto.Message) (err error) {
 		if request, isListing := message.(*pb.ListRequest); isListing && string(request.GetPath()) == "/tree/z" {
 			_, err = files.Move(ctx, &pb.MoveRequest{Source: []byte("/tree/z"), Destination: []byte("/tree/a")})
+		} else if isListing && string(request.GetPath()) == "/tree" {
+			_, err = files.Move(ctx, &pb.MoveRequest{Source: fmt.Append(nil, "/tree/busy/", moveCount), Destination: fmt.Append(nil, "/tree/busy/", moveCount+1)})
+			moveCount++
 		}
 		return err
 	}
-	_, err := c.listUsageBelow(ctx, root, 2)
-	require.ErrorIs(t, err, ErrConflict)
+	usages, err := c.listUsageBelow(ctx, root, 2)
+	require.NoError(t, err)
+	var paths []string
+	for _, usage := range usages {
+		paths = append(paths, usage.Path)
+	}
+	require.ElementsMatch(t, []string{"/tree/a", "/tree/a/inner", "/tree/busy"}, paths)
 }

@@ -131,7 +131,7 @@ func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []stri
 		return err
 	}
 	if size.KeptItems > 0 {
-		return fmt.Errorf("removed %s permanently, but kept %s with other users' entries that you may not remove",
+		return fmt.Errorf("removed %s permanently, but kept %s that you may not remove, because of other users' entries or a directory that has been closed",
 			terminal.FormatCount(size.Entries, "entry"), terminal.FormatCount(size.KeptItems, "tree"))
 	}
 	return a.printResult(size, "Removed %s (%s) permanently", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes))

@@ -41,21 +41,32 @@ func TestManagersRemovedAfterARecoveryStopWhenTheyReturn(t *testing.T) {
 	c.Start(lost[0])
 	requireMarkerFile(t, c, "/file")
 	putMarkerFile(c, "/other")
+	require.Contains(t, c.MustRun("manager", "list").Stdout, "restored-")
 	harness.WaitUntil(t, "the new name can be revoked", func() bool { return strings.Contains(c.MustRun("node", "list").Stdout, "restored-") })
 }
 
 func TestAbandonedRecoveryStopsWhenItReturns(t *testing.T) {
 	t.Parallel()
+	t.Run("started", func(t *testing.T) { testAbandonedRecovery(t, true) })
+	t.Run("never started", func(t *testing.T) { testAbandonedRecovery(t, false) })
+}
+
+func testAbandonedRecovery(t *testing.T, isStarted bool) {
+	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{Sites: 3, Replicas: 1})
 	waitForManagers(t, c, 3)
 	survivors, abandoned := c.Managers()[:2], c.Managers()[2]
 	c.Stop(c.Managers()...)
-	c.Kill(c.Depots()...) // they would tell the last recovery of the others
+	if isStarted {
+		c.Kill(c.Depots()...) // they would tell the last recovery of the others
+	}
 	for range 2 {
 		c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
-		c.Start(abandoned)
-		c.MustRun("ls", "/")
-		c.Kill(abandoned)
+		if isStarted {
+			c.Start(abandoned)
+			c.MustRun("ls", "/")
+			c.Kill(abandoned)
+		}
 	}
 	c.MustRun("manager", "recover", "--dir", string(survivors[0].Directory))
 	c.Start(survivors...)

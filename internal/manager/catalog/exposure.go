@@ -195,17 +195,31 @@ type savedFile struct {
 // choosePredecessor returns the entry whose mode limits that of a saved one, or nil, and gives entry its group.
 func (t *transaction) choosePredecessor(entry *Entry, path string, replaced *Entry) (*Entry, error) {
 	isNewDirectory := entry.IsDirectory() && (replaced == nil || replaced.modePendingFrom == t.saving.upload.ID || replaced.modePendingFrom == anyUpload)
-	if isNewDirectory || replaced == nil || replaced.Path == "" { // an access tombstone has no path
-		if final, found, err := t.findEntryAtFinalName(*entry, path); err != nil || found {
-			entry.Group = final.Group
-			return &final, err
-		}
+	isNewEntry := isNewDirectory || replaced == nil || replaced.Path == "" // an access tombstone has no path
+	var err error
+	if isNewDirectory {
+		replaced, err = t.chooseFormerDirectory(entry, path)
 	}
-	if !isNewDirectory {
-		return replaced, nil
+	if err != nil || !isNewEntry {
+		return replaced, err
 	}
+	final, found, err := t.findEntryAtFinalName(*entry, path)
+	if !found {
+		return replaced, err
+	}
+	if isNewDirectory && replaced != nil && replaced.Directory != final.Directory { // otherwise final has its later mode
+		final = final.withMode(final.Attributes.GetMode() & replaced.Attributes.GetMode())
+	}
+	if entry.Group != final.Group {
+		entry.Group, err = t.chooseNarrowerGroup(final.Group, entry.Group)
+	}
+	return &final, err
+}
+
+// chooseFormerDirectory is choosePredecessor by the directories that have left path.
+func (t *transaction) chooseFormerDirectory(entry *Entry, path string) (replaced *Entry, _ error) {
 	recreated, hadOwnGroup, err := t.findRecreatedDirectory(path, entry.Group)
-	if replaced = nil; recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
+	if recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
 		replaced, entry.Group = &recreated, recreated.Group
 	} else if hadOwnGroup {
 		entry.Group = recreated.Group

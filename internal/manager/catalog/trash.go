@@ -270,6 +270,9 @@ func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashR
 func (t *transaction) purgeOwnItem(item TrashItem, response *pb.EmptyTrashResponse) error {
 	// Whoever overwrote or removed someone else's file may not also take away that owner's last copy.
 	if mayRestore, err := t.access.MayRestore(item); !mayRestore || !t.access.IsOwner(item.Entry.Owner) {
+		if t.access.IsOwner(item.Entry.Owner) && t.access.Permits(RightReach, item.Entry) { // only a later chmod excludes the caller
+			response.KeptItems++
+		}
 		return err
 	}
 	if err := t.access.checkRemoveDescendants(item.Entry); ignoreRefusal(err) != nil || err != nil && !t.predatesFormat(3) {

@@ -31,7 +31,9 @@ func (t *transaction) applyLaterTombstone(parent *Entry, removal Revision) error
 	for _, former := range directories {
 		if former.Owner == parent.Owner && former.LinkRevision > removal && former.modePendingFrom == 0 && !t.predatesFormat(4) {
 			parent.Attributes.Mode &= former.Attributes.GetMode() | stickyBit
-			parent.Group = former.Group
+			if err == nil && parent.Group != former.Group {
+				parent.Group, err = t.chooseNarrowerGroup(former.Group, parent.Group)
+			}
 			break
 		}
 	}

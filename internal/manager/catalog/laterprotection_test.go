@@ -1,0 +1,58 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestTemporaryNameIsNoMoreOpenThanItsOwnPath(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("team", "alice")
+	s.addGroup("others", "bob")
+	s.saveTreeWithModes("/run/plt", 0o755, 0o644)
+	s.mustSetMode("/run", 0o755, "team")
+	s.asAdmin().mustSetMode("/run/plt", 0o775, "others")
+	require.False(t, s.mayRead("bob", s.saveTreeWithModes("/run/plt.tmp", 0o750, 0o644)))
+
+	s.mustSetMode("/run/plt.tmp", 0o700, "")
+	require.NoError(t, s.moveTree("/run/plt.tmp", "/run/saved"))
+	require.False(t, s.mayRead("bob", s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)))
+}
+
+func TestChmodOfTheFinalNameReopensTheTemporaryOne(t *testing.T) {
+	s := startSession(t)
+	s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)
+	s.mustSetMode("/run/plt.tmp", 0o700, "")
+	require.NoError(t, s.moveTree("/run/plt.tmp", "/run/plt"))
+	s.mustSetMode("/run/plt", 0o755, "")
+	require.True(t, s.mayRead("bob", s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)))
+}
+
+func TestEmptyingTheTrashReportsAnItemBehindALaterChmod(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	s.saveFileWithMode("/project/table", 0o644)
+	bob.saveFileWithMode("/project/notes", 0o644)
+	require.NoError(t, bob.removeTree("/project/notes"))
+	s.mustSetMode("/project", 0o700, "")
+	result := s.MustPropose(bob.ctx, &pb.Command{Operation: &pb.Command_EmptyTrash{EmptyTrash: &pb.EmptyTrashRequest{Path: []byte("/")}}})
+	require.EqualValues(t, 1, result.GetEmptyTrash().GetKeptItems())
+}
+
+func TestRestoreKeepsTheNarrowerGroup(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("wide", "alice", "bob", "carol")
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: "team", Users: []string{"alice", "carol"}}}})
+	secret := s.saveFileWithMode("/run/file", 0o644)
+	s.mustSetMode("/run", 0o750, "team")
+	require.NoError(t, s.removeTree("/run"))
+	s.saveFileWithMode("/run/public", 0o644)
+	s.mustSetMode("/run", 0o750, "wide")
+	require.NoError(t, s.moveTree("/run", "/published"))
+	require.NoError(t, s.restore("/run/file", ""))
+	require.False(t, s.mayRead("bob", secret))
+	require.True(t, s.mayRead("carol", secret))
+}
