@@ -64,3 +64,17 @@ There was no time to write tests for these. Each comes from reading the code, un
 - `status --check` exits 1 during a large `augment` on a healthy cluster.
 - A watch of the third release exits 6 after a `manager recover` that lost nothing.
 - A reader who loses read access cannot trim the replicas that they added.
+
+## Leads from the review of the fixes
+
+Testers and fixers (all models) named these, mostly from reading. None has a test.
+
+- **Restore.** After any restore or recovery, the first replacement of each file that was saved from a local source leaves `NAME.~VERSION~`. That may confuse readers of whole directories, such as Parquet's. Adoption's freeing of replaced copies has not been tried before the restore of a newer backup.
+- **Trash.** A restore by `--id`, or of an overwritten tree, does not report expired parts.
+- **Moves.** One that inherits a policy may exit 4 just after the managers restart, charge another owner's quota, or give k = 4 with an excluded site in a pool of four.
+- **Permissions.** `checkSymlinkPath` may refuse ordinary trees at a colleague's former private path. A user who took the path of a former directory of mode 711 could list the names saved there (seen once). The tree model accepts any stricter mode below a reused path, so it would not notice a needless restriction there. A relay trusts a verified port until its next list of nodes.
+- **Uploads.** `uploads abort FILE` exited 3 for a marked file. `DetectRepeatedDirectories` walks excluded trees. Any walk confirms a failed job's empty output. Mass renames under a watch took 2 to 4 times as long as on feb0db8.
+- **Subscriptions.** `subscribe` withheld a marked file with no notice (seen once).
+- **Python.** `_unwinding.py` reads CPython's bytecode and frames, and its current form has run only on 3.13. A generator that is abandoned after an exception saves a part of its file. A pool of 100 threads left 146 descriptors open.
+- **Gateway and mount.** A multipart completion with a paused site took 29 s, against a timeout of 30 s. A completion with a dead depot is tested only at k = 3. `aws s3 mv --checksum-algorithm SHA256` onto the same key, and `rclone move` between two remotes of one gateway, delete the object. An unreadable small file in a mount may wait for two timeouts.
+- **Not yet tested independently on a running cluster:** the transfer of leadership after blocked reads, the repetition of a repair with a slow target, and the second version of Python's rule for discarding a file.
