@@ -10,8 +10,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-func (f fixture) switchUser(name string) fixture {
-	f.ctx = catalogtest.WithUser(f.t.Context(), name)
+func (f fixture) switchToBob() fixture {
+	f.ctx = catalogtest.WithUser(f.t.Context(), "bob")
 	return f
 }
 
@@ -62,7 +62,7 @@ func TestReadKeysGoOnlyToThoseWhoMayRead(t *testing.T) {
 	_, err := alice.service.Remove(alice.ctx, &pb.RemoveRequest{Path: []byte("/private/removed")})
 	require.NoError(t, err)
 
-	bob := alice.switchUser("bob")
+	bob := alice.switchToBob()
 	require.Len(t, alice.collectExtentPaths(contents, revision), len(contents)-1)
 	require.Equal(t, map[string]bool{"/open": true, "/open.pending": true}, bob.collectExtentPaths(contents, revision))
 	require.Equal(t, []string{"/closed", "/open", "/private/"}, bob.listSortKeys(&pb.ListRequest{Path: []byte("/"), Recursive: true, SkipLeaseWait: true}))
@@ -83,7 +83,7 @@ func TestOnlyAWriterStoresChecksums(t *testing.T) {
 		require.NoError(t, err)
 		return response.GetFile().GetChecksums()
 	}
-	require.Nil(t, storeChecksums(alice.switchUser("bob"), &pb.Checksums{Md5: make([]byte, 16)}))
+	require.Nil(t, storeChecksums(alice.switchToBob(), &pb.Checksums{Md5: make([]byte, 16)}))
 	storeChecksums(alice, &pb.Checksums{Md5: make([]byte, 16)})
 	require.Len(t, storeChecksums(alice, &pb.Checksums{Sha256: make([]byte, 32)}).GetMd5(), 16)
 	alice.saveFile(catalogtest.NewFile("/file", 1))

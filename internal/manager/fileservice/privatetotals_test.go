@@ -12,7 +12,7 @@ import (
 
 func TestTotalsOmitAPrivateDirectory(t *testing.T) {
 	alice := newFixture(t)
-	bob := alice.switchUser("bob")
+	bob := alice.switchToBob()
 	getVisibleBytes := func() int64 {
 		response, err := bob.service.Stat(bob.ctx, &pb.StatRequest{Path: []byte("/run")})
 		require.NoError(t, err)

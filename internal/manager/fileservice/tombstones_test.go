@@ -19,7 +19,7 @@ func TestStatBatchReportsTombstonesToReadersOfTheParent(t *testing.T) {
 	page, err := alice.service.StatBatch(alice.ctx, request)
 	require.NoError(t, err)
 	require.Equal(t, request.GetPaths()[:1], page.GetTombstonePaths())
-	page, err = alice.service.StatBatch(alice.switchUser("bob").ctx, request)
+	page, err = alice.service.StatBatch(alice.switchToBob().ctx, request)
 	require.NoError(t, err)
 	require.Empty(t, page.GetTombstonePaths())
 }
