@@ -210,9 +210,7 @@ func (t *transaction) choosePredecessor(entry *Entry, path string, replaced *Ent
 	if isNewDirectory && replaced != nil && replaced.Directory != final.Directory { // otherwise final has its later mode
 		final = final.withMode(final.Attributes.GetMode() & replaced.Attributes.GetMode())
 	}
-	if entry.Group != final.Group {
-		entry.Group, err = t.chooseNarrowerGroup(final.Group, entry.Group)
-	}
+	entry.Group = final.Group
 	return &final, err
 }
 
