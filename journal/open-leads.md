@@ -78,3 +78,12 @@ Testers and fixers (all models) named these, mostly from reading. None has a tes
 - **Python.** `_unwinding.py` reads CPython's bytecode and frames, and its current form has run only on 3.13. A generator that is abandoned after an exception saves a part of its file. A pool of 100 threads left 146 descriptors open.
 - **Gateway and mount.** A multipart completion with a paused site took 29 s, against a timeout of 30 s. A completion with a dead depot is tested only at k = 3. `aws s3 mv --checksum-algorithm SHA256` onto the same key, and `rclone move` between two remotes of one gateway, delete the object. An unreadable small file in a mount may wait for two timeouts.
 - **Not yet tested independently on a running cluster:** the transfer of leadership after blocked reads, the repetition of a repair with a slow target, and the second version of Python's rule for discarding a file.
+
+## Reproduced, with no test yet
+
+An independent tester (a model) repeated each on a running cluster, and on feb0db8. No fix has been attempted.
+
+- **A download writes through a downloaded symlink.** `get /u U` delivers the symlink `out`. Its owner replaces `/u/out` by a directory, and `get /u/out U/` then overwrites files in the link's target, with exit 0. `openDestination` appends REMOTE's base name, and `destination.OpenTree` follows it.
+- **A follower's root becomes a symlink.** `get /m/f M --follow` replaces M by a link when `/m/f` becomes one, and a later download follows it. `deliverFile` creates a symlink for the root too, and `changefeed/root.go` resolves again only a root that was absent.
+- **An S3 deletion drops the protection of a directory of mode 755.** Another user can recreate it as their own, with no group. `isRecreatable` assumes that its owner does.
+- **A relay trusts a stale verification.** `verifiedRoles` in `depot/relay.go` outlives the node that had the port.
