@@ -85,12 +85,16 @@ func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, envelope *pb.Raf
 	if !peer.detector.recordEnvelope(l.tick, int(envelope.GetTick()), int(envelope.GetEchoedTick())) {
 		return
 	}
+	isSiteCountStale := peer.hasFailed(l.tick) || status.GetLiveSiteCount() != peer.status.GetLiveSiteCount()
 	if status.GetSynced().GetIndex() > peer.status.GetSynced().GetIndex() {
 		peer.failedTickCount = 0
 	}
 	peer.status, peer.isInboundBlocked = status, envelope.GetIsBulkBlocked()
 	peer.detector.recordMissedTicks(int(status.GetMissedTickCount()))
 	peer.lag.recordSyncedIndex(l.tick, status.GetSynced().GetIndex(), l.applied.GetIndex())
+	if isSiteCountStale {
+		l.publishStatus() // before the durable indexes, which may count the same sites
+	}
 	if peerID == l.leadership.leaderID && len(status.GetDurableIndexes()) > 0 {
 		l.publishDurableIndexes(status.GetDurableIndexes())
 	}
