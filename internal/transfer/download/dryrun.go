@@ -15,7 +15,7 @@ func (t *treeDownload) previewEntry(ctx context.Context, node exnode.ExNode) {
 	}
 	localPath := t.directory + "/" + t.getLocalName(node.Path)
 	if node.Type == exnode.TypeSymlink {
-		if target, err := os.Readlink(localPath); err != nil || target != node.LinkTarget {
+		if target, err := os.Readlink(localPath); t.tree == nil || err != nil || target != node.LinkTarget {
 			t.options.OnDryRun(node.Path, 0)
 		}
 		return

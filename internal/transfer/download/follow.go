@@ -85,6 +85,11 @@ func (f *follower) AddDirectory(ctx context.Context, entry listing.Entry) {
 
 // StartDelivery retries only a content that was freed before it was read. The feed then finds its replacement, or reports its loss.
 func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
+	if delivery.Path == f.remoteRoot && delivery.Type == exnode.TypeSymlink { // a later download to localPath would follow its copy
+		f.results.addError(connect.NewError(connect.CodeAborted, fmt.Errorf("%q was replaced by a symlink during the download", f.remoteRoot)))
+		f.feed.FinishDelivery(delivery, nil)
+		return
+	}
 	if delivery.IsRepeated() && f.tree != nil && f.tree.HasUserFile(f.getLocalName(delivery.Path)) {
 		f.feed.FinishDelivery(delivery, nil) // new attributes must not undo the user's changes
 		return

@@ -61,6 +61,10 @@ func (f *scriptFixture) runScript(script string) {
 				file.Commit.Attributes.ModTimeSeconds = time.Now().Unix()
 				f.SaveFiles(writer, token, file)
 			}
+		case "link":
+			link := catalogtest.NewFile(words[1], 0)
+			link.Commit.Attributes.Type, link.Commit.Attributes.LinkTarget = pb.FileType_FILE_TYPE_SYMLINK, []byte(words[2])
+			f.SaveFiles(writer, token, link)
 		case "rm":
 			_, err = f.files.Remove(writer, &pb.RemoveRequest{Path: []byte(words[1]), Recursive: true})
 		case "mv":

@@ -153,7 +153,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	if t.directory != "" {
 		return nil
 	}
-	directory := t.localPath
+	directory, openTree, isChild := t.localPath, destination.OpenTree, false
 	t.rootName = destination.RootName
 	options := destination.Options{Syncer: t.syncer, RootMode: fs.ModePerm, Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
@@ -162,7 +162,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 		}
 		t.childPrefix = t.rootName + "/"
 	} else if strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
-		directory += path.Base(t.remoteRoot)
+		directory, openTree, isChild = directory+path.Base(t.remoteRoot), destination.OpenChildTree, true
 	}
 	if first.Path == t.remoteRoot && first.Type == exnode.TypeDirectory {
 		options.RootMode = first.Mode
@@ -170,8 +170,8 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	if t.options.SkipSync || t.options.OnDryRun != nil {
 		options.Syncer = destination.DeferredSyncer{}
 	}
-	if _, statErr := os.Stat(directory); t.options.OnDryRun == nil || statErr == nil {
-		if t.tree, err = destination.OpenTree(directory, options); err != nil {
+	if _, statErr := os.Stat(directory); t.options.OnDryRun == nil || statErr == nil && (!isChild || !destination.IsSymlink(directory)) {
+		if t.tree, err = openTree(directory, options); err != nil {
 			return err
 		}
 	}
@@ -183,11 +183,13 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 func resolveFileDestination(localPath string, file exnode.File) (directory, name string, err error) {
 	stat := os.Stat
 	if file.Type == exnode.TypeSymlink {
-		stat = os.Lstat // a rerun must not follow the symlink that the first run made
+		stat = os.Lstat // an earlier release made localPath itself that symlink
 	}
 	switch info, err := stat(localPath); {
 	case strings.HasSuffix(localPath, "/") || strings.HasSuffix(localPath, "/.") || err == nil && info.IsDir():
 		return localPath, path.Base(file.Path), nil
+	case file.Type == exnode.TypeSymlink: // the next download to localPath would follow it
+		return "", "", fmt.Errorf("%q is a symlink, which cannot become the destination %s itself; download it into a directory", file.Path, localPath)
 	case err == nil && info.Mode().Type()&^os.ModeSymlink != 0, localPath == "/dev/stdout", strings.HasPrefix(localPath, "/dev/fd/"):
 		return "", "", fmt.Errorf("destination %s is a device, pipe or socket; use cat to stream a file", localPath)
 	default:

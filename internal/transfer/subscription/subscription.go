@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -200,8 +199,8 @@ func (s *subscription) processOutputs(ctx context.Context) error {
 			}
 			continue
 		}
-		// An output that has been renamed since is queued under its new name too.
-		if _, statErr := os.Lstat(s.getLocalPath(name)); !errors.Is(statErr, fs.ErrNotExist) {
+		// An output that has been renamed since is queued under its new name too. A delivered symlink may have the name of its former parent.
+		if !destination.IsAbsent(s.LocalDirectory, string(name)) {
 			err = s.Process(ctx, s.getLocalPath(name))
 		}
 		if s.finishProcessing(err == nil); err != nil {

@@ -140,3 +140,19 @@ func TestFromNowDeliversWhatIsSavedBeforeTheManagersAnswer(t *testing.T) {
 		require.Equal(t, []string{"after"}, f.processed)
 	})
 }
+
+func TestQueuedOutputIsNotProcessedThroughASymlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, outside := newFixture(t), t.TempDir()
+		require.NoError(t, os.WriteFile(outside+"/thesis", nil, 0o600))
+		f.subscribeDuring(Config{}, func() {
+			f.saveFiles("/run/first", "/run/a/thesis")
+			f.moveEntry("/run/a", "/run/b")
+			link := catalogtest.NewFile("/run/a", 0)
+			link.Commit.Attributes.Type, link.Commit.Attributes.LinkTarget = pb.FileType_FILE_TYPE_SYMLINK, []byte(outside)
+			f.SaveFiles(f.writer, f.MustOpenUpload(f.writer, nil), link)
+		})
+		require.Contains(t, f.processed, "a")
+		require.FileExists(t, outside+"/thesis")
+	})
+}

@@ -30,6 +30,10 @@ func (t *Tree) validateName(name string) error {
 	if !filepath.IsLocal(name) {
 		return fmt.Errorf("name %q is outside the destination %s", name, t.root.Name())
 	}
+	return checkReservedName(name)
+}
+
+func checkReservedName(name string) error {
 	// An upload of an interrupted download contains partial files, which would collide with this download's own.
 	if partialPrefixPattern.MatchString(path.Base(name)) {
 		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)

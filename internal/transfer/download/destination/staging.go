@@ -198,6 +198,16 @@ func (t *Tree) HasEntry(name string) bool {
 	return err == nil
 }
 
+// IsAbsent reports whether name does not exist below localPath, or would be reached through a symlink or a file.
+func IsAbsent(localPath, name string) bool {
+	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
+	if err == nil {
+		defer root.Close()
+		_, err = (&Tree{root: root}).statEntry(name)
+	}
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
+}
+
 func (t *Tree) statEntry(name string) (stat unix.Stat_t, err error) {
 	err = t.withParent(name, func(target entry) (err error) {
 		stat, err = target.stat()

@@ -97,7 +97,32 @@ func (d *directory) getWorkingMode() fs.FileMode {
 
 // OpenTree opens the directory at localPath, and creates it if necessary.
 func OpenTree(localPath string, options Options) (*Tree, error) {
-	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
+	return openTree(localPath, searchOnly|unix.O_DIRECTORY, options)
+}
+
+// OpenChildTree is OpenTree for a localPath whose last component is the name of a remote entry, not the user's choice.
+// It replaces a symlink of that name, which an earlier download may have created.
+func OpenChildTree(localPath string, options Options) (*Tree, error) {
+	if err := checkReservedName(path.Base(localPath)); err != nil {
+		return nil, err
+	}
+	if target, err := os.Readlink(localPath); err == nil {
+		if err := unix.Unlink(localPath); err != nil && IsSymlink(localPath) { // a concurrent download may have replaced it
+			return nil, &fs.PathError{Op: "replace symlink", Path: localPath, Err: err}
+		}
+		options.OnWarning(fmt.Sprintf("The symlink %q to %q is replaced by a directory. Only symlinks in LOCAL itself are followed", localPath, target))
+	}
+	return openTree(localPath, searchOnly|unix.O_DIRECTORY|unix.O_NOFOLLOW, options)
+}
+
+// IsSymlink reports whether the last component of localPath is a symlink.
+func IsSymlink(localPath string) bool {
+	_, err := os.Readlink(localPath)
+	return err == nil
+}
+
+func openTree(localPath string, flags int, options Options) (*Tree, error) {
+	root, err := os.OpenFile(localPath, flags, 0)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
 		// Split, unlike Dir, leaves a ".." after a symlink for the kernel to resolve.
@@ -106,7 +131,7 @@ func OpenTree(localPath string, options Options) (*Tree, error) {
 			err = os.MkdirAll(localPath, options.RootMode|ownerAccess)
 		}
 		if err == nil {
-			root, err = os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
+			root, err = os.OpenFile(localPath, flags, 0)
 		}
 	}
 	if err != nil {
