@@ -232,9 +232,8 @@ func (j *fileJob) publishFile() error {
 		defer j.partial.Close()
 		switch {
 		case j.hasSucceeded():
-			if j.err = j.transfer.preserveUserFile(j.localName, j.node.Version); j.err == nil {
-				j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
-			}
+			j.partial.BeforeReplace = func() error { return j.transfer.preserveUserFile(j.localName, j.node.Version) }
+			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
 		case errors.Is(j.err, fetch.ErrSuperseded) || j.transfer.discardsPartial(j.err):
 			j.transfer.results.addError(j.partial.Remove())
 		default:

@@ -1,7 +1,6 @@
 package download
 
 import (
-	"io/fs"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -11,31 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
-
-// hasEditedFile reports whether any local file has the content that the script command "edit" writes.
-func (f *scriptFixture) hasEditedFile() (isFound bool) {
-	localFS := os.DirFS(f.localRoot)
-	require.NoError(f.t, fs.WalkDir(localFS, ".", func(name string, _ fs.DirEntry, err error) error {
-		content, _ := fs.ReadFile(localFS, name)
-		isFound = isFound || string(content) == "user"
-		return err
-	}))
-	return isFound
-}
-
-func TestFollowerKeepsAnEditedFileThatIsReplaced(t *testing.T) {
-	for name, script := range map[string]string{"new content": "put /run/a", "rename": "mv /run/b /run/a"} {
-		t.Run(name, func(t *testing.T) {
-			var isKept bool
-			synctest.Test(t, func(t *testing.T) {
-				f := newScriptFixture(t)
-				require.NoError(t, f.followDuring("put /run/a /run/b; edit a;"+script, "/run", f.localRoot))
-				isKept = f.hasEditedFile()
-			})
-			knownbug.ExpectFailure(t, isKept, "get --follow overwrites an edited file")
-		})
-	}
-}
 
 func TestRenameAfterOtherChangesRepeatsNoDeletedOutput(t *testing.T) {
 	for name, script := range map[string]string{

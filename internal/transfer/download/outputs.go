@@ -98,7 +98,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
 			return err
 		}
-		t.childPrefix, t.keepsUserFiles = "", true
+		t.childPrefix = ""
 		return f.pollUntilCancelled(ctx)
 	})
 	return err

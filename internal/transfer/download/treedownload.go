@@ -58,8 +58,6 @@ type treeDownload struct {
 	// childPrefix precedes the names of the entries below remoteRoot. If tree is the parent of a file's
 	// destination, it confines the entries of a directory that later gets the path of that file.
 	childPrefix string
-	// keepsUserFiles moves a file that the user has made or changed aside, instead of replacing it. It requires deliveryLog.
-	keepsUserFiles bool
 	// listedRoot is remoteRoot at the start of its listing, under its resolved path.
 	listedRoot listing.Entry
 	unfinished exnode.UnfinishedError

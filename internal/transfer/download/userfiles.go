@@ -6,9 +6,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// preserveUserFile must precede the replacement of name. With keepsUserFiles, it renames a file of the user to NAME.~version~.
+// preserveUserFile must precede the replacement of name. If there is a delivery log, it renames a file of the user to NAME.~version~.
 func (t *treeDownload) preserveUserFile(name string, version exnode.Version) error {
-	if !t.keepsUserFiles || !t.tree.HasUserFile(name) {
+	if t.deliveryLog == nil || !t.tree.HasEditedFile(name) {
 		return nil
 	}
 	numberedName := t.tree.FindNumberedName(name, version)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,8 @@ type DeliveryLog struct {
 	mutex     sync.Mutex              // guards the fields below
 	index     map[deliveryRecord]bool // the records of file; nil until the first lookup
 	unwritten map[deliveryRecord]bool // the records that file has refused
+	// startTime is zero if the log has the records of earlier processes. Otherwise a file with an earlier ctime may be an earlier download's.
+	startTime time.Time
 }
 
 // deliveryRecord is a digest of the state of a file, or of a name in the root directory.
@@ -43,6 +46,9 @@ func OpenDeliveryLog(localPath string) *DeliveryLog {
 	log := &DeliveryLog{unwritten: map[deliveryRecord]bool{}}
 	if localPath == "" {
 		log.file, _ = createNamelessFile()
+		var now unix.Timeval // from the kernel's clock, as ctime is
+		_ = unix.Gettimeofday(&now)
+		log.startTime = time.Unix(now.Unix())
 	} else {
 		log.file, _ = os.OpenFile(localPath, os.O_RDWR|os.O_CREATE, 0o600)
 	}
@@ -91,6 +97,30 @@ func (l *DeliveryLog) readRecords() map[deliveryRecord]bool {
 func (t *Tree) HasUserFile(name string) bool {
 	stat, err := t.statEntry(name)
 	return err == nil && !hasType(stat, unix.S_IFDIR) && !t.options.DeliveryLog.hasRecord(newFileRecord(stat))
+}
+
+// HasEditedFile is HasUserFile, except for a file that has not changed since before the log began. A download may replace that.
+func (t *Tree) HasEditedFile(name string) bool {
+	log := t.options.DeliveryLog
+	log.mutex.Lock()
+	startTime := log.startTime
+	log.mutex.Unlock()
+	stat, err := t.statEntry(name)
+	return err == nil && !time.Unix(stat.Ctim.Unix()).Before(startTime) && t.HasUserFile(name)
+}
+
+// adjustLogStart takes a file that was just written. It allows for a file system whose times are coarse, or come from a slow clock.
+func (t *Tree) adjustLogStart(written entry) {
+	log := t.options.DeliveryLog
+	if log == nil {
+		return
+	}
+	stat, err := written.stat()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if changeTime := time.Unix(stat.Ctim.Unix()); err == nil && changeTime.Before(log.startTime) {
+		log.startTime = changeTime
+	}
 }
 
 // recordFile logs the present state of a file or symlink, if the tree has a log.

@@ -26,6 +26,9 @@ const resumableMode fs.FileMode = 0o600
 //
 // Write, MayReuse and ReuseExtent are safe for concurrent use; the other methods are not.
 type Partial struct {
+	// BeforeReplace, if set, is called by Publish after its slow steps, just before the final name changes. An error stops that.
+	BeforeReplace func() error
+
 	tree             *Tree
 	name, contentKey string
 	mode             fs.FileMode

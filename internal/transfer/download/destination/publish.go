@@ -24,12 +24,20 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		if err := p.setSize(size); err != nil {
 			return err
 		}
+		hidden := final.getSibling(p.hiddenName)
+		if !p.isStaged {
+			if err := p.makeDurable(hidden, attributes); err != nil {
+				return err
+			}
+			p.tree.adjustLogStart(hidden)
+		}
+		if p.BeforeReplace != nil {
+			if err := p.BeforeReplace(); err != nil {
+				return err
+			}
+		}
 		if p.isStaged {
 			return p.overwriteInPlace(final, attributes)
-		}
-		hidden := final.getSibling(p.hiddenName)
-		if err := p.makeDurable(hidden, attributes); err != nil {
-			return err
 		}
 		return p.moveIntoPlace(hidden, final, attributes)
 	}))
