@@ -32,16 +32,3 @@ func TestRenameAfterOtherChangesRepeatsNoDeletedOutput(t *testing.T) {
 		})
 	}
 }
-
-func TestReplacedRootIsRetiredAfterTheDeliveryLogIsLost(t *testing.T) {
-	var statErr error
-	synctest.Test(t, func(t *testing.T) {
-		f := newScriptFixture(t)
-		position := f.subscribeDuring("put /run/out/first", changefeed.Position{})
-		require.NoError(t, os.Truncate(f.localRoot+"/"+StateDirectoryName+"/delivered", 0))
-		f.subscribeDuring("rm /run; put /run/out/second", position)
-		require.FileExists(t, f.localRoot+"/out/second")
-		_, statErr = os.Stat(f.localRoot + "/out/first")
-	})
-	knownbug.ExpectFailure(t, os.IsNotExist(statErr), "subscribe mixes two roots after its delivery log has lost records")
-}

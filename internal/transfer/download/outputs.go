@@ -99,6 +99,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 			return err
 		}
 		t.childPrefix = ""
+		t.tree.MigrateRootNames()
 		return f.pollUntilCancelled(ctx)
 	})
 	return err

@@ -72,6 +72,9 @@ func getPermissions(stat unix.Stat_t) fs.FileMode { return fs.FileMode(stat.Mode
 // changeParent runs a change to the directory that holds target. If that directory is read-only, as an earlier or a
 // concurrent download may have left it, it is made writable until Finish. A root that the user made read-only is left as it is.
 func (t *Tree) changeParent(target entry, change func() error) error {
+	if target.parentName == RootName {
+		t.syncRootNames()
+	}
 	err := change()
 	if !errors.Is(err, unix.EACCES) || target.parentName == RootName && !t.mayUnlockRoot.Load() {
 		return err

@@ -17,10 +17,11 @@ import (
 const maxDeliveryLogBytes = 64 << 20
 
 // DeliveryLog tells the entries that downloads have written from those that the user has made or changed. It is read only
-// when an entry is replaced. A missing record only keeps an entry, so the log is never synced.
+// when an entry is replaced. A missing record of a file only keeps that file, so those are never synced.
 type DeliveryLog struct {
 	file      *os.File // nil if it could not be opened
 	endOffset atomic.Int64
+	rootNames *rootNames
 
 	mutex     sync.Mutex              // guards the fields below
 	index     map[deliveryRecord]bool // the records of file; nil until the first lookup
@@ -41,24 +42,26 @@ func newNameRecord(name string) deliveryRecord {
 	return deliveryRecord(digest[:])
 }
 
-// OpenDeliveryLog continues the log at localPath. An empty localPath selects a nameless temporary file.
+// OpenDeliveryLog continues the log at localPath, and its names at localPath+"-names". An empty localPath selects a nameless temporary file.
 func OpenDeliveryLog(localPath string) *DeliveryLog {
 	log := &DeliveryLog{unwritten: map[deliveryRecord]bool{}}
 	if localPath == "" {
 		log.file, _ = createNamelessFile()
+		log.rootNames = openRootNames("")
 		var now unix.Timeval // from the kernel's clock, as ctime is
 		_ = unix.Gettimeofday(&now)
 		log.startTime = time.Unix(now.Unix())
 	} else {
 		log.file, _ = os.OpenFile(localPath, os.O_RDWR|os.O_CREATE, 0o600)
+		log.rootNames = openRootNames(localPath + "-names")
 	}
 	size, _ := log.file.Seek(0, io.SeekEnd)
 	log.endOffset.Store(size - size%int64(len(deliveryRecord{})))
 	return log
 }
 
-// Close releases the file.
-func (l *DeliveryLog) Close() { _ = l.file.Close() }
+// Close releases the files.
+func (l *DeliveryLog) Close() { _, _ = l.file.Close(), l.rootNames.file.Close() }
 
 func (l *DeliveryLog) addRecord(record deliveryRecord) {
 	length := int64(len(record))
@@ -79,13 +82,13 @@ func (l *DeliveryLog) hasRecord(record deliveryRecord) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.index == nil {
-		l.index = l.readRecords()
+		l.index = readRecords(io.NewSectionReader(l.file, 0, maxDeliveryLogBytes))
 	}
 	return l.index[record] || l.unwritten[record]
 }
 
-func (l *DeliveryLog) readRecords() map[deliveryRecord]bool {
-	records, reader := map[deliveryRecord]bool{}, bufio.NewReaderSize(io.NewSectionReader(l.file, 0, maxDeliveryLogBytes), hashBufferSize)
+func readRecords(input io.Reader) map[deliveryRecord]bool {
+	records, reader := map[deliveryRecord]bool{}, bufio.NewReaderSize(input, hashBufferSize)
 	for record := new(deliveryRecord); ; records[*record] = true {
 		if _, err := io.ReadFull(reader, record[:]); err != nil {
 			return records

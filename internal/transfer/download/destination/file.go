@@ -61,6 +61,7 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 		return false, err
 	}
 	return t.compareFile(ctx, name, node, onMatch, func(final entry, file *os.File) error {
+		t.syncRootNames() // the file is the download's from now on
 		// The bytes that matched may be only in the page cache.
 		return cmp.Or(t.updateAttributes(final, final.getPath(), node.Attributes), t.options.Syncer.Sync(file))
 	})

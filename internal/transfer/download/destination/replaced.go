@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -21,12 +20,6 @@ import (
 func ReplaceDirectory(name, directoryName, newDirectoryName string) (newName string, isWithin bool) {
 	relativeName, err := filepath.Rel(directoryName, name)
 	return path.Join(newDirectoryName, relativeName), err == nil && filepath.IsLocal(relativeName)
-}
-
-// RecordName logs that the entry of the root directory which is or contains name belongs to the download.
-func (t *Tree) RecordName(name string) {
-	topName, _, _ := strings.Cut(name, "/")
-	t.options.DeliveryLog.addRecord(newNameRecord(topName))
 }
 
 // RetireEntry renames name to an unused NAME.~replaced-VERSION~, and returns that. No file in it may be open. The root
@@ -45,7 +38,7 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 	}
 	children, err := os.ReadDir(t.root.Name())
 	for _, child := range children {
-		if child.Name() != StateDirectoryName && t.options.DeliveryLog.hasRecord(newNameRecord(child.Name())) {
+		if child.Name() != StateDirectoryName && t.options.DeliveryLog.rootNames.hasName(child.Name()) {
 			err = cmp.Or(err, t.MoveEntry(child.Name(), path.Join(formerName, child.Name())))
 		}
 	}

@@ -261,6 +261,7 @@ func (t *Tree) createDirectory(target entry, mode fs.FileMode) (isNew bool, err 
 // time, and because a read-only directory accepts no files.
 func (t *Tree) Finish() error {
 	defer t.root.Close()
+	t.syncRootNames()
 	return errors.Join(t.syncAncestors(), t.finishDirectories(func(string, *directory) bool { return true }))
 }
 
