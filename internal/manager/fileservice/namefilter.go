@@ -22,11 +22,15 @@ func newNameFilter(access *catalog.Access, root string) nameFilter {
 
 // findVisiblePrefix returns entryPath, or else the outermost directory that hides it. An ancestor of the root becomes the root.
 func (f nameFilter) findVisiblePrefix(entryPath string) (visible string, isHidden bool) {
-	if exnode.IsWithin(f.root, entryPath) {
-		return f.root, false
+	return findListedPrefix(f.root, entryPath, f.mayList)
+}
+
+func findListedPrefix(root, entryPath string, mayList func(directory string) bool) (visible string, isHidden bool) {
+	if exnode.IsWithin(root, entryPath) {
+		return root, false
 	}
-	parent, isHidden := f.findVisiblePrefix(path.Dir(entryPath))
-	if isHidden || !f.mayList(parent) {
+	parent, isHidden := findListedPrefix(root, path.Dir(entryPath), mayList)
+	if isHidden || !mayList(parent) {
 		return parent, true
 	}
 	return entryPath, false

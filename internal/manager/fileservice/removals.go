@@ -24,7 +24,7 @@ func (f *changeFeed) addUnknownRemovals(after catalog.Revision) error {
 
 // listRemovals describes the removals from the tree at root. Those that exceed a page are merged into one that is approximate.
 func listRemovals(access *catalog.Access, root string, changes []catalog.Change) (removals []*pb.Removal) {
-	names, pathBytes := newNameFilter(access, root), 0
+	names, pathBytes := newPastNames(access, root, changes), 0
 	hadNewData, hadArrived := findRemovalsOfNewData(root, changes)
 	merged := &pb.Removal{Path: []byte(root), IsDirectory: true, IsApproximate: true}
 	for index, change := range slices.Backward(changes) {
@@ -32,7 +32,7 @@ func listRemovals(access *catalog.Access, root string, changes []catalog.Change)
 			continue
 		}
 		if change.Kind == catalog.EntryRemoved {
-			removal := describeRemoval(names, change, hadNewData[index])
+			removal := describeRemoval(names, index, hadNewData[index])
 			removal.WasInPlace = removal.GetDestination() != nil && !hadArrived[index]
 			if pathBytes += len(removal.GetPath()) + len(removal.GetDestination()); pathBytes <= maxPageFileBytes {
 				removals = append(removals, removal)
@@ -41,7 +41,6 @@ func listRemovals(access *catalog.Access, root string, changes []catalog.Change)
 				merged.IsIncomplete = merged.GetIsIncomplete() || removal.GetIsIncomplete() && removal.GetDestination() == nil
 			}
 		}
-		names.rewindChange(change)
 	}
 	if pathBytes > maxPageFileBytes {
 		removals = append(removals, merged)
@@ -50,17 +49,18 @@ func listRemovals(access *catalog.Access, root string, changes []catalog.Change)
 	return removals
 }
 
-func describeRemoval(names nameFilter, change catalog.Change, hadNewData bool) *pb.Removal {
+func describeRemoval(names pastNames, index int, hadNewData bool) *pb.Removal {
+	change := names.changes[index]
 	removed := change.Removal
-	visible, isHidden := names.findVisiblePrefix(change.Path)
+	visible, isHidden := names.findVisiblePrefix(change.Path, index)
 	removal := &pb.Removal{
 		Path: []byte(visible), IsDirectory: removed.IsDirectory || isHidden, IsApproximate: isHidden,
 		Revision: uint64(change.Revision), Version: uint64(removed.Version), IsIncomplete: hadNewData && !removed.IsWithdrawal || removed.WasUnfinished,
 	}
-	if removed.Destination == "" || !exnode.IsWithin(removed.Destination, names.root) {
+	if removed.Destination == "" || !exnode.IsWithin(removed.Destination, names.present.root) {
 		return removal
 	}
-	if _, isDestinationHidden := names.findVisiblePrefix(removed.Destination); isHidden || isDestinationHidden {
+	if _, isDestinationHidden := names.findVisiblePrefix(removed.Destination, index); isHidden || isDestinationHidden {
 		removal.Version, removal.IsIncomplete = 0, false // nothing is lost: the follower gets the destination as a new entry
 	} else {
 		removal.Destination, removal.IsIncomplete, removal.IsMerge = []byte(removed.Destination), hadNewData, removed.IsMerge

@@ -120,7 +120,9 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 		f.scans[string(scan.Path)] = &scan
 	}
 	for _, move := range position.Moves {
-		f.moves[string(move.Destination)] = followedMove{source: string(move.Source), after: move.After, revision: move.Revision, hasNewData: move.HasNewData}
+		f.moves[string(move.Destination)] = followedMove{
+			source: string(move.Source), after: move.After, revision: move.Revision, hasNewData: move.HasNewData, innerRevision: move.InnerRevision,
+		}
 	}
 	for _, vacancy := range position.Vacancies {
 		f.vacancies[string(vacancy.Path)] = vacancy.Revision

@@ -24,11 +24,12 @@ type Position struct {
 
 // StoredMove is a rename that the copy has followed, and whose destination may still be in a Scan.
 type StoredMove struct {
-	Source      Path           `json:"source"`
-	Destination Path           `json:"destination"`
-	After       exnode.Version `json:"after"`
-	Revision    exnode.Version `json:"revision"`
-	HasNewData  bool           `json:"new_data,omitempty"`
+	Source        Path           `json:"source"`
+	Destination   Path           `json:"destination"`
+	After         exnode.Version `json:"after"`
+	Revision      exnode.Version `json:"revision"`
+	HasNewData    bool           `json:"new_data,omitempty"`
+	InnerRevision exnode.Version `json:"inner_revision,omitempty"`
 }
 
 // Item is an undelivered unit, or an unreadable entry.
@@ -91,7 +92,7 @@ func (f *Feed) GetPosition() Position {
 	}
 	if position.AwaitsRoot = f.awaitsRoot; len(f.scans) > 0 {
 		for destination, move := range f.moves {
-			position.Moves = append(position.Moves, StoredMove{Path(move.source), Path(destination), move.after, move.revision, move.hasNewData})
+			position.Moves = append(position.Moves, StoredMove{Path(move.source), Path(destination), move.after, move.revision, move.hasNewData, move.innerRevision})
 		}
 	}
 	return position

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ type followedMove struct {
 	source          string
 	after, revision exnode.Version
 	hasNewData      bool // the source gained entries between the two revisions
+	// innerRevision is set if the rename was at that revision, and revision is that of a later one of a directory above it.
+	innerRevision exnode.Version
 }
 
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
@@ -25,11 +28,12 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	f.setUnnamedRemovals(removals)
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
+		earlierMoves := f.takeMoves(source, removal)
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 			continue
 		case len(removal.GetDestination()) > 0:
-			if f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies)) {
+			if f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies), earlierMoves) {
 				continue
 			}
 		case removal.GetIsApproximate():
@@ -85,8 +89,17 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 
 // followMove reports whether the consumer has moved its copy. Unless the feed can tell what that lacks,
 // the destination is left to be delivered as new. No delivery may be running.
-func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool) bool {
+func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool, earlierMoves map[string]followedMove) bool {
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
+	move, wasInPlace := followedMove{source: source, after: f.revision, revision: revision, hasNewData: isIncomplete}, removal.GetWasInPlace()
+	// A manager takes all that an earlier rename has brought to source for new, although the copy has followed that.
+	if earlier, isChained := earlierMoves[source]; isChained && earlier.innerRevision == 0 && f.knowsSource(removal) {
+		isIncomplete = earlier.hasNewData || exnode.Version(removal.GetVersion()) > earlier.revision
+		move.source, move.hasNewData, wasInPlace = earlier.source, isIncomplete, true
+	} else if outer, formerPath := f.findMove(entry{Entry: listing.Entry{File: exnode.File{Path: source}}, linkRevision: exnode.Version(removal.GetVersion())}); formerPath != "" &&
+		!isChained && !outer.hasNewData && outer.innerRevision == 0 && f.knowsSource(removal) { // it is unchanged since a rename above it
+		move.source, move.hasNewData, isIncomplete = formerPath, false, false
+	}
 	isMoved := f.retireVacated(path.Dir(destination)) && f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
 		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory,
 		IsOutdated: isOutdated || removal.GetIsMerge() || f.overlapsUnnamedRemoval(source) || f.overlapsUnnamedRemoval(destination) ||
@@ -99,11 +112,17 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOu
 	} else if isDirectory && !removal.GetIsMerge() {
 		f.copyVacancies(source, destination)
 	}
-	if !isMoved || isIncomplete && !f.canTellNewEntries(removal) {
+	if !isMoved || isIncomplete && (!wasInPlace || !f.knowsSource(removal)) {
 		return isMoved
 	}
 	f.withLock(func() {
-		f.moves[destination] = followedMove{source: source, after: f.revision, revision: revision, hasNewData: isIncomplete}
+		f.moves[destination] = move
+		for innerPath, inner := range earlierMoves {
+			if innerPath != source && !inner.hasNewData {
+				inner.innerRevision, inner.revision = cmp.Or(inner.innerRevision, inner.revision), revision
+				f.moves[listing.ReplaceRoot(innerPath, source, destination)] = inner
+			}
+		}
 		for _, item := range undelivered {
 			item.Path, item.dueAt, item.wasAbsent = Path(listing.ReplaceRoot(string(item.Path), source, destination)), time.Now(), false
 			f.backlog[string(item.Path)] = item
@@ -112,11 +131,33 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOu
 	return true
 }
 
-// canTellNewEntries reports whether the feed knows all that a moved directory had at the feed's revision.
-func (f *Feed) canTellNewEntries(removal *pb.Removal) bool {
+// takeMoves removes the followed moves whose destinations a removal has taken from their paths, and returns them.
+func (f *Feed) takeMoves(source string, removal *pb.Removal) map[string]followedMove {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return removal.GetWasInPlace() && f.findUnreadable(f.decodePath(removal.GetPath())) == nil && !f.wasMissedByScan(removal)
+	taken := map[string]followedMove{}
+	if removal.GetIsApproximate() { // no later move that overlaps it is followed
+		return taken
+	} else if removal.GetIsDirectory() {
+		for destination, move := range f.moves {
+			if exnode.IsWithin(destination, source) {
+				taken[destination] = move
+			}
+		}
+	} else if move, found := f.moves[source]; found {
+		taken[source] = move
+	}
+	for destination := range taken {
+		delete(f.moves, destination)
+	}
+	return taken
+}
+
+// knowsSource reports whether the feed knows all that the path of removal had at the feed's revision.
+func (f *Feed) knowsSource(removal *pb.Removal) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.findUnreadable(f.decodePath(removal.GetPath())) == nil && !f.wasMissedByScan(removal)
 }
 
 func (f *Feed) wasMissedByScan(removal *pb.Removal) bool {
@@ -138,6 +179,9 @@ func (f *Feed) findMove(e entry) (_ followedMove, formerPath string) {
 
 // isNewEntry reports whether an entry came into the source too late for the feed to see it there.
 func (m followedMove) isNewEntry(e entry) bool {
+	if m.innerRevision != 0 {
+		return e.relativeLinkRevision != m.innerRevision
+	}
 	return m.hasNewData && (e.relativeLinkRevision == 0 || e.relativeLinkRevision > m.after)
 }
 

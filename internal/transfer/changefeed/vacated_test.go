@@ -69,3 +69,28 @@ func TestRestartDuringTheScanOfAMovedTreeRepeatsNoDelivery(t *testing.T) {
 	f.pollOnce()
 	require.Equal(t, 1, f.delivered[f.copies["/run/b/file"]])
 }
+
+func TestRemovalInAMovedDirectoryIsNamedOnlyIfItWasListable(t *testing.T) {
+	for name, test := range map[string]struct {
+		modeAtRemoval, modeAfterMove uint32
+		expected                     string
+	}{
+		"public":       {0o755, 0, "/run/a/secret"},
+		"private":      {0o700, 0, "/run/a"},
+		"opened later": {0o700, 0o755, "/run/a"},
+	} {
+		f := newFixture(t)
+		f.saveFiles("/run/a/secret")
+		require.NoError(t, f.setMode("/run/a", test.modeAtRemoval, false))
+		f.pollOnce()
+		require.NoError(t, f.removeTree("/run/a/secret"))
+		require.NoError(t, f.moveTree("/run/a", "/run/b"))
+		f.saveFiles("/run/a/other")
+		if require.NoError(t, f.setMode("/run/a", 0o755, false)); test.modeAfterMove != 0 {
+			require.NoError(t, f.setMode("/run/b", test.modeAfterMove, false))
+		}
+		response, err := f.feed.requestChanges(t.Context(), 0)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, string(response.GetRemovals()[0].GetPath()), name)
+	}
+}
