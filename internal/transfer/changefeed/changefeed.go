@@ -89,7 +89,8 @@ type Feed struct {
 	// retirementRetryTimes has the vacated paths whose copies could not be retired.
 	retirementRetryTimes map[string]time.Time
 	// uncheckedTrees are the parts of unnamedRemovals that findUnnamedVacancies could not read.
-	uncheckedTrees []Path
+	uncheckedTrees   []Path
+	keptVacancyCount int // by the last pruneVacancies
 
 	mutex           sync.Mutex
 	resolvedRoot    string                  // root, with its symlinks followed when it was first seen
@@ -145,6 +146,7 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	if err := f.runScans(ctx); err != nil { // the revision must not advance during a scan
 		return Status{}, err
 	}
+	f.pruneVacancies()
 	if err := f.findUnnamedVacancies(ctx); err != nil {
 		return Status{}, err
 	}

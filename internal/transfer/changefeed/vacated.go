@@ -15,8 +15,8 @@ import (
 // A path is vacated if a directory has left it and the consumer's copy has stayed. Before anything else
 // arrives at or below that path, the copy is retired, so that it never has entries of two directories.
 
-// maxStoredVacancies bounds a Position, which keeps the latest ones.
-const maxStoredVacancies = 4096
+// minPrunedVacancies is the number of vacancies from which those without a copy are dropped.
+const minPrunedVacancies = 4096
 
 // Vacancy is a vacated path, and the revision at which its directory left.
 type Vacancy struct {
@@ -124,11 +124,24 @@ func (f *Feed) copyVacancies(source, destination string) {
 	}
 }
 
+// pruneVacancies keeps the number of vacancies in proportion to the copies that the user has kept.
+func (f *Feed) pruneVacancies() {
+	if len(f.vacancies) < max(minPrunedVacancies, 2*f.keptVacancyCount) || !f.IsIdle() { // a running delivery may still create a copy
+		return
+	}
+	for vacated := range f.vacancies {
+		if _, hasCopy := f.consumer.ListSubdirectories(vacated); !hasCopy {
+			f.withLock(func() { delete(f.vacancies, vacated) })
+		}
+	}
+	f.keptVacancyCount = len(f.vacancies)
+}
+
 // listLatestVacancies requires the mutex.
 func (f *Feed) listLatestVacancies() (latest []Vacancy) {
 	for vacated, revision := range f.vacancies {
 		latest = append(latest, Vacancy{Path(vacated), revision})
 	}
 	slices.SortFunc(latest, func(a, b Vacancy) int { return cmp.Compare(b.Revision, a.Revision) })
-	return latest[:min(len(latest), maxStoredVacancies)]
+	return latest
 }

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -93,4 +94,20 @@ func TestRemovalInAMovedDirectoryIsNamedOnlyIfItWasListable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, string(response.GetRemovals()[0].GetPath()), name)
 	}
+}
+
+func TestRestartKeepsEveryVacancyThatHasACopy(t *testing.T) {
+	f := newFixture(t)
+	f.saveFiles("/run/out/first")
+	f.pollOnce()
+	require.NoError(t, f.removeTree("/run/out"))
+	f.pollOnce()
+	for index := range 5000 {
+		f.feed.addVacancy(fmt.Sprint("/run/", index), f.feed.revision+1)
+	}
+	f.restartFeed()
+	f.saveFiles("/run/out/second")
+	f.pollOnce()
+	require.Equal(t, []string{"/run/out/second"}, slices.Sorted(maps.Keys(f.copies)))
+	require.Empty(t, f.feed.GetPosition().Vacancies)
 }
