@@ -92,13 +92,8 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool, earlierMoves map[string]followedMove) bool {
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
 	move, wasInPlace := followedMove{source: source, after: f.revision, revision: revision, hasNewData: isIncomplete}, removal.GetWasInPlace()
-	// A manager takes all that an earlier rename has brought to source for new, although the copy has followed that.
-	if earlier, isChained := earlierMoves[source]; isChained && earlier.innerRevision == 0 && f.knowsSource(removal) {
-		isIncomplete = earlier.hasNewData || exnode.Version(removal.GetVersion()) > earlier.revision
-		move.source, move.hasNewData, wasInPlace = earlier.source, isIncomplete, true
-	} else if outer, formerPath := f.findMove(entry{Entry: listing.Entry{File: exnode.File{Path: source}}, linkRevision: exnode.Version(removal.GetVersion())}); formerPath != "" &&
-		!isChained && !outer.hasNewData && outer.innerRevision == 0 && f.knowsSource(removal) { // it is unchanged since a rename above it
-		move.source, move.hasNewData, isIncomplete = formerPath, false, false
+	if formerPath, hasNewData := f.traceSource(source, removal, earlierMoves); formerPath != "" && f.knowsSource(removal) {
+		move.source, move.hasNewData, isIncomplete, wasInPlace = formerPath, hasNewData, hasNewData, true
 	}
 	isMoved := f.retireVacated(path.Dir(destination)) && f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
 		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory,
@@ -129,6 +124,22 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOu
 		}
 	})
 	return true
+}
+
+// traceSource returns the path that source had at the feed's revision, if followed moves have brought it from there, or else "".
+// A manager takes all that they have brought for new data.
+func (f *Feed) traceSource(source string, removal *pb.Removal, earlierMoves map[string]followedMove) (formerPath string, hasNewData bool) {
+	version := exnode.Version(removal.GetVersion())
+	if earlier, found := earlierMoves[source]; found && earlier.innerRevision == 0 {
+		return earlier.source, earlier.hasNewData || version > earlier.revision
+	} else if found {
+		return "", false
+	}
+	outer, formerPath := f.findMove(entry{Entry: listing.Entry{File: exnode.File{Path: source}}, linkRevision: version})
+	if outer.hasNewData || outer.innerRevision != 0 {
+		return "", false
+	}
+	return formerPath, false
 }
 
 // takeMoves removes the followed moves whose destinations a removal has taken from their paths, and returns them.
