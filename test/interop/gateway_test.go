@@ -49,6 +49,27 @@ func TestS3Clients(t *testing.T) {
 	}
 }
 
+func TestMoveOntoTheSameKeyKeepsObjects(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, smallCluster)
+	f := s3Fixture{t, cluster.StartGateway(), cluster.User, "runs", t.TempDir()}
+	harness.WriteRandomFile(t, f.source+"/small", 1)
+	harness.WriteRandomFile(t, f.source+"/multipart", 9<<20)
+	cluster.MustRun("put", f.source, "/runs/42")
+	for _, commandLine := range []string{
+		"aws s3 mv --recursive s3://runs/42/ s3://runs/42 --checksum-algorithm SHA256",
+		"aws s3 mv --recursive s3://runs/42/ s3://runs/42 --metadata step=1",
+		"s5cmd mv --metadata step=2 s3://runs/42/* s3://runs/42/",
+	} {
+		require.Error(t, f.newClientCommand(commandLine).Run(), commandLine)
+		f.requireDownload("rclone copy :s3:runs/42")
+	}
+	f.runClient("aws s3 cp s3://runs/42/small s3://runs/42/small --metadata step=3")
+	f.runClient("aws s3 rm s3://runs/42/small")
+	f.runClient("rclone touch :s3:runs/42/multipart")
+	f.runClient("rclone delete :s3:runs/42")
+}
+
 // newClientCommand expands $BUCKET and $SOURCE in the words of commandLine to the fixture's fields.
 func (f s3Fixture) newClientCommand(commandLine string, arguments ...string) *exec.Cmd {
 	words := strings.Fields(strings.NewReplacer("$BUCKET", f.bucket, "$SOURCE", f.source).Replace(commandLine))

@@ -12,13 +12,14 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// The requests are those of "aws s3 mv --metadata" with equal source and destination.
-func testMoveOntoItselfWithMetadataKeepsObject(t *testing.T, f fixture) {
+// The requests are those of a program's own move with equal source and destination. "rclone move"
+// between two remotes of one gateway finds the destination up to date, and sends only the deletion.
+func testMoveOfOtherClientsKeepsObject(t *testing.T, f fixture) {
 	c := f.plain
 	c.mustSend("PUT", "key", "content")
 	c.mustSend("PUT", "key", "", "X-Amz-Copy-Source", c.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "1")
 	c.mustSend("DELETE", "key", "")
-	knownbug.ExpectFailure(t, slices.Contains(c.listAllPages(url.Values{}), "key"), "a move onto the same key that sets metadata deletes the object")
+	knownbug.ExpectFailure(t, slices.Contains(c.listAllPages(url.Values{}), "key"), "a move onto the same key by another client deletes the object")
 }
 
 func testPagedListingShowsUploadThatBeginsDuringIt(t *testing.T, f fixture) {

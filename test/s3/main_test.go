@@ -44,6 +44,7 @@ func TestAPI(t *testing.T) {
 		"legacy-presigned":   testLegacyPresignedURLs,
 		"md5":                testMD5OfOtherFiles,
 		"listing":            testListing,
+		"move-other-clients": testMoveOfOtherClientsKeepsObject,
 		"move-onto-itself":   testMoveOntoItselfWithMetadataKeepsObject,
 		"upload-during-list": testPagedListingShowsUploadThatBeginsDuringIt,
 		"multipart":          testMultipart,

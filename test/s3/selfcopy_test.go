@@ -1,6 +1,11 @@
 package s3
 
-import "testing"
+import (
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func testCopyOntoItself(_ *testing.T, f fixture) {
 	c, source := f.plain, f.plain.bucket+"/key"
@@ -21,4 +26,26 @@ func testCopyOntoItself(_ *testing.T, f fixture) {
 	copyInParts("bytes=0-6", "content", "2").requireSuccess()
 	copyInParts("bytes=0-3", "cont", "2").requireSuccess()
 	c.requireContent("key", "cont")
+}
+
+// The requests are those of "aws s3 mv --metadata" and "s5cmd mv --metadata" with equal source and destination.
+func testMoveOntoItselfWithMetadataKeepsObject(t *testing.T, f fixture) {
+	c, source := f.plain, f.plain.bucket+"/key"
+	const aws, s5cmd = "aws-cli/2.36.47 md/command#s3.mv", "aws-sdk-go/1.44.298"
+	saveAndCopy := func(userAgent string) {
+		c.mustSend("PUT", "key", "content")
+		c.mustSend("PUT", "key", "", "User-Agent", userAgent, "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "1")
+	}
+	saveAndCopy(aws)
+	c.send("DELETE", "key", "", "User-Agent", aws).requireError(400, "InvalidRequest")
+	saveAndCopy(s5cmd)
+	c.send("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>", "User-Agent", s5cmd).requireError(400, "InvalidRequest")
+	c.requireContent("key", "content")
+
+	for _, earlierRequest := range [][2]string{{"DELETE", "key"}, {"HEAD", "key"}, {"GET", "?list-type=2"}} {
+		saveAndCopy(s5cmd)
+		c.send(earlierRequest[0], earlierRequest[1], "", "User-Agent", s5cmd)
+		c.mustSend("DELETE", "key", "", "User-Agent", s5cmd)
+		require.Empty(t, c.listAllPages(url.Values{}), earlierRequest)
+	}
 }

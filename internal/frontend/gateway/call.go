@@ -27,6 +27,7 @@ const maxDocumentSize = 8 << 20
 // call is one request and its response.
 type call struct {
 	ctx      context.Context
+	server   *Server
 	store    objectstore.Store
 	request  *http.Request
 	response *response
@@ -38,9 +39,9 @@ type call struct {
 	chain *sigv4.Chain
 }
 
-func newCall(config Config, writer http.ResponseWriter, request *http.Request) *call {
-	ctx := request.Context()
-	c := &call{ctx: ctx, store: config.Store, request: request.Clone(ctx), response: newResponse(writer, config.Timeout)}
+func newCall(server *Server, writer http.ResponseWriter, request *http.Request) *call {
+	ctx, config := request.Context(), server.config
+	c := &call{ctx: ctx, server: server, store: config.Store, request: request.Clone(ctx), response: newResponse(writer, config.Timeout)}
 	if request.ContentLength != 0 {
 		c.body = &requestBody{ReadCloser: request.Body, response: c.response}
 		c.body.isArriving.Store(request.Header.Get("Expect") == "")

@@ -21,6 +21,9 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkNotSelfMove(c.name.Key); err != nil {
+		return err
+	}
 	deletion := objectstore.Deletion{Key: c.name.Key, Precondition: precondition}
 	results, err := c.store.DeleteObjects(c.ctx, c.name.Bucket, []objectstore.Deletion{deletion})
 	if err != nil {
@@ -109,6 +112,9 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	deletions, err := request.listDeletions()
+	if len(deletions) == 1 { // s5cmd moves with this operation
+		err = c.checkNotSelfMove(deletions[0].Key)
+	}
 	if err != nil {
 		return err
 	}

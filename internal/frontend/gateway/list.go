@@ -107,6 +107,7 @@ func (c *call) listObjects(request *listRequest, includeOwner bool) (elements ob
 	}
 	elements = objectListElements{Name: c.name.Bucket, MaxKeys: request.Limit, listElements: encodeListElements(request, page)}
 	for _, object := range page.Items {
+		c.forgetSelfCopy(object.Key)
 		element := objectElement{
 			Key: request.encodeKey(object.Key), ETag: quoteETag(object.ETag), LastModified: formatTime(object.ModTime),
 			Size: object.Size, StorageClass: storageClass,

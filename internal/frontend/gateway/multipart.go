@@ -182,7 +182,7 @@ func (c *call) readCompletion() (objectstore.Completion, error) {
 	parts, err := decodePartReferences(content)
 	return objectstore.Completion{
 		Destination: c.getDestination(), UploadID: c.query.Get("uploadId"), Parts: parts,
-		Checksum: objectChecksum, ChecksumType: c.getChecksumType(), Size: int64(size),
+		Checksum: objectChecksum, ChecksumType: c.getChecksumType(), Size: int64(size), OnSelfCopy: c.recordSelfCopy,
 	}, err
 }
 

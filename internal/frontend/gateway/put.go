@@ -64,7 +64,11 @@ func (c *call) copyObject(headers objectstore.Headers) error {
 		if err != nil {
 			return nil, err
 		}
-		return encodeProperties(c.store.LookUpArrivalTime(c.ctx, c.name, saved)), nil
+		saved = c.store.LookUpArrivalTime(c.ctx, c.name, saved)
+		if c.getDestination().IsNameOf(source) {
+			c.recordSelfCopy()
+		}
+		return encodeProperties(saved), nil
 	})
 }
 

@@ -71,6 +71,9 @@ func (c *call) dispatchRequest() error {
 	if err := checkHeadersSupported(c.request.Header); err != nil {
 		return err
 	}
+	if c.request.Method != http.MethodDelete {
+		c.forgetSelfCopy(c.name.Key)
+	}
 	for _, route := range routes {
 		if route.method != c.request.Method || route.subresource != "" && !c.query.Has(route.subresource) {
 			continue

@@ -50,11 +50,14 @@ type Server struct {
 	config   Config
 	verifier sigv4.Verifier
 	listener net.Listener
+
+	selfCopies recentSet[selfCopy]
 }
 
 // Listen opens the gateway's socket. The caller must call Serve.
 func Listen(config Config) (server *Server, err error) {
 	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
+	server.selfCopies.lifetime = maxMoveInterval
 	if config.SocketPath != "" {
 		server.listener, err = net.Listen("unix", config.SocketPath)
 		return server, err
@@ -94,7 +97,7 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	c := newCall(s.config, writer, request)
+	c := newCall(s, writer, request)
 	err := c.authenticateRequest(&s.verifier)
 	if err == nil {
 		if err = c.dispatchRequest(); err == nil {

@@ -26,6 +26,8 @@ type Completion struct {
 	Checksum     checksum.Checksum // optional
 	ChecksumType checksum.Type     // optional
 	Size         int64             // -1 if it is not stated
+	// OnSelfCopy, if set, is called once an object is saved whose first part is a copy from its own key.
+	OnSelfCopy func()
 }
 
 // PartReference selects a part by the results of its upload.
@@ -80,6 +82,9 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	err = s.concatenateFiles(ctx, completion.Destination, sources, attributes)
 	if err == nil {
 		_ = s.removeParts(ctx, unused) // the object is saved, and retention removes what this leaves
+		if completion.OnSelfCopy != nil && selected[0].Headers[sourcePositionHeader] != "" {
+			completion.OnSelfCopy()
+		}
 	}
 	return saved, err
 }

@@ -30,9 +30,14 @@ func (o Object) lacksChecksum(algorithm checksum.Algorithm) bool {
 	return algorithm != "" && algorithm != o.Checksum.Algorithm
 }
 
+// IsNameOf reports whether object is at n.
+func (n Name) IsNameOf(object Object) bool {
+	return n.getPath() == object.entry.Path && n.Key == object.Key
+}
+
 // CheckPlainCopy rejects a CopyObject that sets no header, if d is source and algorithm adds no checksum.
 func (d Destination) CheckPlainCopy(source Object, algorithm checksum.Algorithm) error {
-	if d.getPath() != source.entry.Path || d.Key != source.Key || source.lacksChecksum(algorithm) {
+	if !d.IsNameOf(source) || source.lacksChecksum(algorithm) {
 		return nil
 	}
 	if d.Precondition != nil {
