@@ -28,6 +28,7 @@ var errSymlinkEscapes = errors.New("a symlink points outside the file system")
 //
 // An unfinished directory has an entry named [exnode.UnfinishedMarkerName], and opening that fails with an
 // [UnfinishedError]. A program that reads every file, as [os.CopyFS] does, thus never takes a part of a tree for the whole.
+// Opening a file that fails [CheckFinished] has the same error.
 func (c *Client) FS(ctx context.Context, root string) fs.FS {
 	return &fileSystem{ctx: ctx, client: c, root: root}
 }
@@ -61,6 +62,9 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 	if entry.Type == exnode.TypeDirectory {
 		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{FailOnMove: true, IncludeMarkers: true}))
 		return &directoryFile{entry: entry, next: next, stop: stop}, nil
+	}
+	if err := CheckFinished(entry); err != nil {
+		return nil, newPathError("open", name, err)
 	}
 	file, err := f.client.OpenEntry(f.ctx, entry)
 	if err != nil {

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
@@ -26,7 +29,7 @@ type File struct {
 	isClosed atomic.Bool
 }
 
-// Open opens the regular file at remotePath. Its reads fail once ctx ends.
+// Open opens the regular file at remotePath. Its reads fail once ctx ends. It refuses a file that fails [CheckFinished].
 func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 	return c.OpenRange(ctx, remotePath, 0, 0)
 }
@@ -34,16 +37,39 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 // OpenRange is Open for a caller that expects to read length bytes at offset. If length is positive, it
 // fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
 func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
-	entry, err := c.statThroughSymlinks(ctx, remotePath, func(ctx context.Context, resolved string) (Entry, error) {
-		return c.StatRange(ctx, resolved, offset, length)
-	})
+	entry, err := c.statTargetRange(ctx, remotePath, offset, length)
+	if err := cmp.Or(err, CheckFinished(entry)); err != nil {
+		return nil, err
+	}
+	return c.OpenEntry(ctx, entry)
+}
+
+// OpenPartial is Open, but also opens a file that may be half written.
+func (c *Client) OpenPartial(ctx context.Context, remotePath string) (*File, error) {
+	entry, err := c.statTargetRange(ctx, remotePath, 0, 0)
 	if err != nil {
 		return nil, err
 	}
 	return c.OpenEntry(ctx, entry)
 }
 
-// OpenEntry is Open for exactly the content that Stat or List described. It sends no request.
+func (c *Client) statTargetRange(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
+	return c.statThroughSymlinks(ctx, remotePath, func(ctx context.Context, resolved string) (Entry, error) {
+		return c.StatRange(ctx, resolved, offset, length)
+	})
+}
+
+// CheckFinished takes a result of [Client.Stat]. It returns an [UnfinishedError] for a file that a stopped upload has marked
+// as half written, as a watch does after its job has failed. Reading the output of a running upload so far is no error.
+func CheckFinished(entry Entry) error {
+	if entry.Type != exnode.TypeFile || entry.IsUnfinishedMarker() {
+		return nil
+	}
+	marks := slices.DeleteFunc(entry.Tree.GetDirectMarks(), func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
+	return classifyError(listing.WrapUnfinished(exnode.UnfinishedError{Path: entry.Path, Marks: marks}))
+}
+
+// OpenEntry is OpenPartial for exactly the content that Stat or List described. It sends no request.
 func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 	if err := listing.CheckContent(entry.File); err != nil {
 		return nil, classifyError(err)

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"path"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -79,6 +81,13 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 			}
 		}
 	}
+}
+
+// MayHaveMarks reports whether a file's entry from Stat can lack marks, or have outdated ones, so that [CheckFinished] needs a
+// result of [Client.Stat]. That is so only in an unfinished directory. It requires [TreeCacheOptions.IncludeMarkers].
+func (t *TreeCache) MayHaveMarks(ctx context.Context, entry Entry) bool {
+	_, err := t.Stat(ctx, path.Join(path.Dir(entry.Path), exnode.UnfinishedMarkerName))
+	return !errors.Is(err, ErrNotFound) || len(entry.Tree.Unfinished) > 0
 }
 
 // GetRevision returns a version of the catalog such that every later Stat and List shows all changes up to it.

@@ -2,16 +2,13 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download"
-	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 func (a *app) newCatCommand() *cobra.Command {
@@ -27,7 +24,7 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 		Args: cobra.ExactArgs(1),
 	}
 	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
-		file, err := c.Open(download.WithExactMissingExtents(a.withWaitNotices(ctx)), arguments[0])
+		file, err := c.OpenPartial(download.WithExactMissingExtents(a.withWaitNotices(ctx)), arguments[0])
 		if err != nil {
 			return err
 		}
@@ -38,9 +35,7 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 		if _, err = file.WriteRange(a.stdout, int64(offset), int64(length)); err != nil || command.Flags().Changed("length") {
 			return err
 		}
-		// A running upload may still save the rest, and reading its output so far is ordinary.
-		marks := slices.DeleteFunc(file.Entry().Tree.GetDirectMarks(), func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
-		return listing.WrapUnfinished(exnode.UnfinishedError{Path: file.Entry().Path, Marks: marks})
+		return client.CheckFinished(file.Entry())
 	})
 	command.Flags().Var(&offset, "offset", "first byte to write")
 	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")

@@ -6,7 +6,7 @@
 
 **Cause:** Only directories had marks.
 
-**Fix:** A watch declares `./NAME/` for an unfinished file output if its run has failed or its file system is shared. A listing of that file carries the mark, so `get` and `export` exit 6. The first attempt also marked zarr chunks, which left a continued store unfinished; names of only digits and dots are now exempt. Lookups and change feeds carry it too: a subscription waits, and `cat` exits 6 once the upload has stopped. The mount, S3 and Python still read such a file. The mark is a guess, and they could only refuse all of its bytes, which would make the last checkpoint of every failed job unreadable there.
+**Fix:** A watch declares `./NAME/` for an unfinished file output if its run has failed or its file system is shared. A listing of that file carries the mark, so `get` and `export` exit 6. The first attempt also marked zarr chunks, which left a continued store unfinished; names of only digits and dots are now exempt. Lookups and change feeds carry it too: a subscription waits, and `cat` exits 6 once the upload has stopped. [The other readers](half-written-file-reads-as-whole-in-place.md) refuse such a file.
 
 **Test:** `TestWatch/file_output_of_failed_run_is_unfinished`. The paused writer needs a FUSE mount, and has no test here.
 

@@ -66,7 +66,7 @@ func (c *call) saveStream(destination string, input io.Reader, getAttributes fun
 	}
 	if mode == "ab" {
 		handle := ""
-		if file, err := c.Client.Open(c.ctx, destination); err == nil {
+		if file, err := c.Client.OpenPartial(c.ctx, destination); err == nil {
 			defer file.Close()
 			input, options.IfVersion = io.MultiReader(file, input), new(file.Entry().Version)
 			options.SizeHint += file.Entry().Size

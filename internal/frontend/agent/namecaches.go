@@ -67,7 +67,7 @@ func (n *nameCaches) recordLookup(remotePath string) *client.TreeCache {
 
 // openCache leaves any failure for the lookups themselves to report.
 func (n *nameCaches) openCache(tree *lookupTree, root string) {
-	cache, err := n.client.OpenTreeCache(context.Background(), root, client.TreeCacheOptions{})
+	cache, err := n.client.OpenTreeCache(context.Background(), root, client.TreeCacheOptions{IncludeMarkers: true})
 	if err == nil {
 		_, _ = cache.Stat(context.Background(), root) // tells the cache the size of the tree
 	}

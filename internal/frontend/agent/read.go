@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ func (c *call) findFile(offset, length int64) (client.Entry, error) {
 	if exnode.ValidatePath(c.path) == nil && path.Base(c.path) != exnode.UnfinishedMarkerName {
 		if cache := c.names.recordLookup(c.path); cache != nil {
 			entry, err := cache.Stat(c.ctx, c.path)
-			if entry.Type == exnode.TypeFile || errors.Is(err, client.ErrUnavailable) {
+			if entry.Type == exnode.TypeFile && (c.query.Has("partial") || !cache.MayHaveMarks(c.ctx, entry)) || errors.Is(err, client.ErrUnavailable) {
 				return entry, err
 			}
 			if errors.Is(err, client.ErrNotFound) {
@@ -113,7 +114,14 @@ func (c *call) checkReadable(entry client.Entry) error {
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	return cmp.Or(file.Close(), c.checkFinished(entry))
+}
+
+func (c *call) checkFinished(entry client.Entry) error {
+	if err := client.CheckFinished(entry); err != nil && !c.query.Has("partial") {
+		return fmt.Errorf("%w; partial=True reads what is saved", err)
+	}
+	return nil
 }
 
 // readRange sends a range, which must lie within the file. A failure after the first

@@ -165,6 +165,9 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 		return Object{}, s3error.UnfinishedTree.Errorf("%v", &client.UnfinishedError{Path: path.Dir(marker.Path), Marks: marker.Tree.Unfinished})
 	}
 	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	if err := client.CheckFinished(entry); err != nil && !s.Partial && !name.isDirectoryMarker() {
+		return Object{}, s3error.UnfinishedTree.Errorf("%v; a gateway with --partial reads what is saved", err)
+	}
 	return s.decodeReadLookup(ctx, name, entry, err)
 }
 
