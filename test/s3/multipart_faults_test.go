@@ -68,6 +68,29 @@ func testMultipartKeepsHigherK(t *testing.T, f fixture) {
 	}
 }
 
+func TestMultipartCompletionSurvivesADeadDepotAtTwoReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 2, Replicas: 2, MaxLease: 72 * time.Hour})
+	c := newBucketClient(t, cluster.StartGateway(), "run")
+	c.mustSend("PUT", "", "")
+	uploadID, target := c.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32")
+	c.mustSend("PUT", target+"&partNumber=1", "part")
+	completeAfterDepotLoss(t, cluster, c, uploadID, target)
+}
+
+// completeAfterDepotLoss kills a depot that has the only part of an upload of "key".
+func completeAfterDepotLoss(t *testing.T, cluster *harness.Cluster, c bucketClient, uploadID, target string) {
+	part, err := cluster.NewClient("site-01").StatRange(t.Context(), "/.s3-multipart/parts/"+uploadID+".00001", 0, 0)
+	require.NoError(t, err)
+	depots := cluster.SelectNodes(func(node localcluster.Node) bool {
+		return node.Address == part.FirstExtents[0].Replicas[0].Depot.Address
+	})
+	require.Len(t, depots, 1)
+	cluster.Kill(depots...)
+	c.completeUpload(target, formatPart(1, "part")).requireSuccess()
+	c.requireContent("key", "part")
+}
+
 func TestMultipartDurability(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 2, Replicas: 2, MaxLease: 72 * time.Hour})
@@ -81,13 +104,7 @@ func TestMultipartDurability(t *testing.T) {
 		testMultipartKeepsHigherK(t, fixture{plain: newBucketClient(t, cluster.ForTest(t).StartGateway(), "run"), cli: cluster.ForTest(t), client: cluster.NewClient("site-01")})
 	})
 	t.Run("completion replaces a dead depot", func(t *testing.T) {
-		part, err := cluster.NewClient("site-01").StatRange(t.Context(), "/.s3-multipart/parts/"+uploadID+".00001", 0, 0)
-		require.NoError(t, err)
-		address := part.FirstExtents[0].Replicas[0].Depot.Address
-		cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool { return node.Address == address })[0])
-		c := newBucketClient(t, gateway, "run")
-		c.completeUpload(target, formatPart(1, "part")).requireSuccess()
-		c.requireContent("key", "part")
+		completeAfterDepotLoss(t, cluster, newBucketClient(t, gateway, "run"), uploadID, target)
 	})
 	t.Run("repeated completion needs k manager sites", func(t *testing.T) {
 		c := newBucketClient(t, gateway, "run")
