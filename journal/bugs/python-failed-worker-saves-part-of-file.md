@@ -6,4 +6,4 @@
 - **Fix:** A task that returns drops its files before it ends, while a traceback keeps them longer. So a finalizer discards, with a warning, once the task that opened the file has ended. Always discarding was rejected: it loses `pickle.dump(value, fs.open(path, "wb"))`.
 - **Test:** `test_failed_workers.py`.
 - **Cost:** A file that is never closed and outlives a successful thread or task is discarded too. Each `open` for writing walks the stack; not measured.
-- **Still open:** A global variable's unclosed file is saved after `sys.exit(1)`, because a finalizer cannot see the exit code. `simplecache::` uploads its local file after an exception, by a plain `put`.
+- **Later:** [Abandoned writers](python-abandoned-writer-saves-part-of-file.md).

@@ -4,6 +4,7 @@
 - **Symptom:** Removals and zarr's writes stayed after a rollback. A commit undid a later `rm` or `put` of a file that `pipe` had written.
 - **Cause:** Only `open` and `pipe` are deferred, and zarr uses an instance of its own.
 - **Fix:** `rm`, `put` and `copy` drop the deferred writes that they supersede.
-- **Test:** `test_transactions.py`, with one expected failure.
+- **Test:** `test_transactions.py`, and an expected failure in `test_known_bugs.py`.
 - **Cost:** None.
-- **Still open:** Removals and zarr's writes are immediate, as in fsspec's other file systems; the old files are in the trash. A deferred removal would delete what a later `put` or `mv` has saved, and a mapper's `clear` hides a refusal. A deferred write still replaces a file that is later moved to its path.
+- **Second fix:** A rollback restores each removal from the trash, newest first, and raises if it cannot. Deferring removals was rejected: they would delete what a later `put` or `mv` has saved. A removal in a transaction takes one more request; not measured.
+- **Still open:** zarr builds its own instance from the options, and writes from its own thread. Those calls equal the writes of an unrelated thread, which a rollback must keep. A deferred write still replaces a file that is later moved to its path.

@@ -2,10 +2,14 @@
 
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 
+import pytest
 from fsspec.callbacks import Callback
+
+needs_monitoring = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reason="Python 3.11 lacks sys.monitoring")
 
 
 def run_depotfs(*arguments: str | os.PathLike[str], input: bytes = b"") -> bytes:

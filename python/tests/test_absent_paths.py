@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import dask.dataframe
+import fsspec
 import numpy
 import pandas
 import pytest
@@ -21,6 +22,18 @@ def test_zarr_store_name_is_not_a_pattern(run_url: str, name: str) -> None:
     sibling = zarr.create_array(f"{run_url}/flux_O", data=numpy.arange(1, 5), chunks=(2,))
     zarr.create_array(f"{run_url}/{name}", data=numpy.array([0, 0, 7, 7]), chunks=(2,), overwrite=True)
     assert sibling[:].tolist() == [1, 2, 3, 4]
+
+
+def test_keys_of_a_mapper_are_not_patterns(run_url: str, file_url: str) -> None:
+    mapper = fsspec.get_mapper(run_url)
+    assert mapper.get("dat?") is None
+    assert mapper.getitems(["d*"], on_error="omit") == {}
+    with pytest.raises(KeyError):
+        del mapper["dat?"]
+    with pytest.raises(FileNotFoundError):
+        mapper.delitems(["d*"])
+    fsspec.get_mapper(f"{run_url}/d*").clear()
+    assert mapper["data"] == b"old"
 
 
 def test_brackets_are_literal_in_rm_and_mv(run_url: str) -> None:

@@ -129,3 +129,10 @@ os.kill(os.getpid(), 9)"""
     assert subprocess.call([sys.executable, "-c", program, config, f"{run_url}/data"]) == -signal.SIGKILL
     wait_until(lambda: count_agents(config) == 0)
     assert not DepotFileSystem().exists(f"{run_url}/data")
+
+
+def test_instances_share_one_idle_connection() -> None:
+    filesystems = [DepotFileSystem(skip_instance_cache=True)]
+    descriptor_count = len(os.listdir("/dev/fd"))
+    filesystems += [DepotFileSystem(skip_instance_cache=True) for _ in range(4)]
+    assert len(os.listdir("/dev/fd")) <= descriptor_count

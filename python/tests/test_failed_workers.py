@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from support import needs_monitoring
 
 from depotfs import DepotFileSystem
 
@@ -42,7 +43,7 @@ def test_unclosed_file_is_saved_only_if_its_task_returns(file_url: str, statemen
     assert "has not saved" in messages
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finalizer cannot see the exit code")
+@needs_monitoring
 def test_failed_exit_keeps_the_previous_file_of_a_global_writer(file_url: str) -> None:
     run_program('output = depotfs.DepotFileSystem().open(sys.argv[1], "w"); output.write("a"); sys.exit(1)', file_url)
     assert DepotFileSystem().cat_file(file_url) == b"old"

@@ -66,6 +66,8 @@ def fail_in_to_csv(url: str) -> None:
         fail_in_async_block,
         fail_before_finally,
         fail_in_to_csv,
+        lambda url: fail_in_exit_stack(f"simplecache::{url}"),
+        lambda url: fail_in_to_csv(f"simplecache::{url}"),
     ],
 )
 def test_exception_keeps_the_previous_file(file_url: str, write_part: Callable[[str], None]) -> None:
@@ -75,17 +77,19 @@ def test_exception_keeps_the_previous_file(file_url: str, write_part: Callable[[
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
-@pytest.mark.xfail(strict=True, reason="a finalizer cannot see an exception that has been handled")
-def test_handled_exception_keeps_the_previous_file_of_an_unclosed_writer(file_url: str) -> None:
-    def write_part() -> None:
-        output = DepotFileSystem().open(file_url, "wb")
-        output.write(b"part")
-        raise KeyError
-
-    with suppress(KeyError):
-        write_part()
-    gc.collect()
-    assert DepotFileSystem().cat_file(file_url) == b"old"
+def test_cache_has_only_a_complete_file(file_url: str) -> None:
+    url = f"simplecache::{file_url}"
+    with pytest.raises(KeyError):
+        fail_in_exit_stack(url)
+    with fsspec.open(url) as cached:
+        assert cached.read() == b"old"
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        finally:
+            with fsspec.open(url, "wb") as output:
+                output.write(b"new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"
 
 
 def test_file_is_saved_by_a_handler_that_ends_normally(file_url: str) -> None:

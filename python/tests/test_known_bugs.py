@@ -8,6 +8,7 @@ import dask.dataframe
 import fsspec
 import pandas
 import pytest
+import zarr
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
@@ -39,3 +40,23 @@ def test_missing_name_with_a_wildcard_selects_no_other_file(run_url: str, file_u
     with suppress(FileNotFoundError):
         getattr(filesystem, method)(f"{run_url}/dat?", *destinations)
     assert filesystem.exists(file_url)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file could have been opened after the exception")
+def test_close_of_a_cached_file_in_a_finally_clause_keeps_the_previous_file(file_url: str) -> None:
+    output = fsspec.open(f"simplecache::{file_url}", "wb").open()
+    with suppress(KeyError):
+        try:
+            raise KeyError(output.write(b"part"))
+        finally:
+            output.close()
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zarr writes through its own instance and thread")
+def test_rollback_discards_the_writes_of_zarr(run_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with suppress(KeyError), filesystem.transaction:
+        zarr.create_array(filesystem.get_mapper(run_url), shape=(1,), dtype="i4")
+        raise KeyError
+    assert filesystem.find(run_url) == []

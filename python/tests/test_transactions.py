@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from support import run_depotfs
 
 from depotfs import DepotFileSystem
 
@@ -61,10 +62,35 @@ def test_commit_does_not_undo_a_later_removal_or_put(run_url: str, file_url: str
     assert dict(filesystem.get_mapper(run_url)) == {"index": b"second", "other": b"first"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a transaction does not defer removals")
 def test_rollback_keeps_a_removed_key(run_url: str, file_url: str) -> None:
     filesystem = DepotFileSystem()
     with pytest.raises(ZeroDivisionError), filesystem.transaction:
         filesystem.get_mapper(run_url).clear()
         raise ZeroDivisionError
     assert filesystem.exists(file_url)
+
+
+def test_rollback_undoes_nested_removals_but_no_later_put(run_url: str, tmp_path: Path) -> None:
+    filesystem, files = DepotFileSystem(), {"a/b/c": b"1", "a/d": b"", "e": b"3", "f": b"4"}
+    mapper = filesystem.get_mapper(run_url)
+    mapper.setitems(files)
+    filesystem.mkdir(f"{run_url}/empty")
+    (tmp_path / "f").write_bytes(b"put")
+    with pytest.raises(ZeroDivisionError), filesystem.transaction:
+        del mapper["a/b/c"]
+        filesystem.rm([f"{run_url}/{name}" for name in ("a", "e", "f", "empty")], recursive=True)
+        assert not filesystem.ls(run_url)
+        mapper["a/b/c"] = b"new"
+        filesystem.put_file(str(tmp_path / "f"), f"{run_url}/f")
+        raise ZeroDivisionError
+    assert dict(mapper) == files | {"f": b"put"}
+    assert filesystem.isdir(f"{run_url}/empty")
+    assert len(filesystem.ls(run_url)) == 4
+
+
+def test_rollback_names_a_removal_that_was_purged(run_url: str, file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with pytest.raises(OSError, match=r"not restored.*/data"), filesystem.transaction:
+        filesystem.rm(file_url)
+        run_depotfs("trash", "empty", run_url.removeprefix("depotfs://"))
+        raise ZeroDivisionError

@@ -147,6 +147,7 @@ func (c *call) moveEntry() error {
 }
 
 // removeEntry moves an entry to the trash. It is unlink(2), or with "directory" rmdir(2), or with "recursive" rm -r.
+// With "restorable" it sends a [removalReply].
 func (c *call) removeEntry() error {
 	entry, err := c.findEntry(c.path, false, c.Client.Stat)
 	switch isDirectory := entry.Type == exnode.TypeDirectory; {
@@ -158,6 +159,9 @@ func (c *call) removeEntry() error {
 		return newPathError(c.path, syscall.EISDIR)
 	}
 	_, err = c.Client.Remove(c.ctx, entry.Path, client.RemoveOptions{Recursive: c.query.Has("recursive"), ExpectedType: entry.Type})
+	if err == nil && c.query.Has("restorable") {
+		return c.sendJSON(removalReply{Path: []byte(entry.Path), TrashID: c.findTrashID(entry)})
+	}
 	return refineError(err, client.ErrPrecondition, syscall.ENOTEMPTY)
 }
 

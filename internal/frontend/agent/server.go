@@ -51,7 +51,7 @@ type call struct {
 var operations = map[string]func(*call) error{
 	"/v1/stat": (*call).statPath, "/v1/list": (*call).listDirectory, "/v1/open": (*call).openFile, "/v1/read": (*call).readRange,
 	"/v1/write": (*call).writeFile, "/v1/copy": (*call).copyFile, "/v1/move": (*call).moveEntry,
-	"/v1/remove": (*call).removeEntry, "/v1/mkdir": (*call).makeDirectory,
+	"/v1/remove": (*call).removeEntry, "/v1/restore": (*call).restoreEntry, "/v1/mkdir": (*call).makeDirectory,
 }
 
 // Serve answers requests until ctx ends, or no connection has been open for idleTimeout.

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import tempfile
 import threading
+from weakref import WeakValueDictionary
 
 MAX_START_ATTEMPTS = 3
 
@@ -23,6 +24,20 @@ def _reset_start_lock() -> None:
 os.register_at_fork(after_in_child=_reset_start_lock)
 
 
+class IdleConnection:
+    """A connection on which nothing is sent. It is closed with its last reference."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.connection = connection
+
+    def __del__(self) -> None:
+        self.connection.close()
+
+
+# By socket path. Each thread has its own file system instance, and so its own Agent.
+_idle_connections: WeakValueDictionary[str, IdleConnection] = WeakValueDictionary()
+
+
 class Agent:
     """The Go process that all processes of this user, configuration and job share.
 
@@ -30,7 +45,7 @@ class Agent:
     connection of its own, which makes requests safe in threads and in forked children.
     """
 
-    _idle_connection: socket.socket | None = None
+    _idle_connection: IdleConnection | None = None
 
     def __init__(self, executable: str, config: str | os.PathLike[str] | None) -> None:
         program = shutil.which(executable)
@@ -60,16 +75,10 @@ class Agent:
         raise OSError(f"{self.socket_path} does not accept connections")
 
     def _renew_idle_connection(self) -> None:
-        if self._idle_connection is None or has_ended(self._idle_connection):
-            self._close_idle_connection()
-            self._idle_connection = open_private_socket(self.socket_path)
-
-    def _close_idle_connection(self) -> None:
-        connection, self._idle_connection = self._idle_connection, None
-        if connection is not None:
-            connection.close()
-
-    __del__ = _close_idle_connection
+        idle = _idle_connections.get(self.socket_path)
+        if idle is None or has_ended(idle.connection):
+            idle = _idle_connections[self.socket_path] = IdleConnection(open_private_socket(self.socket_path))
+        self._idle_connection = idle
 
     def _start_process(self) -> str:
         """Return the socket's path. The command exits at once if another process has started the agent."""

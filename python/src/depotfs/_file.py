@@ -14,7 +14,14 @@ from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from depotfs._client import Client, Request
-from depotfs._unwinding import CallingTask, can_be_suppressed, get_propagating_error, get_uncaught_error
+from depotfs._monitoring import CallerMonitor
+from depotfs._unwinding import (
+    CallingTask,
+    can_be_suppressed,
+    get_propagating_error,
+    get_uncaught_error,
+    is_implicit_cleanup,
+)
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
 READ_BUFFER_SIZE = 32 << 10
@@ -56,6 +63,7 @@ class FileWriter(AbstractBufferedFile):
         self._conditions = conditions
         self._errors_before_open = (sys.exception(), get_uncaught_error())
         self._opening_task = CallingTask()
+        self._callers = CallerMonitor()
         self._is_finalizing = False
         self._request: Request | None = None
         self._last_chunk = b""
@@ -81,11 +89,15 @@ class FileWriter(AbstractBufferedFile):
             error.add_note(f"depotfs has not saved {self.path!r}, because this exception was raised while it was open")
             if can_be_suppressed(error):  # the block must not end normally without its file
                 raise error
+        elif self._callers.has_failed and is_implicit_cleanup():
+            self.discard()
+            raise OSError(errno.ECANCELED, "The file was not saved, because an exception has abandoned it", self.path)
         else:
             super().close()
 
     def _may_be_incomplete(self) -> bool:
-        return self.loc == 0 or self._is_new_error(get_uncaught_error()) or self._opening_task.has_ended()
+        has_failed = self._callers.has_failed or self._is_new_error(get_uncaught_error())
+        return has_failed or self.loc == 0 or self._opening_task.has_ended()
 
     def _is_new_error(self, error: BaseException | None) -> bool:
         return error is not None and all(error is not earlier for earlier in self._errors_before_open)

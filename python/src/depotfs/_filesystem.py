@@ -22,6 +22,7 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
+from depotfs._adapters import detect_mapper, discard_failed_cache_files, is_mapper_call
 from depotfs._agent import Agent
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
@@ -29,6 +30,7 @@ from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter, TextWriter
 from depotfs._local import download_file, upload_file
 from depotfs._parquet import check_dataset_finished
+from depotfs._transaction import RestoringTransaction
 
 Entry = dict[str, Any]
 
@@ -71,6 +73,7 @@ class DepotFileSystem(AsyncFileSystem):
     """
 
     protocol = "depotfs"
+    transaction_type = RestoringTransaction
     # A transaction belongs to an instance, so fsspec must cache one for each thread, as for its local file system.
     _thread_identifier = ThreadIdentifier()
     _extra_tokenize_attributes = ("_thread_identifier",)
@@ -92,6 +95,8 @@ class DepotFileSystem(AsyncFileSystem):
         mirror_sync_methods(self)
         for name in MUTATING_METHODS:
             setattr(self, name, cancel_on_error(getattr(self, name)))
+        for name, wrap in {"cat": detect_mapper, "rm": detect_mapper, "put": discard_failed_cache_files}.items():
+            setattr(self, name, wrap(getattr(self, name)))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -234,7 +239,7 @@ class DepotFileSystem(AsyncFileSystem):
         paths: list[str] = []
         for pattern in self._strip_protocol(to_path_list(patterns)):
             has_wildcard = has_magic(pattern.replace("[", "") if escape_brackets else pattern)
-            if has_wildcard and not await self._lexists(pattern):
+            if has_wildcard and not is_mapper_call.get() and not await self._lexists(pattern):
                 paths += await self._glob(pattern.replace("[", "[[]") if escape_brackets else pattern, maxdepth)
             else:
                 paths.append(pattern)
@@ -382,7 +387,8 @@ class DepotFileSystem(AsyncFileSystem):
         await self._remove_entry(path, recursive=False)
 
     async def _remove_entry(self, path: str, recursive: bool) -> None:
-        await self._call("remove", path, recursive=recursive)
+        if removal := await self._call("remove", path, recursive=recursive, restorable=self._intrans):
+            self.transaction.removals.append(removal)
         self._discard_deferred_writes(path, recursive)
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:

@@ -19,16 +19,24 @@ WORKER_PACKAGES = ("concurrent", "multiprocessing", "threading")
 
 
 def get_propagating_error() -> BaseException | None:
-    """Return the exception that is leaving a ``with`` block, a ``finally`` clause or an ``except`` clause that raises.
-
-    ``sys.exit(0)`` and the closing of a generator are not errors.
-    """
+    """Return the exception that leaves a ``with`` block, a ``finally`` clause or an ``except`` clause that raises."""
     error = sys.exception()
-    if error is None or isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code):
+    if error is None or not is_failure(error):
         return None
     if (exit_frame := find_exit_frame(error)) is not None:
         return error if has_argument(exit_frame, error) else None
     return None if error.__traceback__ and can_resume(error.__traceback__.tb_frame) else error
+
+
+def is_failure(error: BaseException) -> bool:
+    """``sys.exit(0)`` and the closing of a generator are not failures."""
+    return not isinstance(error, GeneratorExit) and not (isinstance(error, SystemExit) and not error.code)
+
+
+def is_implicit_cleanup() -> bool:
+    """Report whether the caller runs in a ``__del__`` method, or in a generator that is being closed."""
+    is_finalizer = any(frame.f_code.co_name == "__del__" for frame in list_frames())
+    return is_finalizer or isinstance(sys.exception(), GeneratorExit)
 
 
 def can_be_suppressed(error: BaseException) -> bool:

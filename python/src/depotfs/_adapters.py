@@ -1,0 +1,43 @@
+"""Corrects two classes of fsspec that call a file system without saying what they mean. Only the stack shows them."""
+
+import functools
+import os
+import sys
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any
+
+from depotfs._unwinding import find_exit_frame, get_propagating_error, list_frames
+
+is_mapper_call: ContextVar[bool] = ContextVar("depotfs_is_mapper_call", default=False)
+
+
+def detect_mapper(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap a blocking method that takes patterns. ``FSMap`` passes its keys to it, which are never patterns."""
+
+    @functools.wraps(method)
+    def call_method(*args: Any, **kwargs: Any) -> Any:
+        token = is_mapper_call.set(sys._getframe(1).f_globals.get("__name__") == "fsspec.mapping")
+        try:
+            return method(*args, **kwargs)
+        finally:
+            is_mapper_call.reset(token)
+
+    return call_method
+
+
+def discard_failed_cache_files(put: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap ``put``, with which ``simplecache::`` uploads a file at the end of its ``with`` block, even a failed one."""
+
+    @functools.wraps(put)
+    def call_put(*args: Any, **kwargs: Any) -> Any:
+        if (error := get_propagating_error()) is not None and find_exit_frame(error) is not None:
+            for frame in list_frames():
+                if frame.f_code.co_qualname == "LocalTempFile.close":
+                    file = frame.f_locals["self"]
+                    os.remove(file.fn)  # the cache would answer reads with it
+                    error.add_note(f"depotfs has not saved {file.path!r}, because of this exception")
+                    raise error
+        return put(*args, **kwargs)
+
+    return call_put

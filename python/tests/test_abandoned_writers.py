@@ -1,0 +1,98 @@
+"""A file that only a finalizer closes is saved, unless an exception has abandoned it."""
+
+import gc
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+import fsspec
+import pytest
+from support import needs_monitoring
+
+from depotfs import DepotFileSystem
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:depotfs has not saved", "ignore::pytest.PytestUnraisableExceptionWarning"
+)
+
+
+def open_output(url: str, mode: str = "w") -> Any:
+    return DepotFileSystem().open(url, mode)
+
+
+def write_rows(url: str) -> Iterator[int]:
+    with open_output(url) as output:
+        yield output.write("new")
+
+
+def fail_before_close(url: str, mode: str = "w") -> None:
+    output = open_output(url, mode)
+    output.write(b"new" if "b" in mode else "new")
+    raise KeyError
+
+
+def fail_in_loop_over_generator(url: str) -> None:
+    for _ in write_rows(url):
+        raise KeyError
+
+
+def fail_with_suspended_generator(url: str) -> None:
+    rows = write_rows(url)
+    raise KeyError(next(rows))
+
+
+def fail_in_chained_archive(url: str) -> None:
+    with fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"}) as output:
+        output.write(b"new")
+        raise KeyError
+
+
+@needs_monitoring
+@pytest.mark.parametrize(
+    "write_part",
+    [
+        fail_before_close,
+        lambda url: fail_before_close(url, "wb"),
+        fail_in_loop_over_generator,
+        fail_with_suspended_generator,
+        fail_in_chained_archive,
+    ],
+)
+def test_handled_exception_keeps_the_previous_file(file_url: str, write_part: Callable[[str], None]) -> None:
+    with suppress(KeyError):
+        write_part(file_url)
+    gc.collect()
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+def test_unrelated_exceptions_do_not_discard_an_unclosed_file(file_url: str) -> None:
+    outputs = []
+    for mode in "wr":  # the second call can reuse the frames of the first
+        with suppress(FileNotFoundError):
+            outputs.append(open_output(file_url if mode == "w" else f"{file_url}.absent", mode))
+    outputs.pop().write("new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+def test_explicit_close_saves_a_file_whose_opener_has_failed(file_url: str) -> None:
+    outputs = []
+
+    def open_and_fail() -> None:
+        outputs.append(open_output(file_url))
+        raise KeyError
+
+    with suppress(KeyError):
+        open_and_fail()
+    with outputs[0] as output:
+        output.write("new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception could be the end of the input")
+def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str) -> None:
+    output = open_output(file_url)
+    with suppress(KeyError):
+        output.write("part")
+        raise KeyError
+    del output
+    assert DepotFileSystem().cat_file(file_url) == b"old"
