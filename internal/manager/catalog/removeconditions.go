@@ -18,11 +18,18 @@ func (a *Access) checkDirectoryConditions(root Entry, request *pb.RemoveRequest)
 	return nil
 }
 
-// isRecreatable reports whether a directory has the mode of a missing parent, or is the caller's and
-// not shared with a group. findRecreatedDirectory restores a public directory's mode only for its owner.
+// isRecreatable reports whether a directory has the mode and group of a missing parent, or is the caller's, not shared with
+// a group, and in a parent in which nobody else can create it. findRecreatedDirectory restores a public directory only for its owner.
 func (a *Access) isRecreatable(directory Entry) bool {
+	if directory.Attributes.GetMode() == sharedDirectoryMode && directory.Group == directory.above.Group {
+		return true
+	}
+	return a.isOnlyWriter(*directory.above) && directory.Owner == a.user && (directory.Group == "" || directory.Attributes.GetMode()&0o020 == 0)
+}
+
+func (a *Access) isOnlyWriter(directory Entry) bool {
 	mode := directory.Attributes.GetMode()
-	return mode == sharedDirectoryMode || directory.Owner == a.user && (directory.Group == "" || mode&0o020 == 0)
+	return directory.Owner == a.user && mode&0o002 == 0 && (directory.Group == "" || mode&0o020 == 0)
 }
 
 // checkFinished rejects a directory whose removal would delete a mark or abort an upload.
