@@ -2,6 +2,7 @@
 package fileservice
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -29,10 +30,25 @@ func (s *Service) MakeDirectory(ctx context.Context, request *pb.MakeDirectoryRe
 // Move moves a file or tree.
 func (s *Service) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
 	view := s.Catalog.OpenLocalView()
+	directoryErr := s.Resolver.CheckDirectoryKnown(view)
 	space := s.Resolver.EstimateSpace(view)
 	view.Close()
+	if directoryErr != nil { // space is too low, which matters only to a move that needs some
+		if needsSpace, err := s.mayRaisePolicy(ctx, request); err != nil || needsSpace {
+			return nil, cmp.Or(err, directoryErr)
+		}
+	}
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: space, Operation: &pb.Command_Move{Move: request}})
 	return result.GetMove(), err
+}
+
+func (s *Service) mayRaisePolicy(ctx context.Context, request *pb.MoveRequest) (bool, error) {
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer page.view.Close()
+	return page.access.MayRaisePolicy(string(request.GetSource()), string(request.GetDestination()))
 }
 
 // Remove moves a file or tree to the trash, or purges it.

@@ -40,3 +40,14 @@ func TestRestoreIsRetriedUntilDepotsHaveReported(t *testing.T) {
 	_, err = service.RestoreTrash(ctx, request)
 	require.NoError(t, err)
 }
+
+func TestOnlyAMoveThatInheritsAPolicyWaitsForHeartbeats(t *testing.T) {
+	f := newFixture(t)
+	f.saveFile(catalogtest.NewFile("/replaced", 1))
+	f.token = f.MustOpenUpload(f.ctx, &pb.Policy{MinReplicas: 2})
+	f.saveFile(catalogtest.NewFile("/first", 1))
+	_, err := f.service.Move(f.ctx, &pb.MoveRequest{Source: []byte("/first"), Destination: []byte("/second")})
+	require.NoError(t, err)
+	_, err = f.service.Move(f.ctx, &pb.MoveRequest{Source: []byte("/second"), Destination: []byte("/replaced")})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+}
