@@ -53,6 +53,12 @@ func (p protection) isPrivate() bool { return p.getClosedBits(p.group) != 0 }
 // hidesAnything is also true of a directory that others may search but not list.
 func (p protection) hidesAnything() bool { return p.isPrivate() || p.mode&0o004 == 0 }
 
+// withoutUnlistedSearch returns a directory without the search permission of each class that may not list it.
+func (e Entry) withoutUnlistedSearch() Entry {
+	mode := e.Attributes.GetMode()
+	return e.withMode(mode &^ (^mode >> 2 & 0o011))
+}
+
 // listProtections returns the distinct protections of the private ones among a directory and its ancestors.
 func listProtections(directory *Entry) (protections []protection) {
 	for ; directory != nil; directory = directory.above {

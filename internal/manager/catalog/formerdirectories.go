@@ -75,8 +75,9 @@ func (t *transaction) keepEarlierTombstone(successor Entry) error {
 		return err
 	}
 	directories, err := t.listPathTombstones(successor.Path)
-	_, dropped := limitFormerDirectories(directories)
-	for _, directory := range dropped {
+	_, dropped := limitFormerDirectories(slices.Insert(directories, 0, successor))
+	for _, directory := range slices.Backward(dropped) {
+		err = cmp.Or(err, t.detachSubdirectories(directory, successor.Path, new(maxDetachedEntries)))
 		_, _, takeErr := t.takeTombstone(encodeEarlierTombstonePrefix(successor.Path).withUint64(uint64(directory.LinkRevision)))
 		err = cmp.Or(err, takeErr)
 	}
@@ -127,9 +128,11 @@ func (a *Access) listFormerDirectories(path string) ([]Entry, error) {
 	parentPath, name := splitPath(path)
 	parents, parentErr := a.listFormerDirectories(parentPath)
 	directories, err := a.reader.listPathTombstones(path)
-	if err := cmp.Or(parentErr, err); err != nil {
+	detached, detachedErr := a.reader.listDetachedTombstones(path)
+	if err := cmp.Or(parentErr, err, detachedErr); err != nil {
 		return nil, err
 	}
+	directories = append(directories, detached...)
 	for _, parent := range parents {
 		if child, err := a.reader.findFormerChild(parent, name); err != nil {
 			return nil, err
@@ -138,8 +141,10 @@ func (a *Access) listFormerDirectories(path string) ([]Entry, error) {
 		}
 	}
 	slices.SortStableFunc(directories, func(a, b Entry) int { return cmp.Compare(b.LinkRevision, a.LinkRevision) })
-	if directories, _ = limitFormerDirectories(directories); a.reader.predatesFormat(4) {
+	if a.reader.predatesFormat(4) {
 		directories = directories[:min(1, len(directories))]
+	} else if len(directories) > maxFormerDirectories {
+		directories, _ = limitFormerDirectories(directories)
 	}
 	if a.formerDirectories == nil {
 		a.formerDirectories = map[string][]Entry{}

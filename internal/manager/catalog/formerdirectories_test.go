@@ -163,13 +163,48 @@ func TestTrashHonoursAChmodThatPrecededAMove(t *testing.T) {
 }
 
 func TestPrivateSubdirectoryOutlastsManyLaterParents(t *testing.T) {
-	s := startNestedGroups(t, "project", "team")
-	s.mustSetMode("/project/team", 0o700, "")
-	for index := range 10 {
-		require.NoError(t, s.moveTree("/project", fmt.Sprint("/old-", index)))
-		s.saveFileWithMode("/project/logs/log", 0o644)
+	for name, vacate := range map[string]func(session, int) error{
+		"moved": func(s session, index int) error { return s.moveTree("/project", fmt.Sprint("/old-", index)) },
+		"purged": func(s session, _ int) error {
+			defer collectAllGarbage(s.t, s.Fixture)
+			return s.purgeTree("/project")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSession(t)
+			for _, directory := range []string{"/project/team", "/project/logs/private", "/project/reopened"} {
+				s.saveFileWithMode(directory+"/first", 0o644)
+				s.mustSetMode(directory, 0o700, "")
+			}
+			for index := range 12 {
+				require.NoError(t, vacate(s, index))
+				s.saveFileWithMode("/project/logs/log", 0o644)
+				if index == 0 && name == "moved" {
+					s.saveFileWithMode("/project/reopened/second", 0o644)
+					s.mustSetMode("/project/reopened", 0o755, "")
+				}
+			}
+			require.False(t, s.mayRead("bob", s.saveFileWithMode("/project/team/next", 0o644)))
+			require.False(t, s.mayRead("bob", s.saveFileWithMode("/project/logs/private/next", 0o644)))
+			require.Equal(t, name == "moved", s.mayRead("bob", s.saveFileWithMode("/project/reopened/next", 0o644)))
+		})
 	}
-	knownbug.ExpectFailure(t, !s.mayRead("bob", s.saveFileWithMode("/project/team/next", 0o644)), "a path keeps only 8 former directories of one owner")
+}
+
+func TestUserWhoTakesAPrivatePathListsNoSubdirectory(t *testing.T) {
+	for _, mode := range []uint32{0o700, 0o711} {
+		s := startSession(t)
+		s.saveFileWithMode("/run/first", 0o644)
+		s.mustSetMode("/run", mode, "")
+		require.NoError(t, s.moveTree("/run", "/old"))
+		bob := s.switchUser("bob")
+		bob.saveFileWithMode("/run/notes", 0o644)
+		bob.mustSetMode("/run", 0o1777, "")
+		require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/second", 0o644)))
+		s.saveFileWithMode("/run/sub/third", 0o644)
+		require.Zero(t, s.readModelEntry("/run/sub").mode&0o077)
+		require.True(t, s.mayRead("bob", s.switchUser("carol").saveFileWithMode("/run/unrelated", 0o644)))
+	}
 }
 
 func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {

@@ -139,8 +139,7 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		return err
 	}
 	// The children's names go too, so a class that may search source but not list it counts as excluded.
-	mode := source.Attributes.GetMode()
-	for child, err := range m.scanChildren(source.withMode(mode&^(^mode>>2&0o011)).withParent(source.above), "") {
+	for child, err := range m.scanChildren(source.withoutUnlistedSearch().withParent(source.above), "") {
 		m.mergedCount++
 		if !m.predatesFormat(3) {
 			m.mergedCount += (strings.Count(source.Path, "/") + strings.Count(destination.Path, "/")) / levelsPerMergedEntry

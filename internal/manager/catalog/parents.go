@@ -33,7 +33,15 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		parent.Attributes, parent.Group = newDirectoryAttributes(mode), group
 		parents, start = append(parents, parent), end+1
 	}
-	return parents, nil
+	if len(parents) == 0 || t.predatesFormat(4) {
+		return parents, nil
+	}
+	// The user who has taken a private path must not list the names that are saved below it.
+	superseded, err := t.listSupersededProtections(ancestor.self)
+	if err == nil {
+		parents[0], err = t.restrictEntry(parents[0], ancestor, superseded)
+	}
+	return parents, err
 }
 
 // chooseModeSender returns the modePendingFrom of a directory that a tree upload creates before its commit.

@@ -19,6 +19,8 @@ func (t *transaction) listSupersededProtections(directory *Entry) (protections [
 			var owner *Access
 			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
 				protections = append(protections, listProtections(former.self)...)
+			} else if !owner.MayRead(former) && t.access.MayRead(former) && !t.predatesFormat(4) { // only unknown names kept the owner out
+				protections = append(protections, former.withoutUnlistedSearch().getProtection())
 			}
 		}
 	}

@@ -63,19 +63,24 @@ func (t *transaction) takeTombstone(rowKey key) (*pb.TombstoneRecord, bool, erro
 	return record, found, err
 }
 
+func (t *transaction) encodeDirectoryTombstone(entry Entry, revision Revision) *pb.TombstoneRecord {
+	record := t.encodeEntry(entry)
+	record.Attributes, record.LinkRevision = newDirectoryAttributes(entry.Attributes.GetMode()), uint64(revision)
+	record.Attributes.ModTimeSeconds, record.Attributes.ModTimeNanos = entry.Attributes.GetModTimeSeconds(), entry.Attributes.GetModTimeNanos()
+	tombstone := &pb.TombstoneRecord{Entry: record}
+	if entry.hasOwnGroup() && !t.predatesFormat(4) {
+		tombstone.Item = &pb.TrashRecord{Ancestors: []*pb.Ancestor{{Group: entry.above.Group}}}
+	}
+	return tombstone
+}
+
 func (t *transaction) setDirectoryTombstone(rowKey key, entry Entry, revision Revision) {
 	if entry.IsDirectory() && !t.predatesFormat(3) {
 		clear(t.access.formerDirectories)
-		record := t.encodeEntry(entry)
-		record.Attributes, record.LinkRevision = newDirectoryAttributes(entry.Attributes.GetMode()), uint64(revision)
-		record.Attributes.ModTimeSeconds, record.Attributes.ModTimeNanos = entry.Attributes.GetModTimeSeconds(), entry.Attributes.GetModTimeNanos()
-		tombstone := &pb.TombstoneRecord{Entry: record}
-		if entry.hasOwnGroup() && !t.predatesFormat(4) {
-			tombstone.Item = &pb.TrashRecord{Ancestors: []*pb.Ancestor{{Group: entry.above.Group}}}
-		}
+		tombstone := t.encodeDirectoryTombstone(entry, revision)
 		if !t.predatesFormat(4) {
 			tree, err := t.GetTree(entry)
-			record.Size, t.writeErr = tree.Directories, cmp.Or(t.writeErr, err) // see keepEarlierTombstone
+			tombstone.Entry.Size, t.writeErr = tree.Directories, cmp.Or(t.writeErr, err) // see keepEarlierTombstone
 		}
 		t.setTombstone(rowKey, tombstone)
 	}
@@ -104,13 +109,18 @@ func (a *Access) HasDirectoryTombstone(path string) (bool, error) {
 	return err == nil && parent.IsDirectory() && a.MayRead(parent), ignoreRefusal(err)
 }
 
+// hidesMoreThanParent reports whether a directory hides anything, and in another way than its parent.
+func (e Entry) hidesMoreThanParent() bool {
+	return e.getProtection().hidesAnything() && e.getProtection() != e.above.getProtection()
+}
+
 // writeChildTombstone is called for an entry that is about to leave its parent, whose own tombstones then no longer lead to it.
 // It keeps a directory that is private in another way than its parent, and the directories above such a one.
 func (t *transaction) writeChildTombstone(entry Entry) {
 	if !entry.IsDirectory() {
 		return
 	}
-	isKept := entry.getProtection().hidesAnything() && entry.getProtection() != entry.above.getProtection() || entry.hasOwnGroup() && !t.predatesFormat(4)
+	isKept := entry.hidesMoreThanParent() || entry.hasOwnGroup() && !t.predatesFormat(4)
 	for _, prefix := range []key{encodeChildTombstoneKey(entry.Directory, ""), encodeChangedChildTombstoneKey(entry.Directory, "")} {
 		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(prefix), func(_, _ []byte) bool {
 			isKept = true
