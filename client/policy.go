@@ -57,9 +57,21 @@ func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyO
 // replica that is needed for k is moved to another site instead. It fails with
 // [ErrConflict] if the target is below k or a concurrent change or move supersedes it.
 func (c *Client) Trim(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
-	return walkTree(ctx, c, remotePath, func(root string) (PolicyResult, error) {
+	hasStarted := false
+	trim := func(root string) (PolicyResult, error) {
+		hasStarted = true
 		return c.changePolicy(ctx, root, &pb.PolicyChange{Trim: true}, options)
-	})
+	}
+	result, err := walkTree(ctx, c, remotePath, trim)
+	if hasStarted || !errors.Is(err, ErrPermission) {
+		return result, err
+	}
+	// The caller may not list the directory, but may have added replicas in it before.
+	root, err := c.ResolvePath(ctx, remotePath)
+	if err != nil {
+		return result, err
+	}
+	return trim(root)
 }
 
 func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb.PolicyChange, options PolicyOptions) (PolicyResult, error) {

@@ -31,6 +31,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
 		"sizes by directory":                testUsageByDepth,
 		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
+		"a trim after a loss of access":     testTrimAfterLossOfAccess,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,
 	})

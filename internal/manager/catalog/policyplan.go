@@ -122,7 +122,7 @@ func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Call
 	response := &pb.ChangePolicyResponse{Revision: uint64(r.revision)}
 	var changed []Content
 	var rowCount int64
-	for file, err := range access.ScanFiles(root, string(request.GetCursor().GetPath())) {
+	for file, err := range editor.scanFilesToChange(root, string(request.GetCursor().GetPath())) {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -136,6 +136,9 @@ func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Call
 			}
 		}
 		content, err := editor.editFile(file, onlineSites)
+		if err != nil && !access.Permits(RightReach, file.Entry) { // the message has its path
+			err = access.CheckRead(file.Entry)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

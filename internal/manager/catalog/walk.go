@@ -135,17 +135,23 @@ func NewFile(entry Entry, content Content) File {
 // ScanFiles iterates in path order over the regular files at or below root, starting at
 // firstPath. It fails at a file that the caller may not read, or a directory that it may not list.
 func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
+	return a.reader.scanSelectedFiles(root, firstPath, func(entry Entry) (bool, error) { return true, a.CheckRead(entry) })
+}
+
+// scanSelectedFiles is ScanFiles for the files and directories that isSelected accepts.
+func (r *reader) scanSelectedFiles(root Entry, firstPath string, isSelected func(Entry) (bool, error)) Scan[File] {
 	return func(yield func(File, error) bool) {
-		contents := a.reader.NewExtentReader()
+		contents := r.NewExtentReader()
 		defer contents.Close()
-		for entry, err := range a.ScanTree(root, firstPath) {
-			if err == nil && !entry.IsFile() {
+		for entry, err := range r.scanTree(root, Walk{Start: firstPath, Descend: isSelected}) {
+			isYielded := false
+			if err == nil && entry.IsFile() {
+				isYielded, err = isSelected(entry)
+			}
+			if err == nil && !isYielded {
 				continue
 			}
 			var file File
-			if err == nil {
-				err = a.CheckRead(entry)
-			}
 			if err == nil {
 				file, err = contents.RequireFile(entry)
 			}

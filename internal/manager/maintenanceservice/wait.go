@@ -76,7 +76,7 @@ func (w *policyWait) advanceCursor(view *catalog.View, explainBlocking bool) err
 	}
 	w.view, w.editor, w.unfinished = view, view.NewPolicyEditor(w.caller, w.request.GetChange()), nil
 	cursor := w.response.GetNextCursor()
-	w.response.NextCursor, err = walkPage(view, access.ScanFiles(root, string(cursor.GetPath())), cursor, w)
+	w.response.NextCursor, err = walkPage(view, w.editor.ScanFilesToAwait(root, string(cursor.GetPath())), cursor, w)
 	if explainBlocking && w.unfinished != nil {
 		candidates := placement.ListCandidates(w.resolver.ListDepots(view), view.Settings().MinLease)
 		w.response.BlockedReason = explainShortage(candidates, *w.unfinished)
