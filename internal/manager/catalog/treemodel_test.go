@@ -37,7 +37,7 @@ type modelTrashItem struct {
 }
 
 // namespaceModel predicts whether each command succeeds, and its effect. Where a private directory
-// or a directory's earlier existence decides a mode, it adopts the catalog's, which exposureModel checks.
+// or a directory's earlier existence decides the mode of a parent or of a moved entry, it adopts the catalog's, which exposureModel checks.
 type namespaceModel struct {
 	tree  modelTree
 	trash []modelTrashItem
@@ -45,6 +45,8 @@ type namespaceModel struct {
 
 	observe func(entryPath string) modelEntry // returns the catalog's entry after the command
 	hasLeft map[string]bool                   // the paths from which a tree was moved or removed
+	// departures has the trees that were moved or removed, as they were then, the latest last.
+	departures []modelDeparture
 }
 
 // isModelMember describes the only group, "team".
@@ -153,17 +155,6 @@ func (m *namespaceModel) moveToTrash(root string, isOverwritten bool) {
 	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree), isOverwritten})
 }
 
-// isBelowReusedPath reports whether an ancestor is another user's directory at a path that a tree has left.
-func (m *namespaceModel) isBelowReusedPath(entryPath string) bool {
-	hasOtherOwner := false
-	for parent := path.Dir(entryPath); parent != "/"; parent = path.Dir(parent) {
-		if hasOtherOwner = hasOtherOwner || m.tree[parent].owner != m.user; hasOtherOwner && m.hasLeft[parent] {
-			return true
-		}
-	}
-	return false
-}
-
 func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
 	previous, exists := m.tree[filePath]
 	switch {
@@ -176,9 +167,7 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 		m.createParents(filePath)
 		previous.group = m.tree[path.Dir(filePath)].group
 	}
-	if m.isBelowReusedPath(filePath) {
-		mode &= m.observe(filePath).mode | 0o700
-	}
+	mode &^= m.getSupersededBits(filePath, previous.group)
 	m.tree[filePath] = modelEntry{m.user, previous.group, mode, content}
 	return true
 }
@@ -193,12 +182,12 @@ func (m *namespaceModel) mayRemoveDescendants(root string) bool {
 }
 
 func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
-	switch {
-	case !m.mayUnlink(root) || !m.mayRemoveDescendants(root):
+	if !m.mayUnlink(root) || !m.mayRemoveDescendants(root) {
 		return false
-	case shouldPurge:
+	}
+	if m.recordDeparture(root, m.tree); shouldPurge {
 		m.tree.extractSubtree(root)
-	default:
+	} else {
 		m.moveToTrash(root, false)
 	}
 	m.hasLeft[root] = true
@@ -211,7 +200,9 @@ func (m *namespaceModel) moveTree(source, destination string) bool {
 	}
 	before := maps.Clone(m.tree)
 	isMoved := m.moveEntry(source, destination, !m.isDirectory(source))
-	if !isMoved {
+	if isMoved {
+		m.recordDeparture(source, before)
+	} else {
 		m.tree = before
 	}
 	m.hasLeft[source] = m.hasLeft[source] || isMoved
@@ -224,7 +215,7 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 		return false
 	case m.isDirectory(source) && m.isDirectory(destination):
 		for _, child := range slices.Sorted(maps.Keys(m.tree)) {
-			if path.Dir(child) == source && !m.moveEntry(child, destination+child[len(source):], false) {
+			if path.Dir(child) == source && (m.isShared(child) || !m.moveEntry(child, destination+child[len(source):], false)) {
 				return false
 			}
 		}
