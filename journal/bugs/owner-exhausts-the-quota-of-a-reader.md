@@ -5,4 +5,4 @@
 - **Cause:** Additions passed to the new content, and only the caller's quota was checked.
 - **Fix:** An overwrite or append withdraws an addition that would no longer fit its user's quota.
 - **Test:** `TestOverwriteDropsAnAdditionThatExceedsItsUsersQuota`.
-- **Cost:** The reader is not told. One who loses read access still pays for an addition that fits, until a writer trims it.
+- **Cost:** The reader is not told.

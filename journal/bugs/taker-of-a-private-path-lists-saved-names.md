@@ -1,0 +1,9 @@
+# The taker of a private path listed the names that were saved there
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** What was saved at a former directory of mode 711 stayed public. At any former private path, an implicit parent got mode 1777.
+- **Cause:** Only a taker who could not search the former directory counted as excluded, and only the saved entry itself was restricted.
+- **Fix:** A taker who could not list it counts too, and the first missing parent is closed.
+- **Test:** `TestUserWhoTakesAPrivatePathListsNoSubdirectory`.
+- **Cost:** None known.
+- **Limit:** the taker sees the names that are saved directly in their own directory. No mode hides those from its owner, and refusing the save would let any user fail a running job.
