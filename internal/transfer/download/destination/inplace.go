@@ -2,10 +2,13 @@ package destination
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -20,13 +23,14 @@ const incompleteMarker = "\xff\x00 INCOMPLETE: \"depotfs get\" was interrupted w
 // file in a sticky directory, a file in a read-only directory, a bind mount, or a share that has no rename.
 //
 // No system call does that atomically. So the space is checked before the old content is touched, an ending signal
-// waits for the copy, and what a SIGKILL or a power cut leaves begins with incompleteMarker.
+// waits for the copy, a failed copy is undone, and what a SIGKILL or a power cut leaves begins with incompleteMarker.
 func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) error {
 	if _, err := final.stat(); err == nil && p.tree.isStaging { // it may be a hard link to the published file; see LinkFrom
 		if err := p.tree.changeParent(final, final.remove); err != nil {
 			return err
 		}
 	}
+	_, statErr := final.stat()
 	// O_NONBLOCK keeps a pipe of that name from blocking the call.
 	output, err := final.open(os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, attributes.Mode)
 	if err != nil {
@@ -45,10 +49,55 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 	if err := checkSpace(output, info.Size()); err != nil {
 		return err
 	}
-	if err := copyBehindMarker(output, p.file, info.Size(), func() error { return p.tree.options.Syncer.Sync(output) }); err != nil {
-		return fmt.Errorf("the file is incomplete: %w", removePath(err))
+	if err := p.copyOrRestore(output, final, info.Size()); err != nil {
+		if errors.Is(statErr, fs.ErrNotExist) {
+			_ = final.remove() // a share that forbids removals keeps it
+		}
+		return err
 	}
 	return cmp.Or(p.tree.updateAttributes(final, final.getPath(), attributes), p.tree.options.Syncer.Sync(output))
+}
+
+// copyOrRestore copies size bytes to output, which is the open file final. If that fails, it writes the
+// old content back from a backup. There is none if the old file cannot be read, or its copy does not fit.
+func (p *Partial) copyOrRestore(output *os.File, final entry, size int64) error {
+	oldInfo, err := output.Stat()
+	if err != nil {
+		return err
+	}
+	backup := p.tree.NewPartial(p.name, rand.Text(), 0) // the next download removes one that a SIGKILL leaves
+	defer backup.Close()
+	discardBackup := sync.OnceFunc(func() { _ = backup.discardCopied(final.getSibling(backup.hiddenName)) })
+	defer discardBackup()
+	backupErr := backup.copyFrom(final, oldInfo.Size())
+	if backupErr != nil {
+		discardBackup()
+	}
+	syncOutput := func() error { return p.tree.options.Syncer.Sync(output) }
+	if err = copyBehindMarker(output, p.file, size, syncOutput); err == nil {
+		return nil
+	}
+	// The sync may be what fails, so only the last one counts.
+	if backupErr != nil || cmp.Or(copyBehindMarker(output, backup.file, oldInfo.Size(), func() error { return nil }), syncOutput()) != nil {
+		return fmt.Errorf("the file may be incomplete: %w", removePath(err))
+	}
+	_ = final.setModTime(oldInfo.ModTime()) // only its owner may
+	return err
+}
+
+func (p *Partial) copyFrom(source entry, size int64) error {
+	if size == 0 {
+		return nil
+	}
+	input, err := source.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	if err = p.ensureOpen(); err == nil {
+		_, err = io.CopyN(p.file, input, size)
+	}
+	return err
 }
 
 // checkSpace fails, and leaves the content of file as it is, if the disk or a quota has no room for size bytes of it.

@@ -1,24 +1,73 @@
 package destination
 
 import (
+	"bytes"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
+// injectingSyncer returns the result of onSync instead of a sync.
+type injectingSyncer struct {
+	DeferredSyncer
+	onSync func() error
+}
+
+func (s injectingSyncer) Sync(*os.File) error { return s.onSync() }
+
+// overwriteTestFile copies content over root/file in place.
+func overwriteTestFile(t *testing.T, root string, content []byte, onSync func() error) error {
+	options := newTestOptions(t, injectingSyncer{onSync: onSync})
+	options.OnWarning = func(string) {}
+	tree, err := OpenTree(root, options)
+	require.NoError(t, err)
+	defer tree.root.Close()
+	partial := tree.NewPartial("file", "new", 0o600)
+	defer partial.Close()
+	require.NoError(t, partial.Write(0, content))
+	err = tree.withEntry("file", func(final entry) error { return partial.overwriteInPlace(final, fileAttributes) })
+	require.NoError(t, partial.Remove())
+	return err
+}
+
 func TestFailedCopyInPlaceLeavesOneWholeVersion(t *testing.T) {
-	file, err := os.Create(t.TempDir() + "/file")
-	require.NoError(t, err)
-	defer file.Close()
-	_, err = file.WriteString("old")
-	require.NoError(t, err)
-	require.ErrorIs(t, copyBehindMarker(file, strings.NewReader("new"), 3, func() error { return syscall.EIO }), syscall.EIO)
-	content, err := os.ReadFile(file.Name())
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, string(content) == "old" || string(content) == "new", "an interrupted copy in place leaves neither version")
+	for _, oldSize := range []int{-1, 0, 3, 3000} { // -1 means no file
+		for _, failures := range [][]bool{{true, false}, {false, true, false}, {true}, {false, true}} { // the last element repeats
+			root, expected, syncCount := t.TempDir(), sampledata.GenerateBytes("old", max(0, oldSize)), 0
+			if oldSize >= 0 {
+				require.NoError(t, os.WriteFile(root+"/file", expected, 0o600))
+			}
+			require.ErrorIs(t, overwriteTestFile(t, root, sampledata.GenerateBytes("new", 1000), func() error {
+				if syncCount++; failures[min(syncCount, len(failures))-1] {
+					return syscall.EIO
+				}
+				return nil
+			}), syscall.EIO)
+			if oldSize < 0 {
+				requireNames(t, root)
+				continue
+			}
+			content, err := os.ReadFile(root + "/file")
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, content), "%d bytes, failures %v", oldSize, failures)
+			requireNames(t, root, "file")
+		}
+	}
+}
+
+func TestKilledCopyInPlaceLeavesOneWholeVersion(t *testing.T) {
+	root, isWhole := t.TempDir(), true
+	require.NoError(t, os.WriteFile(root+"/file", []byte("old"), 0o600))
+	require.NoError(t, overwriteTestFile(t, root, []byte("new"), func() error { // a SIGKILL would leave this state
+		content, err := os.ReadFile(root + "/file")
+		isWhole = isWhole && (string(content) == "old" || string(content) == "new")
+		return err
+	}))
+	requireNames(t, root, "file")
+	knownbug.ExpectFailure(t, isWhole, "a killed copy in place leaves neither version")
 }
