@@ -45,7 +45,7 @@ func (a *app) waitForProgramLock(ctx context.Context, lockPath string) (*os.File
 			return file, nil
 		}
 		if file.Close(); isFirst {
-			a.printSubscriptionNotice(fmt.Sprintf("Waiting for the processes of an interrupted --exec run, which have %s open", lockPath))
+			a.printSubscriptionNotice(fmt.Sprintf("Waiting for the processes of an interrupted --exec run, which have %s open. If only a daemon is left, delete that file", lockPath))
 		}
 		if err := wait.Sleep(ctx, programLockInterval); err != nil {
 			return nil, err

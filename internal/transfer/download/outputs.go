@@ -44,6 +44,7 @@ type outputFollower struct {
 	getDiskSpace    diskSpaceFunc
 	// isRetirementReported has the remote paths whose copies could not be retired at the last attempt.
 	isRetirementReported map[string]bool
+	isMarkReported       map[string]bool // by remote path
 	// isRootModeFinal means that restrictRootMode has nothing left to do.
 	isRootModeFinal bool
 }
@@ -84,7 +85,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		f := &outputFollower{
 			receiver: receiver, dirty: dirty, lastMove: lastMove, getDiskSpace: e.getDiskSpace, isRetirementReported: map[string]bool{},
 			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}, shortages: map[string]shortage{}},
-			completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+			completionBytes: semaphore.NewWeighted(maxCompletionBytes), isMarkReported: map[string]bool{},
 		}
 		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
 		f.onRetired = func(name, formerName string) bool {
@@ -252,7 +253,7 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	switch wasOversized := f.oversized[delivery.Path]; {
-	case len(delivery.Tree.Unfinished) > 0, wasOversized && !f.checkSpace(delivery): // no change announces the end of a file's mark
+	case f.reportIfMarked(delivery), wasOversized && !f.checkSpace(delivery): // no change announces the end of a file's mark
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
 	case wasOversized || f.isDiskFull.Load():
 		f.deliverAlone(ctx, delivery)
@@ -268,6 +269,18 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 			f.finishDelivery(ctx, delivery, err)
 		})
 	}
+}
+
+// reportIfMarked reports whether an upload has marked a file as half-written. It says so once, unless that upload is still active.
+func (f *outputFollower) reportIfMarked(delivery changefeed.Delivery) bool {
+	marks := delivery.Tree.Unfinished
+	if len(marks) == 0 {
+		delete(f.isMarkReported, delivery.Path)
+	} else if !f.isMarkReported[delivery.Path] && slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool { return mark.State != exnode.UploadActive }) {
+		f.isMarkReported[delivery.Path] = true
+		f.reportDelay(delivery, fmt.Errorf("it may be half-written, and is marked as unfinished by %v", marks))
+	}
+	return len(marks) > 0
 }
 
 // startOutput calls onFinish before f.jobs counts the output as finished.
@@ -430,6 +443,7 @@ func (f *outputFollower) stopPrefetchingWithin(tree string) {
 func (f *outputFollower) DiscardUnit(output string) {
 	delete(f.oversized, output)
 	delete(f.shortages, output)
+	delete(f.isMarkReported, output)
 	f.stopPrefetchingWithin(output)
 	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
 		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))

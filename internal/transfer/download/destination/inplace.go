@@ -50,7 +50,7 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 		return err
 	}
 	if err := p.copyOrRestore(output, final, info.Size()); err != nil {
-		if errors.Is(statErr, fs.ErrNotExist) {
+		if restored, _ := output.Stat(); errors.Is(statErr, fs.ErrNotExist) && restored != nil && restored.Size() == 0 { // no concurrent download has filled it
 			_ = final.remove() // a share that forbids removals keeps it
 		}
 		return err
