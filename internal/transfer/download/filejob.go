@@ -241,6 +241,7 @@ func (j *fileJob) publishFile() error {
 		}
 	}
 	if j.hasSucceeded() {
+		j.transfer.tree.RecordContent(j.localName, j.node.CheckedExtents())
 		j.transfer.results.addDeliveredFile(j.node.Size)
 	}
 	return cmp.Or(j.err, j.missing.toError())

@@ -1,12 +1,15 @@
 package download
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
@@ -29,17 +32,47 @@ func TestFollowerKeepsAnEditedFileThatIsReplaced(t *testing.T) {
 	}
 }
 
+// waitForLaterChangeTime returns once the file system's clock has passed the ctime of localPath.
+func waitForLaterChangeTime(t *testing.T, localPath string) {
+	var stat, probe unix.Stat_t
+	require.NoError(t, unix.Stat(localPath, &stat))
+	for directory := t.TempDir(); probe.Ctim.Nano() <= stat.Ctim.Nano(); {
+		require.NoError(t, os.Chmod(directory, 0o700))
+		require.NoError(t, unix.Stat(directory, &probe))
+	}
+}
+
+func TestFollowerKeepsAnEditThatPreservesSizeAndTime(t *testing.T) {
+	for _, extentSize := range []int{64, 100, 1000} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			oldData, newData, editedData := bytes.Repeat([]byte("o"), 300), bytes.Repeat([]byte("n"), 300), bytes.Repeat([]byte("e"), 300)
+			modTime := f.saveFile("/run/edited", oldData, extentSize).ModTime
+			f.saveFile("/run/chmodded", oldData, extentSize)
+			var group errgroup.Group
+			group.Go(func() error {
+				_, err := f.getRun(Options{Follow: true, Linger: time.Minute})
+				return err
+			})
+			time.Sleep(time.Second)
+			for _, name := range []string{"/edited", "/chmodded"} {
+				waitForLaterChangeTime(t, f.localRoot+name)
+				require.NoError(t, os.Chmod(f.localRoot+name, 0o600))
+			}
+			require.NoError(t, os.WriteFile(f.localRoot+"/edited", editedData, 0o600))
+			require.NoError(t, os.Chtimes(f.localRoot+"/edited", modTime, modTime))
+			f.saveFile("/run/edited", newData, extentSize)
+			f.saveFile("/run/chmodded", newData, extentSize)
+			require.NoError(t, group.Wait())
+			f.requireLocalFiles(map[string][]byte{"edited": newData, "chmodded": newData, "edited.~0~": editedData})
+		})
+	}
+}
+
 func TestFollowerReplacesTheFilesOfAnEarlierDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptFixture(t)
 		f.runScript("put /run/a; edit a; edit b")
-		var lastWrite, probe unix.Stat_t
-		require.NoError(t, unix.Stat(f.localRoot+"/b", &lastWrite))
-		for probe = lastWrite; probe.Ctim == lastWrite.Ctim; { // until the file system's clock advances
-			require.NoError(t, os.Chmod(f.localRoot, 0o700))
-			require.NoError(t, unix.Stat(f.localRoot, &probe))
-			probe.Ctim = unix.NsecToTimespec(max(probe.Ctim.Nano(), lastWrite.Ctim.Nano()))
-		}
+		waitForLaterChangeTime(t, f.localRoot+"/b")
 		require.NoError(t, f.followDuring("put /run/b", "/run", f.localRoot))
 		f.requireEntries("a b")
 	})

@@ -118,14 +118,6 @@ func (t *Tree) compareExtents(ctx context.Context, file io.ReaderAt, node exnode
 // containsExtent reports whether file has the extent's bytes at its offset. An unreadable range does not.
 func (t *Tree) containsExtent(file io.ReaderAt, extent exnode.Extent) bool {
 	defer t.acquireThread()()
-	var hashes exnode.BlockHashes
-	buffer := make([]byte, min(extent.Length, hashBufferSize))
-	for offset := extent.Offset; offset < extent.End(); offset += hashBufferSize {
-		data := buffer[:min(hashBufferSize, extent.End()-offset)]
-		if _, err := file.ReadAt(data, offset); err != nil {
-			return false
-		}
-		hashes = hashes.AppendBlocks(data)
-	}
-	return hashes.Digest() == extent.Digest
+	digest, err := computeRangeDigest(file, extent.Offset, extent.Length)
+	return err == nil && digest == extent.Digest
 }

@@ -118,7 +118,7 @@ func (e entry) hashContent() (string, error) {
 	return string(hasher.Sum(nil)), err
 }
 
-// pruneUnchanged is pruneTree, but keeps each file whose size and modification time no download has given it.
+// pruneUnchanged is pruneTree, but keeps each file that the user has made or changed.
 func (t *Tree) pruneUnchanged(top string, isSelected func(string) bool) error {
 	return t.pruneTree(top, RootName, func(child string) bool {
 		name := path.Join(top, child)
