@@ -52,6 +52,9 @@ func runLocalScenario(ctx context.Context, o options, record *history.History) e
 	record.Start, record.MinReplicas = time.Now(), layout.MinReplicas
 	record.MinLease, record.MaxLease, record.RepairWindow = layout.MinLease, layout.ShortestLease, l.RepairWindow
 	s := &scenario{cluster: cluster, record: record, injector: nemesis.Injector{Cluster: cluster, History: record, Directory: o.directory}}
+	if o.isPartial {
+		s.injector.Substitutes = nemesis.PartialFailures
+	}
 	if err = s.prepare(ctx, o, l, random); err == nil {
 		err = s.load.RunDuring(ctx, func() error {
 			if o.deadDepotCount > 0 {

@@ -15,6 +15,8 @@ const (
 	fillerName = "filler"
 	// corruptionStride is the distance between damaged bytes. It leaves some small allocations intact.
 	corruptionStride = 200_000
+	ampleInodeCount  = 1 << 24
+	maxRemountCount  = 100
 )
 
 func applyToDisks(nodes []localcluster.Node, apply func(dataDirectory string) error) (err error) {
@@ -98,3 +100,24 @@ func fillDisk(directory string) error {
 }
 
 func removeFiller(directory string) error { return os.Remove(filepath.Join(directory, fillerName)) }
+
+// exhaustInodes limits the file system at directory to the inodes that are in use. Deleting a file makes room for one more.
+func exhaustInodes(directory string) (err error) {
+	for range maxRemountCount {
+		var usage syscall.Statfs_t
+		if err := syscall.Statfs(directory, &usage); err != nil {
+			return err
+		}
+		// EINVAL means that the depot has created a file since Statfs.
+		if err = setInodeLimit(directory, usage.Files-usage.Ffree); !errors.Is(err, syscall.EINVAL) {
+			break
+		}
+	}
+	return err
+}
+
+func releaseInodes(directory string) error { return setInodeLimit(directory, ampleInodeCount) }
+
+func setInodeLimit(directory string, inodeCount uint64) error {
+	return syscall.Mount("", directory, "", syscall.MS_REMOUNT, fmt.Sprint("nr_inodes=", inodeCount))
+}

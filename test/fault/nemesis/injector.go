@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 	// A slow node runs for slowRunTime out of every slowRunTime+slowPauseTime.
 	slowRunTime   = 5 * time.Millisecond
 	slowPauseTime = 200 * time.Millisecond
+	maxSyncStall  = shortestLease / 4
 )
 
 // Injector applies faults to a cluster, and records them.
@@ -31,6 +33,8 @@ type Injector struct {
 	History *history.History
 	// Directory is the argument of the call of PrepareEnvironment for the nodes.
 	Directory string
+	// Substitutes maps a planned kind to the kind that is injected instead, so that a seed's plan does not change.
+	Substitutes map[Kind]Kind
 }
 
 // In a build with the tag "faults", each of these variables names a directory with a duration for some process IDs.
@@ -55,6 +59,7 @@ func (i Injector) RunRound(ctx context.Context, round Round, check func() error)
 	checked := make(chan struct{})
 	var group errgroup.Group
 	for _, step := range round.Lasting {
+		step.Kind = cmp.Or(i.Substitutes[step.Kind], step.Kind)
 		group.Go(func() error {
 			return i.RecordFault(step, func() error {
 				return i.runStep(ctx, step, func() error {
@@ -78,6 +83,7 @@ func (i Injector) RunTracks(ctx context.Context, tracks []Track) error {
 	for _, track := range tracks {
 		group.Go(func() error {
 			for _, step := range track {
+				step.Kind = cmp.Or(i.Substitutes[step.Kind], step.Kind)
 				waitForEnd := func() error { return wait.Sleep(ctx, step.Duration) }
 				if err := i.RecordFault(step, func() error { return i.runStep(ctx, step, waitForEnd) }); err != nil {
 					return err
@@ -136,6 +142,11 @@ func (i Injector) runStep(ctx context.Context, step Step, waitForEnd func() erro
 		return i.starveCores(ctx, step)
 	case StarveDisk:
 		return setUntilEnd(syncDelaysVariable, maxSyncDelay)
+	case StallSyncs:
+		return setUntilEnd(syncDelaysVariable, maxSyncStall)
+	case ExhaustInodes:
+		depots := filterRole(nodes, identity.RoleDepot)
+		return errors.Join(applyToDisks(depots, exhaustInodes), waitForEnd(), applyToDisks(depots, releaseInodes))
 	case Wipe:
 		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), waitForEnd(), cluster.Start(ctx, nodes...))
 	case RollBack:

@@ -17,6 +17,8 @@ const (
 	depotNetwork = "127.0.3.0/24"
 	// Nodes listen below firstEphemeralPort, so a packet's destination port shows who opened its connection.
 	firstEphemeralPort = 32768
+	// maxPacketBytes passes DropLargePackets. It is enough for a heartbeat.
+	maxPacketBytes = 1400
 )
 
 // GetSiteAddress returns the address of the site with a zero-based index.
@@ -56,6 +58,9 @@ func addFirewallRules(step Step, allDepots []localcluster.Node) error {
 		matches = []string{fmt.Sprintf("%s ip saddr %s tcp dport %s", inbound, depotNetwork, formatPorts(step.Nodes))}
 	case BlockToDepots:
 		matches = []string{fmt.Sprintf("%s ip saddr != %s tcp dport %s", outbound, depotNetwork, formatPorts(allDepots))}
+	case DropLargePackets:
+		size := fmt.Sprint(" meta length > ", maxPacketBytes)
+		matches = []string{outbound + size, inbound + size}
 	default:
 		matches = []string{outbound, inbound}
 	}

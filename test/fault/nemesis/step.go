@@ -34,6 +34,9 @@ const (
 	BlockToDepots    Kind = "block to depots"   // the manager cannot connect to other sites' depots
 	StepClockBack    Kind = "step clock back"
 	StepClockForward Kind = "step clock forward"
+	DropLargePackets Kind = "drop large packets" // between the nodes' site and the others
+	ExhaustInodes    Kind = "exhaust inodes"     // of the depots' disks
+	StallSyncs       Kind = "stall syncs"
 )
 
 var (
@@ -51,6 +54,9 @@ var (
 	managerKinds  = slices.Concat(nodeKinds, depotCutKinds)
 	siteKinds     = slices.Concat(nodeKinds, depotKinds)
 )
+
+// PartialFailures maps each cut of a site to a fault under which its nodes still send heartbeats.
+var PartialFailures = map[Kind]Kind{Partition: DropLargePackets, BlockInbound: ExhaustInodes, BlockOutbound: StallSyncs}
 
 // Step is one fault.
 type Step struct {
