@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,6 @@ type relay struct {
 
 	nodes                        atomic.Pointer[pb.ListNodesResponse]
 	missRefresh, periodicRefresh rate.Sometimes
-	verifiedRoles                sync.Map // identity.Role by IP address and port, until the next refreshNodes
 }
 
 // EnableRelay makes the depot relay to the nodes that listNodes returns. Call it before Serve, with the same ctx.
@@ -44,7 +42,6 @@ func (s *Server) EnableRelay(ctx context.Context, listNodes func() (*pb.ListNode
 
 // refreshNodes keeps the previous list while no manager answers.
 func (r *relay) refreshNodes() {
-	r.verifiedRoles.Clear()
 	if nodes, err := r.listNodes(); err == nil {
 		r.nodes.Store(nodes)
 	}
@@ -79,8 +76,8 @@ func (r *relay) authorizeTunnel(request *http.Request) (*pb.ListNodesResponse_No
 	}
 }
 
-// dialNode connects only to an IP address and port at which a node has answered. A lender can announce
-// any address, and only this host knows where a name or a loopback address leads from here.
+// dialNode connects only to an IP address and port at which a node has just answered. A lender can announce any address,
+// only this host knows where a name or a loopback address leads from here, and another service may take a stopped node's port.
 func (r *relay) dialNode(ctx context.Context, node *pb.ListNodesResponse_Node) (net.Conn, error) {
 	dialer, role := r.server.config.Dialer, identity.RoleDepot
 	if node.GetIsManager() {
@@ -91,13 +88,9 @@ func (r *relay) dialNode(ctx context.Context, node *pb.ListNodesResponse_Node) (
 		return nil, err
 	}
 	socketAddress := conn.RemoteAddr().String()
-	if verifiedRole, _ := r.verifiedRoles.Load(socketAddress); verifiedRole == role {
-		return conn, nil
-	}
 	if dialer.VerifyNode(ctx, conn, role) != nil { // the error may quote the reply of a foreign service
 		return nil, fmt.Errorf("%q does not answer as a %s of this cluster", node.GetAddress(), role)
 	}
-	r.verifiedRoles.Store(socketAddress, role)
 	return dialer.DialSocket(ctx, socketAddress, node.GetIsManager())
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,9 +32,14 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 	listener, unlisted := openListener(), openListener().Addr().String()
 	authority, revocations := identitytest.NewAuthority(t), &identity.Revocations{}
 	revocations.Add("revoked")
+	var isPortTaken atomic.Bool
+	foreignConfig := &tls.Config{Certificates: []tls.Certificate{*identitytest.Issue(t, identitytest.NewAuthority(t), identity.RoleDepot, "node", "there").Certificate()}}
 	startNode := func(issuer *identity.Authority, role identity.Role) string {
 		node := httptest.NewUnstartedServer(http.NotFoundHandler())
 		node.TLS = &tls.Config{Certificates: []tls.Certificate{*identitytest.Issue(t, issuer, role, "node", "there").Certificate()}}
+		node.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return map[bool]*tls.Config{true: foreignConfig}[isPortTaken.Load()], nil
+		}
 		node.StartTLS()
 		t.Cleanup(node.Close)
 		return node.Listener.Addr().String()
@@ -63,6 +69,15 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 		return ticket
 	}
 	member, anonymous := identitytest.Issue(t, authority, identity.RoleUser, "ana", "here"), identity.NewAnonymousCredentials(authority.Certificate)
+	requestTunnel := func(credentials *identity.Credentials, ticket, address string) int {
+		response, err := transport.Dialer{Credentials: credentials}.NewTransport(identity.RoleDepot).RoundTrip(&http.Request{
+			Method: http.MethodConnect, URL: &url.URL{Scheme: "https", Host: listener.Addr().String(), Path: transport.RelayPath},
+			Host: address, Header: http.Header{transport.RelayTicketHeader: {ticket}}, Close: true,
+		})
+		require.NoError(t, err, address)
+		t.Cleanup(func() { _ = response.Body.Close() }) // server.Close must return while tunnels are open
+		return response.StatusCode
+	}
 	for name, test := range map[string]struct {
 		credentials     *identity.Credentials
 		ticket, address string
@@ -82,12 +97,10 @@ func TestRelayConnectsOnlyMembersAndOnlyToNodes(t *testing.T) {
 		"ticket of another site":     {anonymous, issueTicket(authority, "there", time.Hour), manager, http.StatusUnauthorized},
 		"ticket of another cluster":  {anonymous, issueTicket(identitytest.NewAuthority(t), "here", time.Hour), manager, http.StatusUnauthorized},
 	} {
-		response, err := transport.Dialer{Credentials: test.credentials}.NewTransport(identity.RoleDepot).RoundTrip(&http.Request{
-			Method: http.MethodConnect, URL: &url.URL{Scheme: "https", Host: listener.Addr().String(), Path: transport.RelayPath},
-			Host: test.address, Header: http.Header{transport.RelayTicketHeader: {test.ticket}}, Close: true,
-		})
-		require.NoError(t, err, name)
-		require.Equal(t, test.expectedStatus, response.StatusCode, name)
-		t.Cleanup(func() { _ = response.Body.Close() }) // server.Close must return while tunnels are open
+		require.Equal(t, test.expectedStatus, requestTunnel(test.credentials, test.ticket, test.address), name)
 	}
+
+	require.Equal(t, http.StatusOK, requestTunnel(member, "", peer))
+	isPortTaken.Store(true)
+	require.Equal(t, http.StatusServiceUnavailable, requestTunnel(member, "", peer), "another service has taken the port of a verified node")
 }
