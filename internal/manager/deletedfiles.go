@@ -15,7 +15,7 @@ const (
 	peerCheckDelay = 3 * fileCheckInterval
 )
 
-// runFileCheck treats a deleted file as damage, until ctx ends. A restart loses the files that
+// runFileCheck treats a deleted or replaced file as damage, until ctx ends. A restart loses the files that
 // are still open, so without another intact copy the manager keeps running, and allows a backup.
 func (m *manager) runFileCheck(ctx context.Context, config Config) {
 	var err error
@@ -25,7 +25,7 @@ func (m *manager) runFileCheck(ctx context.Context, config Config) {
 		}
 	}
 	m.deletionErr.Store(&err)
-	slog.Error(`a file of the data directory is missing; if no other manager is intact, run "depotfs catalog backup" before this one stops`, "error", err.Error())
+	slog.Error(`a file of the data directory is missing or was replaced; if no other manager is intact, run "depotfs catalog backup" before this one stops`, "error", err.Error())
 	for wait.Sleep(ctx, peerCheckDelay) == nil {
 		if m.hasReplacementCatalog(ctx) {
 			config.handleFault(err)

@@ -19,21 +19,31 @@ const (
 )
 
 // Monitor is a file system that finds the faults for which no call fails: a file
-// that another program has deleted while it is open, and a read or write that does not return.
+// that another program has deleted or replaced while it is open, and a read or write that does not return.
 type Monitor struct {
 	vfs.FS
 	// expectedPaths maps each file that must exist to a pointer that is unique to that use of the path.
 	expectedPaths sync.Map
+	// openLogs has the *logTracker of each open write-ahead log and manifest as its keys.
+	openLogs sync.Map
 
 	pendingReads, pendingWrites pendingCalls
 }
 
-// CheckFiles returns [ErrDamaged] if a file that was created, or opened as a table, is missing.
+// CheckFiles returns [ErrDamaged] if a file that was created, or opened as a table, is missing, or if an open log was replaced.
+// Calls must not overlap.
 func (m *Monitor) CheckFiles() error {
 	for path, use := range m.expectedPaths.Range {
 		if _, err := m.Stat(path.(string)); errors.Is(err, fs.ErrNotExist) {
 			if currentUse, _ := m.expectedPaths.Load(path); currentUse == use {
 				return fmt.Errorf("%w: %s has been deleted", ErrDamaged, path)
+			}
+		}
+	}
+	for key := range m.openLogs.Range {
+		if log := key.(*logTracker); log.isReplaced(m.FS) {
+			if _, isOpen := m.openLogs.Load(log); isOpen {
+				return fmt.Errorf("%w: %s has been replaced or truncated", ErrDamaged, log.path)
 			}
 		}
 	}
@@ -55,7 +65,11 @@ func (m *Monitor) trackFile(path string, inner vfs.File, err error) (vfs.File, e
 		return nil, err
 	}
 	m.expectedPaths.Store(path, &path)
-	return &monitoredFile{File: inner, owner: m, path: path}, nil
+	file := &monitoredFile{File: inner, owner: m, path: path, log: newLogTracker(m.FS, path, inner)}
+	if file.log != nil {
+		m.openLogs.Store(file.log, nil)
+	}
+	return file, nil
 }
 
 // Create implements [vfs.FS].
@@ -110,6 +124,7 @@ type monitoredFile struct {
 	vfs.File
 	owner *Monitor
 	path  string
+	log   *logTracker // nil for other files
 }
 
 func (f *monitoredFile) beginRead() (endRead func()) { return f.owner.pendingReads.beginCall(f.path) }
@@ -135,7 +150,15 @@ func (f *monitoredFile) Prefetch(offset, length int64) error {
 
 func (f *monitoredFile) Write(data []byte) (int, error) {
 	defer f.beginWrite()()
-	return f.File.Write(data)
+	if f.log == nil {
+		return f.File.Write(data)
+	}
+	return f.log.writeData(data)
+}
+
+func (f *monitoredFile) Close() error {
+	f.owner.openLogs.Delete(f.log)
+	return f.File.Close()
 }
 
 func (f *monitoredFile) Sync() error {
