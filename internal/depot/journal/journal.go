@@ -52,6 +52,10 @@ type Journal struct {
 	end int64
 	// replayedEnd is the offset after the last replayed frame, until the first Rewrite.
 	replayedEnd int64
+	tail        []byte // the last bytes before end
+
+	endFile     disk.File // nil if it could not be opened
+	recordedEnd endRecord // as Replay found it
 }
 
 // Open opens or durably creates the journal's files. The first write must be a Rewrite.
@@ -72,6 +76,9 @@ func Open(fileSystem disk.FileSystem, directory string) (_ *Journal, err error) 
 		}
 		journal.size = min(journal.size, info.Size)
 	}
+	if file, err := fileSystem.OpenFile(filepath.Join(directory, EndFileName), os.O_RDWR|os.O_CREATE); err == nil { // the disk may be full
+		journal.endFile = file
+	}
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -81,6 +88,7 @@ func Open(fileSystem disk.FileSystem, directory string) (_ *Journal, err error) 
 // Replay passes the payload of each intact frame to apply, in order, and returns
 // the number of damaged frames that it skipped. A torn last frame is one of them.
 func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, err error) {
+	j.recordedEnd = j.readEndRecord()
 	for index, file := range j.files {
 		generation, err := readGeneration(file, j.files[1-index])
 		if err != nil {
@@ -147,14 +155,16 @@ func (j *Journal) CanAppend(payloadSize int) bool {
 // Append durably adds one frame.
 func (j *Journal) Append(payload []byte) error {
 	var err error
-	j.end, err = j.writeFrames(j.files[j.active], j.end, [][]byte{payload})
+	if j.end, err = j.writeFrames(j.files[j.active], j.end, [][]byte{payload}); err == nil {
+		j.writeEndRecord()
+	}
 	return err
 }
 
 // Rewrite atomically and durably replaces all frames.
 func (j *Journal) Rewrite(payloads [][]byte) error {
 	j.end = 0
-	j.generation = (j.generation>>32+1)<<32 | uint64(rand.Uint32())
+	j.generation = (max(j.generation, j.recordedEnd.generation)>>32+1)<<32 | uint64(rand.Uint32())
 	spare := j.files[1-j.active]
 	// A rewrite that reported failure may still have left the newest header here.
 	if err := writeHeader(spare, 0, make([]byte, headerSize)); err != nil {
@@ -170,6 +180,7 @@ func (j *Journal) Rewrite(payloads [][]byte) error {
 	// The rewrite is committed, so a fault of the superseded file must not fail it.
 	_ = writeHeader(j.files[j.active], headerCopyOffset, encodeHeader(j.generation))
 	j.active, j.end, j.replayedEnd = 1-j.active, end, 0
+	j.writeEndRecord()
 	return nil
 }
 
@@ -186,6 +197,7 @@ func (j *Journal) writeFrames(file disk.File, offset int64, payloads [][]byte) (
 	if err := file.SyncData(); err != nil {
 		return 0, err
 	}
+	j.tail = append(j.tail[:0], frame[max(0, len(frame)-tailSize):]...)
 	return offset, nil
 }
 
@@ -239,7 +251,7 @@ func writeZeros(file disk.File, offset, size int64) error {
 
 // Close closes the files. Everything written is already durable.
 func (j *Journal) Close() {
-	for _, file := range j.files {
+	for _, file := range append(j.files[:], j.endFile) {
 		if file != nil {
 			_ = file.Close()
 		}

@@ -60,6 +60,10 @@ func (s *Store) replayJournal() error {
 	case frameCount == 0: // every snapshot has a frame, and an empty index would delete all data files
 		return errors.New("replay journal: neither journal file has an intact frame of the latest generation; restore the files, or empty the directory to start a new depot")
 	}
+	if err := s.journal.CheckEnd(); err != nil {
+		return fmt.Errorf("replay journal: %w; restore the newest %s and %s, or delete %s to give up the allocations and renewals of those frames",
+			err, journal.FileNames[0], journal.FileNames[1], journal.EndFileName)
+	}
 	if damagedCount > 0 {
 		s.config.Logger.Warn("skipped damaged journal frames", "count", damagedCount)
 	}
