@@ -65,6 +65,7 @@ type Server struct {
 	compression compression.Policy
 	metrics     metrics
 	mux         *http.ServeMux
+	epochFence  EpochFence
 	// lifetime is held shared by each request, and exclusively from Close on.
 	lifetime sync.RWMutex
 }
@@ -141,6 +142,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) error {
 	if expected, actual := request.Header.Get(wire.DepotIDHeader), s.id.String(); expected != "" && expected != actual {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("request is for depot %s, this is depot %s", expected, actual))
+	}
+	if err := s.epochFence.checkRequest(request, s.config.MaxLease); err != nil {
+		return err
 	}
 	if !s.lifetime.TryRLock() {
 		return connect.NewError(connect.CodeUnavailable, errors.New("depot is shutting down"))

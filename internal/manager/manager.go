@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,7 @@ type manager struct {
 	maintenance           *maintenanceservice.Service
 	// surveyManagers asks every manager, this one included, for its own view.
 	surveyManagers func(context.Context) []survey.Reply
+	depotsEpoch    atomic.Uint64 // see runEpochCheck
 	// requests is read-locked by each request that may use the catalog.
 	requests sync.RWMutex
 }
@@ -100,6 +102,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	limitedDialer := config.Dialer
 	limitedDialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
 	m := &manager{storage: stored, registry: registry, depots: depotclient.NewMultiplexed(limitedDialer), renewalDepots: depotclient.New(config.Dialer)}
+	m.depots.GetEpoch = m.getEpoch
 	listPeers := func() []consensus.Member {
 		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
 	}
@@ -202,6 +205,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		func(ctx context.Context) { m.runDigestComparison(ctx, config) },
 		func(ctx context.Context) { m.runFileCheck(ctx, config) },
+		m.runEpochCheck,
 		m.runRowVerification,
 		m.recoverer.Run,
 		metrics.Run,

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
@@ -41,7 +40,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	small, batched := transport.NewHandlerOptions(maxRequestBytes), transport.NewHandlerOptions(maxBatchRequestBytes)
 
 	mountForUsers := func(pattern string, handler http.Handler) {
-		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.referrer.ReferClients(handler))
+		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseIfSuperseded(m.referrer.ReferClients(handler)))
 	}
 	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
 	mountForUsers(filesPath, files)
@@ -61,7 +60,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 			depot, _ := view.Depots().GetByID(id)
 			return depot.Address
 		},
-		GetEpoch: func() uint64 { return m.node.Status().AppliedIndex / consensus.EpochLength },
+		GetEpoch: m.getEpoch,
 	}, small))
 	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
@@ -98,7 +97,7 @@ func (m *manager) trackRequests(handler http.Handler) http.Handler {
 
 // serveReadiness answers 200 if this manager can serve a linearizable read.
 func (m *manager) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := cmp.Or(m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed()); err != nil {
+	if err := cmp.Or(m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed(), m.checkNotSuperseded()); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -67,7 +67,7 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 		n.logger.Warn("cannot record which disk the depot uses", "error", err) // a depot must start on a full disk
 	}
 	server.Handle("GET /metrics", transport.RequireRole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), identity.AllRoles...))
-	managerList := managerListService{directory: n.directory, announcements: make(chan []string)}
+	managerList := managerListService{directory: n.directory, announcements: make(chan []string), fence: server.GetEpochFence()}
 	pattern, handler := pbconnect.NewManagerListServiceHandler(managerList, transport.NewHandlerOptions(directory.MaxManagerListBytes))
 	server.Handle(pattern, transport.RequireRole(handler, identity.RoleManager))
 
@@ -76,6 +76,10 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heartbeats, newEpochs := n.newHeartbeatSender(server, known, revocations, managerList.announcements), make(chan struct{}, 1)
+	if epoch, err := n.directory.loadEpoch(); err == nil { // OnEpoch logs the error
+		server.GetEpochFence().RestoreEpoch(epoch)
+	}
+	heartbeats.OnLiveEpoch = server.GetEpochFence().SetLiveEpoch
 	heartbeats.OnEpoch = func(epoch uint64) {
 		isNew, err := n.directory.raiseEpoch(epoch)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -35,6 +36,7 @@ func (d Directory) raiseEpoch(epoch uint64) (isNew bool, _ error) {
 type managerListService struct {
 	directory     Directory
 	announcements chan []string
+	fence         *depot.EpochFence
 }
 
 func (s managerListService) AnnounceManagers(ctx context.Context, request *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
@@ -49,5 +51,5 @@ func (s managerListService) AnnounceManagers(ctx context.Context, request *pb.An
 func (s managerListService) ListKnownManagers(context.Context, *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
 	known, err := s.directory.loadPeers()
 	epoch, epochErr := s.directory.loadEpoch()
-	return &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch}, errors.Join(err, epochErr)
+	return &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}, errors.Join(err, epochErr)
 }

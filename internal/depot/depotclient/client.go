@@ -19,6 +19,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,6 +66,9 @@ const (
 
 // Client talks to any depot of one cluster. It is safe for concurrent use.
 type Client struct {
+	// GetEpoch, if set before the first request, returns the catalog epoch on which the caller's frees rest.
+	GetEpoch func() uint64
+
 	// Each kind of traffic has its own connections: control requests never
 	// queue behind data, and data connections keep their congestion windows.
 	control *http.Client
@@ -103,14 +107,18 @@ func (c *Client) Close() {
 
 // addressedClient sends requests that only one depot will accept.
 type addressedClient struct {
-	client *http.Client
-	id     exnode.DepotID
+	client   *http.Client
+	id       exnode.DepotID
+	getEpoch func() uint64 // may be nil
 }
 
 // Do repeats a request that fails on a pooled connection, since that connection
 // may date from before a restart of the depot.
 func (c addressedClient) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set(wire.DepotIDHeader, c.id.String())
+	if c.getEpoch != nil {
+		request.Header.Set(wire.EpochHeader, strconv.FormatUint(c.getEpoch(), 10))
+	}
 	var isReused bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
 		GetConn: func(string) { isReused = false },
@@ -130,7 +138,7 @@ func (c addressedClient) Do(request *http.Request) (*http.Response, error) {
 }
 
 func newProcedure[Request, Response any](c *Client, depot exnode.Depot, procedure string) *connect.Client[Request, Response] {
-	return connect.NewClient[Request, Response](addressedClient{c.control, depot.ID}, "https://"+depot.Address+procedure,
+	return connect.NewClient[Request, Response](addressedClient{c.control, depot.ID, c.GetEpoch}, "https://"+depot.Address+procedure,
 		connect.WithReadMaxBytes(wire.MaxMessageSize), transport.WithoutCompression())
 }
 

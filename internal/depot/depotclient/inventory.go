@@ -94,3 +94,9 @@ func (c *Client) FindExpired(ctx context.Context, depot exnode.Depot, ids []exno
 	}
 	return expired, nil
 }
+
+// GetLiveEpoch returns the highest epoch of the managers that answer the depot's heartbeats.
+func (c *Client) GetLiveEpoch(ctx context.Context, depot exnode.Depot) (uint64, error) {
+	response, err := callUnary[pb.ListKnownManagersResponse](ctx, c, depot, pbconnect.ManagerListServiceListKnownManagersProcedure, &pb.ListKnownManagersRequest{})
+	return response.GetLiveEpoch(), err
+}

@@ -74,7 +74,7 @@ func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path stri
 func (c *Client) runLoad(ctx context.Context, depot exnode.Depot, path string, call loadCall) ([]LoadResult, error) {
 	call.policy = &c.compression
 	call.results = make([]LoadResult, len(call.items))
-	err := call.run(ctx, addressedClient{c.loads, depot.ID}, "https://"+depot.Address+path)
+	err := call.run(ctx, addressedClient{client: c.loads, id: depot.ID}, "https://"+depot.Address+path)
 	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
 		err = failure.error
 	} else if err != nil {

@@ -28,6 +28,9 @@ const (
 // allocations as absent.
 const DepotIDHeader = "Depotfs-Depot"
 
+// EpochHeader has the catalog epoch of the manager that sends a request.
+const EpochHeader = "Depotfs-Epoch"
+
 // DecodedLengthHeader takes the place of Content-Length in a store request whose body is encoded.
 const DecodedLengthHeader = "Depotfs-Decoded-Length"
 

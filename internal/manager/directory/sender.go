@@ -30,7 +30,7 @@ const (
 	maxResponseBytes = 4 << 20
 )
 
-// Sender sends one depot's heartbeats to every manager. All fields but Announcements and OnEpoch are required.
+// Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch and OnLiveEpoch are required.
 type Sender struct {
 	Dialer    transport.Dialer
 	Secret    exnode.DepotSecret
@@ -45,7 +45,9 @@ type Sender struct {
 	OnManagersChanged func(addresses []string)
 	OnRevocations     func(names []string)
 	OnEpoch           func(epoch uint64)
-	Logger            *slog.Logger
+	// OnLiveEpoch receives the highest epoch of the managers that answer, or zero if none does.
+	OnLiveEpoch func(epoch uint64)
+	Logger      *slog.Logger
 }
 
 // clusterUpdate is one manager's latest ClusterInfo.
@@ -66,6 +68,7 @@ type senderSession struct {
 	workers sync.WaitGroup
 	cancels map[string]context.CancelFunc // by manager address
 	lists   map[string][]string           // the manager list that each answering manager last sent
+	epochs  map[string]uint64             // the epoch of the same reply
 }
 
 // Run sends heartbeats until ctx ends. It retries an unreachable manager forever.
@@ -79,6 +82,7 @@ func (s Sender) Run(ctx context.Context) {
 		problems:    problemLog{problems: make(map[string]string)},
 		cancels:     make(map[string]context.CancelFunc),
 		lists:       make(map[string][]string),
+		epochs:      make(map[string]uint64),
 	}
 	defer session.client.CloseIdleConnections()
 	defer session.workers.Wait()
@@ -99,19 +103,31 @@ func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 	if names := update.cluster.GetRevokedNames(); len(names) > 0 {
 		s.OnRevocations(names)
 	}
+	if s.cancels[update.manager] != nil {
+		s.lists[update.manager], s.epochs[update.manager] = update.cluster.GetManagerAddresses(), update.cluster.GetEpoch()
+	}
+	s.updateManagers(ctx)
 	if update.cluster != nil && s.OnEpoch != nil {
 		s.OnEpoch(update.cluster.GetEpoch())
 	}
-	s.lists[update.manager] = update.cluster.GetManagerAddresses()
-	s.updateManagers(ctx)
 }
 
 func (s *senderSession) updateManagers(ctx context.Context, announced ...string) {
-	managers := mergeManagerLists(s.Managers, s.lists, announced...)
+	// The managers of a replaced catalog must not outvote those of its successor.
+	lists, liveEpoch := maps.Clone(s.lists), s.findLiveEpoch()
+	maps.DeleteFunc(lists, func(manager string, _ []string) bool { return s.epochs[manager] < liveEpoch })
+	managers := mergeManagerLists(s.Managers, lists, announced...)
 	if !slices.Equal(managers, s.Managers) {
 		s.setManagers(ctx, managers)
 		s.OnManagersChanged(managers)
 	}
+	if s.OnLiveEpoch != nil {
+		s.OnLiveEpoch(s.findLiveEpoch())
+	}
+}
+
+func (s *senderSession) findLiveEpoch() uint64 {
+	return slices.Max(append(slices.Collect(maps.Values(s.epochs)), 0))
 }
 
 // mergeManagerLists returns, in order, every address that is in current, announced or
@@ -138,6 +154,7 @@ func (s *senderSession) setManagers(ctx context.Context, managers []string) {
 			cancel()
 			delete(s.cancels, address)
 			delete(s.lists, address)
+			delete(s.epochs, address)
 		}
 	}
 	for _, address := range managers {

@@ -140,7 +140,8 @@ func (*ListKnownManagersRequest) Descriptor() ([]byte, []int) {
 type ListKnownManagersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // the highest ClusterInfo.epoch that the depot has received
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // the highest ClusterInfo.epoch that the depot has received
+	LiveEpoch     uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"` // the highest among the managers that answer its heartbeats now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *ListKnownManagersResponse) GetAddresses() []string {
 func (x *ListKnownManagersResponse) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ListKnownManagersResponse) GetLiveEpoch() uint64 {
+	if x != nil {
+		return x.LiveEpoch
 	}
 	return 0
 }
@@ -666,10 +674,12 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x17AnnounceManagersRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
 	"\x18AnnounceManagersResponse\"\x1a\n" +
-	"\x18ListKnownManagersRequest\"O\n" +
+	"\x18ListKnownManagersRequest\"n\n" +
 	"\x19ListKnownManagersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x12\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\"\x12\n" +
 	"\x10ListNodesRequest\"\x8e\x01\n" +
 	"\x11ListNodesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
