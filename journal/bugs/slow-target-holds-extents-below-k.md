@@ -5,4 +5,4 @@
 - **Cause:** No second copy started while one was running, and a copy ended only if it received nothing at all.
 - **Fix:** A repair that has run for W/8 and needs as long again is repeated at another site, if the same source sites have filled another site fast enough to finish four times sooner. Each such measurement justifies one repetition, so slow sources get little extra load.
 - **Test:** `TestRepairAtASlowTargetIsRepeatedOnceItsSourcesAreKnownToBeFast`.
-- **Cost:** Such a batch is sent twice. If no other copy from those sources has completed, a slow target looks like slow sources, and the copy is not repeated (`TestFirstRepairAtASlowTargetIsRepeated`, expected to fail).
+- **Cost:** Such a batch is sent twice. The first copy from those sources needed [another fix](first-repair-at-slow-target-misses-window.md).

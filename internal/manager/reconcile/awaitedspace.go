@@ -12,10 +12,16 @@ import (
 // restartTimeout is how long a purge for anything but a repair waits for a depot that has gone offline with free space.
 const restartTimeout = 10 * time.Second
 
+// unknownFreeBytes stands for the free space of a depot that has been down since this manager started. In doubt, the trash stays.
+const unknownFreeBytes = 1 << 45
+
 // listAwaitedSpace returns the last heartbeat of each depot that had room for new replicas, and is expected back.
 func (s *snapshot) listAwaitedSpace() (entries []directory.Entry) {
 	for _, depot := range s.view.Depots().List() {
 		entry := s.resolver.Directory.Get(depot.ID)
+		if entry.StartedAt.IsZero() && entry.CapacityBytes == 0 {
+			entry.Site, entry.FreeBytes = depot.Site, unknownFreeBytes
+		}
 		hasRoom := !depot.Draining && entry.FreeBytes > placement.GetExtentLimit(entry.CapacityBytes)
 		if entry.IsOffline() && hasRoom && classifyOfflineDepot(entry, depot.ID, s.view, s.resolver) == conditionAwaited {
 			entries = append(entries, entry)

@@ -15,6 +15,7 @@ type release struct {
 	// listed is shared by the releases of one purge, and holds the contents that may still await collection. It is nil once none does.
 	listed           *[]exnode.ContentID
 	delistedRevision catalog.Revision
+	addedAt          time.Time
 	// Each time is zero until that step has been observed.
 	delistedAt, freedAt, reportedAt time.Time
 }
@@ -25,7 +26,7 @@ type releaseLedger []release
 // addReleases records bytesByDepot, which stay listed until contents have been collected.
 func (l *releaseLedger) addReleases(bytesByDepot map[catalog.DepotNumber]int64, contents []exnode.ContentID) {
 	for depot, byteCount := range bytesByDepot {
-		*l = append(*l, release{depot: depot, byteCount: byteCount, listed: &contents})
+		*l = append(*l, release{depot: depot, byteCount: byteCount, listed: &contents, addedAt: time.Now()})
 	}
 }
 

@@ -36,6 +36,8 @@ type snapshot struct {
 	silentSites []exnode.Site
 	// overloadedSites are those of the last scans; see [linkBudget]. Only the leader sets them.
 	overloadedSites []exnode.Site
+	// unpurgeableSites are set by the purger; see assessPurges.
+	unpurgeableSites []exnode.Site
 }
 
 func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {

@@ -12,7 +12,10 @@ import (
 
 // A second copy helps an extent whose target is slow, but adds load if its sources are.
 // So one starts only after the same source sites have filled another target much faster.
+// Without that evidence, a repair that would miss the repair window is repeated as a probe, one at a time for the same source sites.
 const (
+	// A probe needs a copy that has run for probeAge times its progressTimeout, and would end after probeDuration times that.
+	probeAge, probeDuration = 2, 6
 	// minSpeedup is the factor by which a new copy must be expected to finish sooner than the running one.
 	minSpeedup       = 4
 	maxRecordedRates = 1 << 14
@@ -24,6 +27,7 @@ const (
 type copyRate struct {
 	target         exnode.Site
 	bytesPerSecond float64
+	repeatedAt     time.Time // of the last repetition, if no batch has completed since
 }
 
 // newCopyRateTable returns a table for the fastest batch of each encodeSourceSites key.
@@ -50,15 +54,18 @@ func (d *dispatcher) recordCopyRate(target exnode.Site, outcome copyOutcome, dur
 	}
 }
 
-// hasSlowTarget reports whether a repair batch has run for its progressTimeout, needs as long again, and would be much faster elsewhere.
+// hasSlowTarget reports whether a repair batch has run for its progressTimeout, needs as long again, and would be much faster elsewhere or is due for a probe.
 func (d *dispatcher) hasSlowTarget(batch *copyBatch, receivedBytes int64, duration time.Duration) bool {
 	remainingSeconds := duration.Seconds() * float64(batch.byteCount-receivedBytes) / float64(max(receivedBytes, 1))
 	if min(duration.Seconds(), remainingSeconds) < max(batch.progressTimeout, minSlowCopyTime).Seconds() {
 		return false
 	}
+	timeout := max(batch.progressTimeout, minSlowCopyTime)
+	isLate := duration >= probeAge*timeout && duration.Seconds()+remainingSeconds > (probeDuration*timeout).Seconds()
 	for _, item := range batch.items {
 		fastest, _ := d.copyRates.Peek(item.encodeSourceSites())
-		if fastest.target == batch.target.Site || fastest.bytesPerSecond*remainingSeconds < minSpeedup*float64(batch.byteCount) {
+		isKnown := fastest.target != batch.target.Site && fastest.bytesPerSecond*remainingSeconds >= minSpeedup*float64(batch.byteCount)
+		if mayProbe := isLate && time.Since(fastest.repeatedAt) >= probeAge*timeout; !isKnown && !mayProbe {
 			return false
 		}
 	}
@@ -70,7 +77,7 @@ func (d *dispatcher) checkCopyRate(batch *copyBatch, receivedBytes int64, durati
 	if !batch.isTrial && d.hasSlowTarget(batch, receivedBytes, duration) {
 		batch.isTrial, batch.isSlow = true, true
 		for _, item := range batch.items {
-			d.copyRates.Remove(item.encodeSourceSites()) // if the sources have become slow, no third copy starts
+			d.copyRates.Add(item.encodeSourceSites(), copyRate{repeatedAt: time.Now()}) // if the sources have become slow, no third copy starts at once
 			d.releaseCopy(item.task.ExtentID)
 			d.queue.addTasks([]task{item.task})
 		}

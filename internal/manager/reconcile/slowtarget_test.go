@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func planOneRepair(t *testing.T) (*fixture, *dispatcher, *copyBatch) {
@@ -21,8 +20,16 @@ func planOneRepair(t *testing.T) (*fixture, *dispatcher, *copyBatch) {
 
 func TestFirstRepairAtASlowTargetIsRepeated(t *testing.T) {
 	f, d, slow := planOneRepair(t)
-	d.checkCopyRate(slow, slow.byteCount/10, 4*slow.progressTimeout)
-	knownbug.ExpectFailure(t, len(f.planRound(d).copies) > 0, "a slow repair is not repeated until another from its source sites has completed")
+	d.checkCopyRate(slow, slow.byteCount/2, 2*slow.progressTimeout)
+	require.Empty(t, f.planRound(d).copies, "the copy ends within the repair window")
+
+	d.checkCopyRate(slow, slow.byteCount/10, 2*slow.progressTimeout)
+	probes := f.planRound(d).copies
+	require.Len(t, probes, 1)
+	require.NotEqual(t, slow.target.Site, probes[0].target.Site)
+
+	d.checkCopyRate(probes[0], slow.byteCount/10, 2*slow.progressTimeout)
+	require.Empty(t, f.planRound(d).copies, "the same sources get one probe at a time")
 }
 
 func TestRepairAtASlowTargetIsRepeatedOnceItsSourcesAreKnownToBeFast(t *testing.T) {

@@ -33,6 +33,7 @@ type trashPurger struct {
 	releases     releaseLedger
 	purgedAt     time.Time
 	nextSearchAt time.Time // after a search of the whole trash
+	yields       map[exnode.Site]purgeYield
 }
 
 // purgeForSpace purges what the shortages of results and the open uploads need beyond the earlier purges.
@@ -45,6 +46,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	}
 	hasTrash, err := current.view.HasTrash()
 	err = cmp.Or(err, p.releases.advanceReleases(current, oldestReadAt))
+	current.unpurgeableSites = p.assessPurges(current)
 	startedAt := time.Now()
 	if err != nil || !hasTrash || current.hasUnreportedDepot() || startedAt.Before(p.nextSearchAt) {
 		return err
@@ -67,7 +69,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	if err != nil || len(items) == 0 {
 		return err
 	}
-	return p.purgeItems(ctx, items)
+	return p.purgeItems(ctx, current, items)
 }
 
 func (p *trashPurger) sumPendingBytes(space *spaceMap) siteBytes {
@@ -78,7 +80,7 @@ func (p *trashPurger) sumPendingBytes(space *spaceMap) siteBytes {
 	return pending
 }
 
-func (p *trashPurger) purgeItems(ctx context.Context, items []catalog.TrashSpace) error {
+func (p *trashPurger) purgeItems(ctx context.Context, current *snapshot, items []catalog.TrashSpace) error {
 	var ids []catalog.TrashID
 	var contents []exnode.ContentID
 	bytesByDepot := map[catalog.DepotNumber]int64{}
@@ -93,6 +95,7 @@ func (p *trashPurger) purgeItems(ctx context.Context, items []catalog.TrashSpace
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
 	p.releases.addReleases(bytesByDepot, contents)
+	p.followPurge(current, bytesByDepot)
 	p.purgedAt = time.Now()
 	return nil
 }
@@ -131,12 +134,13 @@ func selectTrash(current *snapshot, needs []spaceNeed) (selected []catalog.Trash
 	return selected, isExhausted, nil
 }
 
-// addFreedBytes returns a copy of freed with the space of item. It leaves out the depots whose deficit the whole trash would not cover.
+// addFreedBytes returns a copy of freed with the space of item. It leaves out the depots whose deficit the whole trash would not cover,
+// and those whose space another program takes.
 func (s *snapshot) addFreedBytes(freed siteBytes, item catalog.TrashSpace) siteBytes {
 	freed = maps.Clone(freed)
 	for number, byteCount := range item.BytesByDepot {
 		depot, _ := s.view.Depots().Get(number)
-		if s.resolver.Directory.Get(depot.ID).DeficitBytes < min(s.view.CountTrashBytes(), s.view.GetDepotUsage(number).Bytes) {
+		if s.resolver.Directory.Get(depot.ID).DeficitBytes < min(s.view.CountTrashBytes(), s.view.GetDepotUsage(number).Bytes) && !slices.Contains(s.unpurgeableSites, depot.Site) {
 			freed[depot.Site] += byteCount
 		}
 	}

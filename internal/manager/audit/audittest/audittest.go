@@ -79,7 +79,7 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	status, secret := depot.GetStatus(), depot.GetSecret()
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
-		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
+		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
 		DamagedAllocations: status.Damage.Count, DeficitBytes: c.DeficitBytes[number], OutboundBytes: c.OutboundBytes,
 	})
 	require.NoError(c.t, err)

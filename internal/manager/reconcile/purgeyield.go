@@ -1,0 +1,91 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+// Another program on a depot's disk may take all the space that a purge frees. The need then
+// remains, and would purge the whole trash. Only a purge shows whether that program has stopped,
+// so the purges for such a site are repeated after a delay that doubles.
+const (
+	// A purge is futile if its site has lost this share of the freed bytes when its depots report them.
+	futileShare = 0.75
+	// toleratedFutilePurges in a row cause no delay, because stores and compaction also move the figures.
+	toleratedFutilePurges = 1
+	// The first delay is this part of the repair window, and the longest is this multiple of it.
+	purgeDelayDivisor, maxPurgeDelayFactor = 16, 16
+)
+
+// purgeYield follows the purges at one site, one at a time.
+type purgeYield struct {
+	purgedAt      time.Time // zero if no purge is being followed
+	releasedBytes int64
+	usableBytes   int64 // at purgedAt
+	futileCount   int
+	retryAt       time.Time
+}
+
+// sumUsableBytes returns the space that allocations can have at site. Neither a store nor a free changes it.
+func (s *snapshot) sumUsableBytes(site exnode.Site) (byteCount int64) {
+	for _, depot := range s.view.Depots().List() {
+		if depot.Site == site {
+			entry := s.resolver.Directory.Get(depot.ID)
+			byteCount += entry.UsedBytes + entry.FreeBytes - entry.DeficitBytes
+		}
+	}
+	return byteCount
+}
+
+func (s *snapshot) getDepotSite(number catalog.DepotNumber) exnode.Site {
+	depot, _ := s.view.Depots().Get(number)
+	return depot.Site
+}
+
+// followPurge is called after the releases of bytesByDepot were added.
+func (p *trashPurger) followPurge(current *snapshot, bytesByDepot map[catalog.DepotNumber]int64) {
+	released := siteBytes{}
+	for number, byteCount := range bytesByDepot {
+		released[current.getDepotSite(number)] += byteCount
+	}
+	if p.yields == nil {
+		p.yields = map[exnode.Site]purgeYield{}
+	}
+	for site, byteCount := range released {
+		if yield := p.yields[site]; yield.purgedAt.IsZero() {
+			yield.purgedAt, yield.releasedBytes, yield.usableBytes = time.Now(), byteCount, current.sumUsableBytes(site)
+			p.yields[site] = yield
+		}
+	}
+}
+
+// assessPurges judges the purges whose space has been reported, and returns the sites for which nothing may be purged now.
+func (p *trashPurger) assessPurges(current *snapshot) (delayedSites []exnode.Site) {
+	window := current.view.Settings().RepairWindow
+	for site, yield := range p.yields {
+		isPending := func(next release) bool {
+			return !next.addedAt.After(yield.purgedAt) && current.getDepotSite(next.depot) == site
+		}
+		if !yield.purgedAt.IsZero() && !slices.ContainsFunc(p.releases, isPending) {
+			if lostBytes := yield.usableBytes - current.sumUsableBytes(site); float64(lostBytes) < futileShare*float64(yield.releasedBytes) {
+				delete(p.yields, site)
+				continue
+			}
+			if yield.futileCount++; yield.futileCount > toleratedFutilePurges && time.Now().After(yield.retryAt) {
+				delay := wait.ComputeBackoff(window/purgeDelayDivisor, yield.futileCount-toleratedFutilePurges-1, maxPurgeDelayFactor*window)
+				yield.retryAt = time.Now().Add(delay)
+				p.config.Logger.Warn("another program takes the disk space that purges free; keeping the trash", "site", site, "delay", delay)
+			}
+			yield.purgedAt = time.Time{}
+			p.yields[site] = yield
+		}
+		if time.Now().Before(yield.retryAt) {
+			delayedSites = append(delayedSites, site)
+		}
+	}
+	return delayedSites
+}
