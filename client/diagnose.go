@@ -72,6 +72,15 @@ func (c *Client) Diagnose(ctx context.Context) Diagnosis {
 		status.ListProblems(), listVersionProblems(collectVersions(group, depots)))}
 }
 
+// GetCountedStatus is GetStatus, but waits up to the timeout for a count that is partial and has found no damage yet.
+func (c *Client) GetCountedStatus(ctx context.Context) (ClusterStatus, error) {
+	status, err := c.GetStatus(ctx)
+	if err == nil && status.DamageIsPartial && status.UnderReplicatedExtents == 0 {
+		return c.waitForDamageCount(ctx)
+	}
+	return status, err
+}
+
 // waitForDamageCount returns a status whose count of the damage began after the call. After the timeout, it returns one with DamageIsPartial.
 func (c *Client) waitForDamageCount(ctx context.Context) (ClusterStatus, error) {
 	for start := time.Now(); ; {

@@ -132,17 +132,19 @@ func (a *app) removeManager(ctx context.Context, connection *access.Connection, 
 type rebuildFlags struct {
 	directory node.Directory
 	force     bool
+	address   string
 }
 
 func addRebuildFlags(command *cobra.Command) *rebuildFlags {
 	flags := &rebuildFlags{}
 	addNodeDirectoryFlag(command.Flags(), identity.RoleManager, &flags.directory)
 	command.Flags().BoolVar(&flags.force, "force", false, "proceed even if that discards a more recent copy of the catalog")
+	command.Flags().StringVar(&flags.address, "address", "", "new `host:port` of this manager, if its directory has moved to another host")
 	return flags
 }
 
 func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
-	adminConfigPath, err := flags.directory.RebuildGroup(ctx, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
+	adminConfigPath, err := flags.directory.RebuildGroup(ctx, flags.address, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
 	if err != nil {
 		return err
 	}

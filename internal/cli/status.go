@@ -31,7 +31,11 @@ func (a *app) newStatusCommand() *cobra.Command {
 				}
 				groups <- group
 			}()
-			status, err := c.GetStatus(ctx)
+			getStatus := c.GetStatus
+			if checksFiles {
+				getStatus = c.GetCountedStatus
+			}
+			status, err := getStatus(ctx)
 			group := <-groups
 			if err != nil && !status.Stale {
 				return err

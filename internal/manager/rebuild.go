@@ -87,8 +87,8 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 			return err
 		}
 	}
-	highestIndex = max(highestIndex, backup.Membership.GetIndex()) + records.chooseEpochSkip()*consensus.EpochLength
-	return consensus.RestoreGroup(node, backup.snapshot, highestIndex, backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
+	return consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
+		backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
 }
 
 func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {

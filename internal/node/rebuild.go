@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"github.com/suvela/depotfs/internal/manager"
@@ -15,9 +16,16 @@ import (
 
 // RebuildGroup runs [manager.RebuildGroup] on the stopped manager in d. The resulting catalog may know none of
 // the operator's logins, so it also writes the client configuration of an admin that it does know.
-func (d Directory) RebuildGroup(ctx context.Context, options manager.RebuildOptions) (adminConfigPath string, _ error) {
+// newAddress, unless empty, becomes the manager's address, which can change only here.
+func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options manager.RebuildOptions) (adminConfigPath string, _ error) {
 	adminConfigPath = d.resolvePath(adminConfigFile)
 	return adminConfigPath, d.WithStoppedManager(func(config manager.Config) error {
+		if newAddress != "" && newAddress != config.Address {
+			if _, err := identity.ParseHost(newAddress); err != nil {
+				return err
+			}
+			config.Address, config.Dialer.SourceAddress = newAddress, netip.Addr{}
+		}
 		// The other managers would refuse an expired certificate, and so seem to be down.
 		if err := d.reissueCertificate(config.Dialer.Credentials, config.Address); err != nil {
 			return err
@@ -29,6 +37,9 @@ func (d Directory) RebuildGroup(ctx context.Context, options manager.RebuildOpti
 		admin, err := manager.RebuildGroup(ctx, config, options)
 		if errors.Is(err, manager.ErrNameRevoked) {
 			admin, err = d.rebuildUnderNewName(ctx, config, options)
+		}
+		if err == nil && newAddress != "" {
+			err = d.saveNewAddress(newAddress)
 		}
 		if err != nil {
 			return err
@@ -42,6 +53,24 @@ func (d Directory) RebuildGroup(ctx context.Context, options manager.RebuildOpti
 		}
 		return nil
 	})
+}
+
+// saveNewAddress also issues a certificate for the address, and drops the settings that belonged to the former host.
+func (d Directory) saveNewAddress(address string) error {
+	config, err := d.LoadConfig()
+	if err != nil || config.Address == address {
+		return err
+	}
+	dialer, err := d.loadDialer(config)
+	if err != nil {
+		return err
+	}
+	renewed, err := d.issueManagerCredentials(dialer.Credentials.Identity, address)
+	if err != nil {
+		return err
+	}
+	config.Address, config.ListenAddress, config.SourceAddress = address, "", netip.Addr{}
+	return errors.Join(d.writeSecret(credentialsFile, renewed.Bundle), d.SaveConfig(config))
 }
 
 // rebuildUnderNewName replaces the manager's credentials only if the group is rebuilt.

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
@@ -50,42 +54,65 @@ func (r *Retirement) Close() { r.managers.Close() }
 // SetRetiring starts or cancels the retirement, which continues without this process.
 func (r *Retirement) SetRetiring(ctx context.Context, isRetiring bool) error {
 	_, err := r.service.SetRetiring(ctx, &pb.SetRetiringRequest{RequestId: managerclient.NewRequestID(), Retiring: isRetiring})
-	switch path := r.directory.resolvePath(retirementFile); {
+	switch {
 	case err != nil:
 		return err
 	case isRetiring:
-		_ = os.WriteFile(path, nil, 0o600) // a depot must be able to retire from a disk that fails
+		r.recordRetirement(ctx)
 		return nil
 	default:
-		return os.RemoveAll(path)
+		return os.RemoveAll(r.directory.resolvePath(retirementFile))
 	}
 }
 
-// repeatRetirements requests the depot's retirement again after each value from newEpochs, because
-// a restore or recovery may have lost it. It returns when ctx ends.
+// recordRetirement notes the epoch in which the catalog has the retirement.
+func (r *Retirement) recordRetirement(ctx context.Context) {
+	response, _ := r.service.GetRetirement(ctx, &pb.GetRetirementRequest{}) // epoch 0 at worst repeats the request
+	// A depot must be able to retire from a disk that fails.
+	_ = atomicfile.WritePrivate(r.directory.resolvePath(retirementFile), strconv.AppendUint(nil, response.GetEpoch(), 10))
+}
+
+// repeatRetirements follows the depot's retirement, if any, until ctx ends. A value from newEpochs starts a check at once.
 func (n *runningNode) repeatRetirements(ctx context.Context, newEpochs <-chan struct{}) {
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-newEpochs:
+		case <-time.After(retirementRetryInterval):
 		}
-		for err := n.repeatRetirement(ctx); err != nil && wait.Sleep(ctx, retirementRetryInterval) == nil; err = n.repeatRetirement(ctx) {
-			n.logger.Warn("cannot repeat the retirement", "error", err)
+		if err := n.repeatRetirement(ctx); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { n.logger.Warn("cannot check or repeat the retirement", "error", err) })
 		}
 	}
 }
 
+// repeatRetirement requests the retirement again if a restore or recovery has lost it. It forgets
+// one that has ended in its own epoch, because an admin cancelled it or the node has a new disk.
 func (n *runningNode) repeatRetirement(ctx context.Context) error {
-	if _, err := os.Stat(n.directory.resolvePath(retirementFile)); errors.Is(err, os.ErrNotExist) {
+	path := n.directory.resolvePath(retirementFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
+	recordedEpoch, _ := strconv.ParseUint(string(content), 10, 64)
 	retirement, err := n.directory.OpenRetirement(client.DefaultTimeout)
 	if err != nil {
 		return err
 	}
 	defer retirement.Close()
-	return retirement.SetRetiring(ctx, true)
+	response, err := retirement.service.GetRetirement(ctx, &pb.GetRetirementRequest{})
+	switch {
+	case err != nil:
+		return err
+	case response.GetEpoch() == recordedEpoch && !response.GetRetiring():
+		return os.RemoveAll(path)
+	case response.GetEpoch() > recordedEpoch:
+		return retirement.SetRetiring(ctx, true)
+	default:
+		return nil
+	}
 }
 
 // WaitUntilEmpty returns once no replica is listed on the depot. onProgress receives what remains whenever that changes.

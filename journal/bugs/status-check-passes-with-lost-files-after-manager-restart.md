@@ -5,4 +5,4 @@
 - **Cause:** A depot that has sent no heartbeat yet is not offline, so its replicas counted.
 - **Fix:** The count is partial until every depot's state is known.
 - **Test:** `TestCountIsPartialUntilEveryDepotsStateIsKnown`.
-- **Cost:** `status --check` exits 1 in those seconds.
+- **Cost:** `status --check` [waits](status-check-fails-during-augment.md) in those seconds.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
@@ -60,7 +62,6 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 	}
 	time.Sleep(time.Until(unblockedAt.Add(5 * time.Second))) // the frees of this period must be refused
 
-	admin.MustRun("stat", "/file")
-	c.Kill(cutOff...)
-	requireMarkerFile(t, c, "/file")
+	admin.Run("stat", "--timeout", "1s", "/file").RequireExitCode(7)
+	require.Len(t, c.AdminAt("site-0").MustRun("cat", "/file").Stdout, markerFileSize)
 }

@@ -55,6 +55,7 @@ func (s *Store) syncRecords(requiredCount uint64) error {
 // After a failure the journal accepts only a snapshot, which covers the records
 // that were dropped. The caller holds journalMutex.
 func (s *Store) writeJournal(forceSnapshot bool) (err error) {
+	defer s.directory.watchWrite()()
 	if s.journal.HasLostFrames() {
 		s.config.Logger.Warn("another program has truncated or overwritten the journal; writing it again", "directory", s.directory.path)
 		forceSnapshot = true

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/disk"
@@ -35,6 +36,8 @@ type dataDirectory struct {
 	path   string
 	secret exnode.DepotSecret // zero until the directory is initialised
 	lock   io.Closer
+
+	stalledWriteCount atomic.Int64
 }
 
 // ReadID returns the ID of the depot in a directory. The error matches [fs.ErrNotExist] if it holds none.
@@ -131,7 +134,10 @@ func (d *dataDirectory) getDataPath(value *entry) string {
 	return filepath.Join(d.path, allocationsName, fmt.Sprintf("%s.%x", value.id, value.number))
 }
 
-func (d *dataDirectory) syncSubdirectory(name string) error { return d.SyncDirectory(d.getPath(name)) }
+func (d *dataDirectory) syncSubdirectory(name string) error {
+	defer d.watchWrite()()
+	return d.SyncDirectory(d.getPath(name))
+}
 
 func (d *dataDirectory) listDataFiles() (paths []string, err error) {
 	for _, subdirectory := range []string{allocationsName, segmentsName} {

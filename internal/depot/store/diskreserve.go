@@ -55,6 +55,7 @@ func (r *diskReserve) runWrite(byteCount int64, write func() error) error {
 		return err
 	}
 	defer r.endWrite(byteCount)
+	defer r.directory.watchWrite()()
 	return write()
 }
 

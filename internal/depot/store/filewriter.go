@@ -25,6 +25,7 @@ func newFileWriter(fileSystem disk.FileSystem, path string, offset int64, reserv
 	if offset == 0 {
 		flags |= os.O_CREATE | os.O_EXCL
 	}
+	defer reserve.directory.watchWrite()()
 	file, err := fileSystem.OpenFile(path, flags)
 	return &fileWriter{fileSystem: fileSystem, path: path, file: file, reserve: reserve, offset: offset, err: err}
 }
@@ -55,6 +56,7 @@ func (w *fileWriter) sync() error {
 	if w.err != nil {
 		return w.err
 	}
+	defer w.reserve.directory.watchWrite()()
 	return w.file.SyncData()
 }
 

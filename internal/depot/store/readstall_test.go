@@ -40,3 +40,32 @@ func TestBlockedReadIsReportedUntilItReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreHasNoFreeBytesWhileAWriteIsBlocked(t *testing.T) {
+	for _, blockedOperation := range []disktest.Operation{disktest.Open, disktest.Write, disktest.Sync} {
+		synctest.Test(t, func(t *testing.T) {
+			var isBlocked atomic.Bool
+			s := openOnFaultyDisk(t, func(operation disktest.Operation) error {
+				if operation == blockedOperation && isBlocked.Swap(false) {
+					time.Sleep(2 * writeStallTimeout)
+				}
+				return nil
+			})
+			synctest.Wait()
+			isBlocked.Store(true)
+			var reports []bool
+			var observer sync.WaitGroup
+			observer.Go(func() {
+				for range 3 {
+					time.Sleep(writeStallTimeout - time.Second)
+					reports = append(reports, s.GetUsage().FreeBytes > 0)
+				}
+			})
+
+			s.storeAllocations(1, largeLength, 0)
+
+			observer.Wait()
+			require.Equal(t, []bool{true, false, true}, reports)
+		})
+	}
+}

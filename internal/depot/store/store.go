@@ -168,7 +168,7 @@ func (s *Store) GetSecret() exnode.DepotSecret { return s.directory.secret }
 // Usage is a snapshot of a store's counters.
 type Usage struct {
 	UsedBytes       int64 // including stores in progress
-	FreeBytes       int64 // also limited by the free space of the disk, less its reserve; zero while the disk refuses writes
+	FreeBytes       int64 // also limited by the free space of the disk, less its reserve; zero while the disk refuses or blocks writes
 	AllocationCount int64
 	ExpiredCount    int64 // since Open
 	Damage          Damage
@@ -185,6 +185,8 @@ func (s *Store) GetUsage() Usage {
 	usableBytes := s.reserve.readUsableBytes()
 	diskFreeBytes := usableBytes + s.reserve.getCacheSize()
 	switch fault := s.writeCheck.fault.Load(); {
+	case s.directory.stalledWriteCount.Load() > 0:
+		diskFreeBytes = -math.MaxInt64
 	case fault == nil:
 	case errors.Is(classifyWriteError(*fault), depoterr.ErrNoSpace):
 		diskFreeBytes = min(diskFreeBytes, 0) // a free returns quota and inodes

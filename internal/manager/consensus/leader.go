@@ -59,6 +59,7 @@ func (l *eventLoop) maintainMembership() {
 	// An empty change leaves a joint membership.
 	confChange, next := &raftpb.ConfChangeV2{}, &pb.RaftMembership{GroupId: l.newestMembership.GetGroupId(), Members: l.newestMembership.GetMembers()}
 	next.RemovedNames = l.newestMembership.GetRemovedNames()
+	next.ReplacedGroupIds, next.ReplacedEpoch = l.newestMembership.GetReplacedGroupIds(), l.newestMembership.GetReplacedEpoch()
 	if !isJoint(l.newestMembership) {
 		members := l.describeMembers()
 		change, isNeeded := l.selectChange(members)

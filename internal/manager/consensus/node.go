@@ -134,7 +134,7 @@ func (n *Node) Handler() (string, http.Handler) {
 func (n *Node) receiveEnvelopes(source io.Reader) error {
 	return peerstream.ReadEnvelopes(source, func(envelope *pb.RaftEnvelope) error {
 		messages, err := decodeMessages(envelope)
-		if err == nil && findMember(n.Members(), envelope.GetSenderName()) < 0 {
+		if err == nil && (findMember(n.Members(), envelope.GetSenderName()) < 0 || isUnconfirmedRebuild(envelope.GetMembership())) {
 			err = n.checkSender(envelope)
 		}
 		if err != nil {

@@ -42,7 +42,7 @@ func Bootstrap(config Config) error {
 		if node.membership != nil || config.StateMachine.AppliedIndex() > 0 {
 			return fmt.Errorf("%w: see %s and %s", ErrAlreadyMember, config.Directory, config.MembershipPath)
 		}
-		return node.startEpoch(0)
+		return node.startEpoch(0, 0)
 	})
 }
 
@@ -60,14 +60,14 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 		if err := node.applyWholeLog(); err != nil {
 			return err
 		}
-		return node.startNextEpoch(highestPeerIndex)
+		return node.startNextEpoch(highestPeerIndex, 0)
 	})
 }
 
 // RestoreGroup is like ForceNewGroup, but first replaces the manager's state
 // with backup, the output of Snapshot.WriteTo, and discards its log.
 // The members are those of the newest among its own membership and otherMemberships.
-func RestoreGroup(config Config, backup io.Reader, highestPeerIndex uint64, otherMemberships ...*pb.RaftMembership) error {
+func RestoreGroup(config Config, backup io.Reader, highestPeerIndex, skippedEpochCount uint64, otherMemberships ...*pb.RaftMembership) error {
 	return withStoppedNode(config, func(node stoppedNode) error {
 		if err := config.StateMachine.Restore(backup); err != nil {
 			return err
@@ -77,7 +77,7 @@ func RestoreGroup(config Config, backup io.Reader, highestPeerIndex uint64, othe
 				node.membership = membership
 			}
 		}
-		return node.startNextEpoch(highestPeerIndex)
+		return node.startNextEpoch(highestPeerIndex, skippedEpochCount)
 	})
 }
 
@@ -90,8 +90,9 @@ func ReadStatus(config Config) (*pb.GetGroupStatusResponse, error) {
 	})
 }
 
-func (n stoppedNode) startNextEpoch(highestPeerIndex uint64) error {
-	return n.startEpoch(getEpoch(max(highestPeerIndex, n.membership.GetIndex(), n.config.StateMachine.AppliedIndex())) + 1)
+func (n stoppedNode) startNextEpoch(highestPeerIndex, skippedEpochCount uint64) error {
+	ownEpoch, peerEpoch := getEpoch(max(n.membership.GetIndex(), n.config.StateMachine.AppliedIndex())), getEpoch(highestPeerIndex)
+	return n.startEpoch(max(ownEpoch, peerEpoch+skippedEpochCount)+1, peerEpoch)
 }
 
 func (n stoppedNode) applyWholeLog() error {
@@ -112,11 +113,14 @@ func (n stoppedNode) applyWholeLog() error {
 	return nil
 }
 
-func (n stoppedNode) startEpoch(epoch uint64) error {
+func (n stoppedNode) startEpoch(epoch, replacedEpoch uint64) error {
 	self := n.config.Self
 	self.Voter = true
 	position := &pb.RaftPosition{Term: n.log.HardState().GetTerm() + 1, Index: epoch<<epochShift + 1}
 	membership := &pb.RaftMembership{GroupId: newNonce(), Index: position.GetIndex(), Members: []*pb.RaftMember{encodeMember(self)}}
+	if epoch > 0 {
+		membership.ReplacedGroupIds, membership.ReplacedEpoch = listReplacedGroupIDs(n.membership), replacedEpoch
+	}
 	for _, member := range decodeMembers(n.membership) {
 		member.Voter = false
 		if member.Name != self.Name {

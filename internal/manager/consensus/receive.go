@@ -69,7 +69,8 @@ func isClientMessage(message *raftpb.Message) bool {
 // admitSender learns from the sender's membership, and returns nil unless the sender is a member of this group.
 func (l *eventLoop) admitSender(peerID uint64, membership *pb.RaftMembership) *peer {
 	own := l.newestMembership
-	if own != nil && getEpoch(own.GetIndex()) == getEpoch(membership.GetIndex()) && own.GetGroupId() != membership.GetGroupId() {
+	isRival := own != nil && getEpoch(own.GetIndex()) == getEpoch(membership.GetIndex()) && own.GetGroupId() != membership.GetGroupId()
+	if isRival || l.isAbandonedRebuild(membership) {
 		if peer := l.peers[peerID]; peer != nil && !peer.hasLoggedConflict {
 			peer.hasLoggedConflict = true
 			l.config.Logger.Error("ignoring a manager whose group was created or rebuilt separately", "manager", peer.member.Name)

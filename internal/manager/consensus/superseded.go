@@ -7,10 +7,33 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-const maxRemovedNames = 64
+const maxRemovedNames, maxReplacedGroups = 64, 16
 
 func addRemovedName(names []string, name string) []string {
 	return slices.Concat(names[max(0, len(names)+1-maxRemovedNames):], []string{name})
+}
+
+func listReplacedGroupIDs(previous *pb.RaftMembership) []uint64 {
+	ids := previous.GetReplacedGroupIds()
+	return slices.Concat(ids[max(0, len(ids)+1-maxReplacedGroups):], []uint64{previous.GetGroupId()})
+}
+
+// isUnconfirmedRebuild reports whether membership is of a rebuilt group that still has only one voter.
+func isUnconfirmedRebuild(membership *pb.RaftMembership) bool {
+	return getEpoch(membership.GetIndex()) > 0 && len(listVoterSets(membership)[0]) == 1
+}
+
+// isAbandonedRebuild reports whether other is a restore or recovery that was given up for the one that started this group:
+// it was made without knowledge of this group, and has gained no voter, while this one has. Its epoch may still be higher.
+func (l *eventLoop) isAbandonedRebuild(other *pb.RaftMembership) bool {
+	own := l.newestMembership
+	ownEpoch, otherEpoch, replacedIDs := getEpoch(own.GetIndex()), getEpoch(other.GetIndex()), other.GetReplacedGroupIds()
+	if !isUnconfirmedRebuild(other) || own.GetGroupId() == other.GetGroupId() {
+		return false
+	}
+	isWorking := ownEpoch > 0 && len(listVoterSets(own)[0]) > 1 && getEpoch(l.applied.GetIndex()) == ownEpoch
+	isInformed := len(replacedIDs) == 0 || slices.Contains(replacedIDs, own.GetGroupId()) || other.GetReplacedEpoch() >= ownEpoch
+	return isWorking && (otherEpoch == ownEpoch || otherEpoch > ownEpoch && !isInformed)
 }
 
 // isSuperseded reports whether the sender of envelope is no member, and belongs to a group that this one has
@@ -29,7 +52,9 @@ func (l *eventLoop) isSuperseded(envelope *pb.RaftEnvelope) bool {
 // checkSender returns peerstream.ErrExpelled if the sender of envelope must stop.
 func (n *Node) checkSender(envelope *pb.RaftEnvelope) error {
 	isSuperseded := make(chan bool, 1)
-	if err := n.enqueueEvent(n.controlEvents, func(loop *eventLoop) { isSuperseded <- loop.isSuperseded(envelope) }); err != nil {
+	if err := n.enqueueEvent(n.controlEvents, func(loop *eventLoop) {
+		isSuperseded <- loop.isSuperseded(envelope) || loop.isAbandonedRebuild(envelope.GetMembership())
+	}); err != nil {
 		return err
 	}
 	select {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -73,9 +74,13 @@ func (s *Service) GetRetirement(ctx context.Context, _ *pb.GetRetirementRequest)
 		return nil, err
 	}
 	response := &pb.GetRetirementResponse{Retiring: !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return !depot.Draining })}
+	response.Epoch = uint64(view.Revision()) / consensus.EpochLength
 	response.Replicas, response.Bytes = sumUsage(view, depots)
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
 	response.Shortage = describeError(pool.CheckPlacement())
+	if !response.GetRetiring() {
+		return response, err
+	}
 	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
 }
 

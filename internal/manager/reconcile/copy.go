@@ -32,8 +32,9 @@ type copyBatch struct {
 	target       placement.Candidate
 	isBackground bool // yield to user transfers on every depot
 	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
-	isTrial bool
-	isSlow  bool // see checkCopyRate
+	isTrial     bool
+	isSlow      bool            // see checkCopyRate
+	trialSource *exnode.DepotID // see sourceTrial
 	// progressTimeout keeps a target whose disk hangs from holding the extents for much of the repair window.
 	progressTimeout time.Duration
 	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.

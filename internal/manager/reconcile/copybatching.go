@@ -26,7 +26,11 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
 		return "", attemptDeferred
 	}
-	batch := r.chooseBatch(sites, extent.Length, pace)
+	source, isSourceTrial := r.findTrialSource(extent, sourceIndexes)
+	if isSourceTrial && !r.admitsSourceTrial(source, newTask(extent, pace.priority)) {
+		return "", attemptDeferred
+	}
+	batch := r.chooseBatch(sites, extent.Length, pace, !isSourceTrial)
 	if batch == nil {
 		return "", attemptDeferred
 	}
@@ -40,6 +44,9 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	}
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.startCopy(item.sources, batch.target.Site, extent.Length, pace)
+	if isSourceTrial {
+		r.startSourceTrial(source, batch)
+	}
 	return batch.target.Site, attemptStarted
 }
 
@@ -85,10 +92,10 @@ func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement
 }
 
 // chooseBatch returns a batch of this round to one of sites, which it may add. It returns nil if none of their links has room.
-func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency) *copyBatch {
+func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency, mayShare bool) *copyBatch {
 	for _, batch := range r.copies {
-		if batch.cost+getCopyCost(length) <= maxBatchCost && batch.isBackground == pace.isBackground() && slices.Contains(sites, batch.target.Site) &&
-			r.pool.HasSpace(batch.target.ID, length) && r.pacer.admitsTarget(batch.target.Site, pace, 1) {
+		if mayShare && batch.trialSource == nil && batch.cost+getCopyCost(length) <= maxBatchCost && batch.isBackground == pace.isBackground() &&
+			slices.Contains(sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, length) && r.pacer.admitsTarget(batch.target.Site, pace, 1) {
 			return batch
 		}
 	}

@@ -44,6 +44,7 @@ type dispatcher struct {
 	targets          backoffTable
 	readPenalties    penaltyTable[exnode.DepotID]
 	copyRates        *simplelru.LRU[string, copyRate]
+	sourceTrials     map[exnode.DepotID]sourceTrial
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
@@ -58,6 +59,8 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		sources:    backoffTable{},
 		targets:    backoffTable{},
 		copyRates:  newCopyRateTable(),
+
+		sourceTrials: map[exnode.DepotID]sourceTrial{},
 	}
 }
 
@@ -137,6 +140,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()
+	d.rewindSourceTrials()
 	d.queue.offerTasks(current.acceptTask)
 	d.queue.addTasks(current.requeued)
 	return current
@@ -166,6 +170,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		}
 		d.postEvent(ctx, func() {
 			link.queuedCost.Add(countedBytes.Load() - batch.cost)
+			d.finishSourceTrial(batch)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 			if batch.isTrial {
 				for _, item := range batch.items {

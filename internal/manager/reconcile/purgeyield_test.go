@@ -24,6 +24,7 @@ func TestPurgesPauseWhileAnotherProgramTakesTheirSpace(t *testing.T) {
 	f.DeficitBytes = map[catalog.DepotNumber]int64{}
 	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, isEssential: true, missingBytes: 1}
 	countItemsAfterPurge := func(takenBytes int64) int {
+		purger.nextSearchAt = time.Time{}
 		itemCount := len(f.runPurger(purger, f.newScanResult(missing)))
 		if len(purger.releases) > 0 {
 			f.delistGarbage()

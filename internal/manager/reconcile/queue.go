@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
@@ -11,8 +12,9 @@ import (
 const (
 	// maxQueuedTasks bounds memory. The least urgent tasks are dropped, and a later scan finds them again.
 	maxQueuedTasks = 1 << 17
-	// maxDeferredTasks is how many tasks of one priority a pass defers before it skips the rest.
+	// maxDeferredTasks is how many tasks of one priority a pass defers at the head of the queue, and again at its [taskCursor].
 	maxDeferredTasks = 512
+	priorityCount    = int(priorityRemoval) + 1
 )
 
 // task is an extent that needed work when it was scanned.
@@ -34,7 +36,8 @@ func compareTasks(a, b task) int {
 
 // taskQueue holds tasks, most urgent first.
 type taskQueue struct {
-	tasks []task
+	tasks   []task
+	cursors [priorityCount]taskCursor
 }
 
 // addTasks merges tasks, which it sorts in place, into the queue.
@@ -55,12 +58,48 @@ func (q *taskQueue) addTasks(tasks []task) {
 
 // offerTasks passes tasks to accept in order, and removes those for which it returns true.
 func (q *taskQueue) offerTasks(accept func(task) bool) {
-	var deferredCounts [int(priorityRemoval) + 1]int
+	var deferredCounts [priorityCount]int
+	now := time.Now()
+	for level := range q.cursors {
+		q.cursors[level].beginPass(now)
+	}
 	q.tasks = slices.DeleteFunc(q.tasks, func(next task) bool {
-		isAccepted := deferredCounts[next.priority] < maxDeferredTasks && accept(next)
+		if deferredCounts[next.priority] >= maxDeferredTasks {
+			return q.cursors[next.priority].offerTask(next, accept, now)
+		}
+		isAccepted := accept(next)
 		if !isAccepted {
 			deferredCounts[next.priority]++
 		}
 		return isAccepted
 	})
+}
+
+// taskCursor selects a second range of one priority's tasks, so that those which wait for one site's link do not
+// hide those for other sites. It moves on with each pass, unless its range has recently had work that could start.
+type taskCursor struct {
+	start         task // zero for a pass that only finds the end of the head
+	acceptedAt    time.Time
+	deferredCount int  // in this pass
+	end           task // the first that this pass did not reach, or zero
+}
+
+func (c *taskCursor) beginPass(now time.Time) {
+	if now.Sub(c.acceptedAt) > windowTime {
+		c.start = c.end
+	}
+	c.deferredCount, c.end = 0, task{}
+}
+
+func (c *taskCursor) offerTask(next task, accept func(task) bool, now time.Time) (isAccepted bool) {
+	switch {
+	case c.start == task{} || c.deferredCount == maxDeferredTasks:
+		c.end = cmp.Or(c.end, next)
+	case compareTasks(next, c.start) < 0:
+	case accept(next):
+		c.acceptedAt, isAccepted = now, true
+	default:
+		c.deferredCount++
+	}
+	return isAccepted
 }

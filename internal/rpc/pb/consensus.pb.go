@@ -149,8 +149,12 @@ type RaftMembership struct {
 	// While the voters change, the previous ones. A quorum is then a majority of each set.
 	OutgoingVoters []string `protobuf:"bytes,5,rep,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	RemovedNames   []string `protobuf:"bytes,6,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // the latest members that this group has removed
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the operator knew of when this group was rebuilt: the latest groups that its first voter
+	// had belonged to, and the highest epoch of the backup and of the nodes that answered.
+	ReplacedGroupIds []uint64 `protobuf:"fixed64,7,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"` // empty if an earlier release rebuilt it
+	ReplacedEpoch    uint64   `protobuf:"varint,8,opt,name=replaced_epoch,json=replacedEpoch,proto3" json:"replaced_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
@@ -216,6 +220,20 @@ func (x *RaftMembership) GetRemovedNames() []string {
 		return x.RemovedNames
 	}
 	return nil
+}
+
+func (x *RaftMembership) GetReplacedGroupIds() []uint64 {
+	if x != nil {
+		return x.ReplacedGroupIds
+	}
+	return nil
+}
+
+func (x *RaftMembership) GetReplacedEpoch() uint64 {
+	if x != nil {
+		return x.ReplacedEpoch
+	}
+	return 0
 }
 
 // RaftMembershipFile is stored, as JSON, outside a manager's data directory.
@@ -823,13 +841,15 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x04 \x01(\bR\x05voter\"\xc7\x01\n" +
+	"\x05voter\x18\x04 \x01(\bR\x05voter\"\x9c\x02\n" +
 	"\x0eRaftMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
 	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x12'\n" +
 	"\x0foutgoing_voters\x18\x05 \x03(\tR\x0eoutgoingVoters\x12#\n" +
-	"\rremoved_names\x18\x06 \x03(\tR\fremovedNamesJ\x04\b\x04\x10\x05\"w\n" +
+	"\rremoved_names\x18\x06 \x03(\tR\fremovedNames\x12,\n" +
+	"\x12replaced_group_ids\x18\a \x03(\x06R\x10replacedGroupIds\x12%\n" +
+	"\x0ereplaced_epoch\x18\b \x01(\x04R\rreplacedEpochJ\x04\b\x04\x10\x05\"w\n" +
 	"\x12RaftMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\n" +

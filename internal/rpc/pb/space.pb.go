@@ -206,6 +206,7 @@ type GetRetirementResponse struct {
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Retiring      bool                   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	Shortage      string                 `protobuf:"bytes,4,opt,name=shortage,proto3" json:"shortage,omitempty"` // why the other depots cannot hold all data at k; empty if they can
+	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`      // of the catalog
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +267,13 @@ func (x *GetRetirementResponse) GetShortage() string {
 		return x.Shortage
 	}
 	return ""
+}
+
+func (x *GetRetirementResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Demand is an amount of data by policy, in bytes before replication. In a change, they may be negative.
@@ -653,12 +661,13 @@ const file_depotfs_v1_space_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
 	"\bretiring\x18\x02 \x01(\bR\bretiring\"\x15\n" +
 	"\x13SetRetiringResponse\"\x16\n" +
-	"\x14GetRetirementRequest\"\x81\x01\n" +
+	"\x14GetRetirementRequest\"\x97\x01\n" +
 	"\x15GetRetirementResponse\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x1a\n" +
-	"\bshortage\x18\x04 \x01(\tR\bshortage\"\x84\x02\n" +
+	"\bshortage\x18\x04 \x01(\tR\bshortage\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x84\x02\n" +
 	"\x06Demand\x122\n" +
 	"\aclasses\x18\x01 \x03(\v2\x18.depotfs.v1.Demand.ClassR\aclasses\x12*\n" +
 	"\x04pins\x18\x02 \x03(\v2\x16.depotfs.v1.Demand.PinR\x04pins\x1ai\n" +

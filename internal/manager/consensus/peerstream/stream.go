@@ -24,7 +24,7 @@ const (
 )
 
 // ErrExpelled means that the sender must stop. A receiver reports it by returning it from consume, or by refusing a revoked certificate.
-var ErrExpelled = errors.New("this manager has been revoked or removed from the group, and its catalog is out of date; join again under a new name")
+var ErrExpelled = errors.New("this manager has been revoked or removed from the group, or another restore or recovery has replaced its own, and its catalog is out of date; join again under a new name")
 
 var errIdle = errors.New("the receiver sent no keepalive")
 

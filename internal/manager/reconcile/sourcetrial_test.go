@@ -1,0 +1,29 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSilentSourceOfLastResortGetsOneCopyAtATimeOutsideTheWindow(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/scratch", 2, 1)
+	f.Resolver.Directory.SetUnreadable(f.Depots[1].ID, true)
+	d := newDispatcher(f.reconciler)
+	d.readPenalties.addPenalty(f.Depots[1].ID, time.Now())
+	var offsets []int64
+	for range 4 {
+		for _, batch := range f.planRound(d).copies {
+			require.Len(t, batch.items, 1)
+			require.Zero(t, d.pacer.getLink(batch.target.Site).queuedCost.Load())
+			require.Empty(t, f.planRound(d).copies)
+			offsets = append(offsets, batch.items[0].task.Offset)
+			d.finishSourceTrial(batch)
+			d.pacer.getLink(batch.target.Site).queuedCost.Add(-batch.cost)
+			d.releaseCopy(batch.items[0].task.ExtentID)
+		}
+	}
+	require.Equal(t, []int64{0, 4096, 0}, offsets, "every extent is tried in turn")
+}

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"restore with a higher epoch", "recovery with the same epoch"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
+			waitForManagers(t, c, 3)
+			working, abandoned, arguments := c.Managers()[:2], c.Managers()[2], []string{"manager", "recover"}
+			if name == "restore with a higher epoch" {
+				arguments = []string{"catalog", "restore", writeBackup(t, c)}
+				c.Wipe(c.Managers()...)
+			} else {
+				c.Stop(c.Managers()...)
+			}
+			c.Kill(c.Depots()...)
+			c.MustRun(append(arguments, "--dir", string(abandoned.Directory))...)
+			c.Start(c.Depots()...)
+			c.MustRun(append(arguments, "--dir", string(working[0].Directory))...)
+			c.Start(working...)
+			waitForVoters(t, c, working)
+			putMarkerFile(c, "/later")
+
+			requireManagerExpelled(t, c, abandoned)
+
+			harness.WaitUntil(t, "the working catalog serves", func() bool { return c.Run("cat", "/later").ExitCode == 0 })
+		})
+	}
+}
+
+func TestRestoreAtANewAddressRepeatsNoCancelledRetirement(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	manager, depot := c.Managers()[0], c.Depots()[0]
+	c.MustRun("depot", "retire", "--dir", string(depot.Directory))
+	c.MustRun("drain", "--cancel", depot.Name)
+	harness.WaitUntil(t, "the depot has forgotten its retirement", func() bool {
+		_, err := os.Stat(filepath.Join(string(depot.Directory), "retiring"))
+		return os.IsNotExist(err)
+	})
+	putMarkerFile(c, "/file")
+	backupPath := writeBackup(t, c)
+	c.Wipe(manager)
+
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), "--address", harness.NewAddressAllocator(t)(), backupPath)
+	c.Command("manager", "run", "--dir", string(manager.Directory)).Start()
+
+	admin := harness.NewUser(t, filepath.Join(string(manager.Directory), "admin.json"))
+	var depots []map[string]any
+	harness.WaitUntil(t, "the depots have found the new address", func() bool {
+		depots = harness.DecodeLines[map[string]any](admin.MustRun("depots", "--json"))
+		return !slices.ContainsFunc(depots, func(depot map[string]any) bool { return depot["online"] != true })
+	})
+	require.False(t, slices.ContainsFunc(depots, func(depot map[string]any) bool { return depot["draining"] == true }))
+	require.Len(t, admin.MustRun("cat", "/file").Stdout, markerFileSize)
+}
