@@ -45,7 +45,7 @@ type storage struct {
 // openStorage loads the data directory. The caller must run the node and then close the store.
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
 	leases := lease.NewTable()
-	config.files = &failstop.Monitor{FS: vfs.Default}
+	config.files = &failstop.Monitor{FS: failstop.WaitForDescriptors(vfs.Default)}
 	config.protectDataDirectory()
 	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
 	store, err := catalog.OpenStore(storeConfig)

@@ -53,23 +53,16 @@ func (r *Retirement) Close() { r.managers.Close() }
 
 // SetRetiring starts or cancels the retirement, which continues without this process.
 func (r *Retirement) SetRetiring(ctx context.Context, isRetiring bool) error {
-	_, err := r.service.SetRetiring(ctx, &pb.SetRetiringRequest{RequestId: managerclient.NewRequestID(), Retiring: isRetiring})
-	switch {
+	response, err := r.service.SetRetiring(ctx, &pb.SetRetiringRequest{RequestId: managerclient.NewRequestID(), Retiring: isRetiring})
+	switch path := r.directory.resolvePath(retirementFile); {
 	case err != nil:
 		return err
 	case isRetiring:
-		r.recordRetirement(ctx)
+		_ = atomicfile.WritePrivate(path, strconv.AppendUint(nil, response.GetRevision(), 10)) // a depot must be able to retire from a disk that fails
 		return nil
 	default:
-		return os.RemoveAll(r.directory.resolvePath(retirementFile))
+		return os.RemoveAll(path)
 	}
-}
-
-// recordRetirement notes the epoch in which the catalog has the retirement.
-func (r *Retirement) recordRetirement(ctx context.Context) {
-	response, _ := r.service.GetRetirement(ctx, &pb.GetRetirementRequest{}) // epoch 0 at worst repeats the request
-	// A depot must be able to retire from a disk that fails.
-	_ = atomicfile.WritePrivate(r.directory.resolvePath(retirementFile), strconv.AppendUint(nil, response.GetEpoch(), 10))
 }
 
 // repeatRetirements follows the depot's retirement, if any, until ctx ends. A value from newEpochs starts a check at once.
@@ -89,27 +82,27 @@ func (n *runningNode) repeatRetirements(ctx context.Context, newEpochs <-chan st
 }
 
 // repeatRetirement requests the retirement again if a restore or recovery has lost it. It forgets
-// one that has ended in its own epoch, because an admin cancelled it or the node has a new disk.
+// one that has ended, because an admin cancelled it or the node has a new disk.
 func (n *runningNode) repeatRetirement(ctx context.Context) error {
 	path := n.directory.resolvePath(retirementFile)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	recordedEpoch, _ := strconv.ParseUint(string(content), 10, 64)
+	revision, _ := strconv.ParseUint(string(content), 10, 64)
 	retirement, err := n.directory.OpenRetirement(client.DefaultTimeout)
 	if err != nil {
 		return err
 	}
 	defer retirement.Close()
-	response, err := retirement.service.GetRetirement(ctx, &pb.GetRetirementRequest{})
+	response, err := retirement.service.GetRetirement(ctx, &pb.GetRetirementRequest{Revision: revision})
 	switch {
 	case err != nil:
 		return err
-	case response.GetEpoch() == recordedEpoch && !response.GetRetiring():
-		return os.RemoveAll(path)
-	case response.GetEpoch() > recordedEpoch:
+	case response.GetIsDiscarded():
 		return retirement.SetRetiring(ctx, true)
+	case !response.GetRetiring():
+		return os.RemoveAll(path)
 	default:
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -58,12 +57,12 @@ func selectOwnDepots(ctx context.Context) *pb.DepotSelection {
 // SetRetiring starts or stops draining the calling depot.
 func (s *Service) SetRetiring(ctx context.Context, request *pb.SetRetiringRequest) (*pb.SetRetiringResponse, error) {
 	drain := &pb.SetDrainingRequest{Depots: selectOwnDepots(ctx), Draining: request.GetRetiring()}
-	_, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: drain}})
-	return &pb.SetRetiringResponse{}, err
+	result, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: drain}})
+	return &pb.SetRetiringResponse{Revision: result.GetRevision()}, err
 }
 
 // GetRetirement tells the calling depot what it still holds, and whether that can move.
-func (s *Service) GetRetirement(ctx context.Context, _ *pb.GetRetirementRequest) (*pb.GetRetirementResponse, error) {
+func (s *Service) GetRetirement(ctx context.Context, request *pb.GetRetirementRequest) (*pb.GetRetirementResponse, error) {
 	view, err := s.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err
@@ -74,7 +73,11 @@ func (s *Service) GetRetirement(ctx context.Context, _ *pb.GetRetirementRequest)
 		return nil, err
 	}
 	response := &pb.GetRetirementResponse{Retiring: !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return !depot.Draining })}
-	response.Epoch = uint64(view.Revision()) / consensus.EpochLength
+	lastKept, err := view.FindLastKeptRevision(catalog.Revision(request.GetRevision()))
+	if err != nil {
+		return nil, err
+	}
+	response.IsDiscarded = uint64(lastKept) < request.GetRevision()
 	response.Replicas, response.Bytes = sumUsage(view, depots)
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
 	response.Shortage = describeError(pool.CheckPlacement())

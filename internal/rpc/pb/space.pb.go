@@ -130,6 +130,7 @@ func (x *SetRetiringRequest) GetRetiring() bool {
 
 type SetRetiringResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // of the change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,8 +165,16 @@ func (*SetRetiringResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *SetRetiringResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type GetRetirementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // from SetRetiringResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,13 +209,20 @@ func (*GetRetirementRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetRetirementRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type GetRetirementResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      int64                  `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"` // still listed on the caller's depot
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Retiring      bool                   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
-	Shortage      string                 `protobuf:"bytes,4,opt,name=shortage,proto3" json:"shortage,omitempty"` // why the other depots cannot hold all data at k; empty if they can
-	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`      // of the catalog
+	Shortage      string                 `protobuf:"bytes,4,opt,name=shortage,proto3" json:"shortage,omitempty"`                           // why the other depots cannot hold all data at k; empty if they can
+	IsDiscarded   bool                   `protobuf:"varint,5,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"` // a restore or recovery has lost the request's revision
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,11 +285,11 @@ func (x *GetRetirementResponse) GetShortage() string {
 	return ""
 }
 
-func (x *GetRetirementResponse) GetEpoch() uint64 {
+func (x *GetRetirementResponse) GetIsDiscarded() bool {
 	if x != nil {
-		return x.Epoch
+		return x.IsDiscarded
 	}
-	return 0
+	return false
 }
 
 // Demand is an amount of data by policy, in bytes before replication. In a change, they may be negative.
@@ -659,15 +675,17 @@ const file_depotfs_v1_space_proto_rawDesc = "" +
 	"\x12SetRetiringRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bretiring\x18\x02 \x01(\bR\bretiring\"\x15\n" +
-	"\x13SetRetiringResponse\"\x16\n" +
-	"\x14GetRetirementRequest\"\x97\x01\n" +
+	"\bretiring\x18\x02 \x01(\bR\bretiring\"1\n" +
+	"\x13SetRetiringResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"2\n" +
+	"\x14GetRetirementRequest\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\xa4\x01\n" +
 	"\x15GetRetirementResponse\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x1a\n" +
-	"\bshortage\x18\x04 \x01(\tR\bshortage\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x84\x02\n" +
+	"\bshortage\x18\x04 \x01(\tR\bshortage\x12!\n" +
+	"\fis_discarded\x18\x05 \x01(\bR\visDiscarded\"\x84\x02\n" +
 	"\x06Demand\x122\n" +
 	"\aclasses\x18\x01 \x03(\v2\x18.depotfs.v1.Demand.ClassR\aclasses\x12*\n" +
 	"\x04pins\x18\x02 \x03(\v2\x16.depotfs.v1.Demand.PinR\x04pins\x1ai\n" +
