@@ -65,6 +65,7 @@ func (s controlService) Probe(_ context.Context, request *pb.ProbeRequest) (*pb.
 	if err != nil {
 		return nil, s.reportStoreFailure(err)
 	}
+	s.store.ReportUnreadable(ids, allocations)
 	return &pb.ProbeResponse{Allocations: encodeAllocations(allocations, receivedAt)}, nil
 }
 

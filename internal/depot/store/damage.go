@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
@@ -74,6 +75,17 @@ func (s *Store) recordReadError(seen *entry, err error) (isCurrent bool) {
 	current.condition, current.verifiedAt = found, 0
 	s.requestFileScan() // files are seldom lost one at a time
 	return true
+}
+
+// ReportUnreadable sets [depoterr.ErrIO] in each of allocations, which describe ids, whose last read has failed.
+func (s *Store) ReportUnreadable(ids []exnode.AllocationID, allocations []Allocation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, id := range ids {
+		if _, found := s.index.find(id); found != nil && found.condition == unreadable && allocations[index].Err == nil {
+			allocations[index].Err = depoterr.ErrIO
+		}
+	}
 }
 
 // recordVerification notes that the bytes of seen matched their digest at verifiedAt.

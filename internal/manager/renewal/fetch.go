@@ -117,6 +117,8 @@ func applyProbe(replica *exnode.Replica, probe depotclient.Allocation) {
 		replica.State, replica.LeaseRemaining = exnode.StateAbsent, 0
 	case errors.Is(probe.Err, depotclient.ErrCorrupt):
 		replica.State = exnode.StateCorrupt
+	case errors.Is(probe.Err, depotclient.ErrIO):
+		replica.State = exnode.StateUnknown
 	case probe.Err == nil:
 		replica.State, replica.LeaseRemaining = exnode.StateVerified, max(replica.LeaseRemaining, time.Until(probe.Deadline))
 	case replica.LeaseRemaining == 0:

@@ -1,6 +1,7 @@
 package renewal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -53,5 +54,8 @@ func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
 
 // AddsSpace reports whether EstimateSpace counts a depot.
 func (r *Resolver) AddsSpace(view *catalog.View, depot catalog.Depot) bool {
-	return !r.Directory.Get(depot.ID).IsOffline() && !depot.Draining && placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
+	// A depot that could store nothing even if it were emptied, as with a failing disk, would be a site of size zero.
+	entry := r.Directory.Get(depot.ID)
+	isUnwritable := entry.Online && entry.CapacityBytes > 0 && entry.FreeBytes == 0 && entry.DeficitBytes >= cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes)
+	return !entry.IsOffline() && !isUnwritable && !depot.Draining && placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
 }

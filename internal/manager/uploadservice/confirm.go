@@ -46,7 +46,7 @@ func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPla
 
 // queryDepots asks all depots of a plan in parallel. It returns when each has
 // answered, failed or been silent for timeout, or when every extent has reached its target without the
-// others. It does not ask silentDepots or revoked depots, whose replicas therefore do not count.
+// others. It does not ask silentDepots, revoked depots or those whose reads hang, whose replicas therefore do not count.
 func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots []uint32) map[catalog.DepotNumber]depotAnswer {
 	timeout = min(max(timeout, minConfirmTimeout), maxConfirmTimeout) + time.Duration(len(plan.DepotSets))*confirmTimeoutPerExtent
 	ctx, cancel := context.WithCancel(ctx)
@@ -54,7 +54,7 @@ func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPla
 	results, outstanding := make(chan depotAnswer, len(plan.Claims)), 0
 	for number, claims := range plan.Claims {
 		depot, _ := plan.Depots.Get(number)
-		if slices.Contains(silentDepots, uint32(number)) || s.resolver.Directory.IsRevoked(depot.NodeName) {
+		if slices.Contains(silentDepots, uint32(number)) || s.resolver.Directory.IsRevoked(depot.NodeName) || s.resolver.Directory.Get(depot.ID).HasStalledRead {
 			continue
 		}
 		outstanding++

@@ -43,6 +43,8 @@ type Cluster struct {
 	Depots      map[catalog.DepotNumber]*depottest.Depot // depot n is at site n
 	// OutboundBytes is reported in every heartbeat.
 	OutboundBytes int64
+	// FailedDepot, if set, is reported with no free space and a deficit of all its bytes.
+	FailedDepot catalog.DepotNumber
 	// DeficitBytes, if set, has the deficit that each depot's heartbeats report.
 	DeficitBytes map[catalog.DepotNumber]int64
 
@@ -77,10 +79,14 @@ func (c *Cluster) SetRepairWindow(window time.Duration) {
 func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	depot := c.Depots[number]
 	status, secret := depot.GetStatus(), depot.GetSecret()
+	deficitBytes := c.DeficitBytes[number]
+	if number == c.FailedDepot {
+		status.FreeBytes, deficitBytes = 0, status.UsedBytes
+	}
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
-		DamagedAllocations: status.Damage.Count, DeficitBytes: c.DeficitBytes[number], OutboundBytes: c.OutboundBytes,
+		DamagedAllocations: status.Damage.Count, DeficitBytes: deficitBytes, OutboundBytes: c.OutboundBytes,
 	})
 	require.NoError(c.t, err)
 }
