@@ -11,7 +11,7 @@ import (
 	"github.com/suvela/depotfs/client"
 )
 
-// lastArgument is the index that withRemoteArgument takes for the last argument.
+// lastArgument is the index that withRemoteArgument takes for the last argument, which is then a destination.
 const lastArgument = -1
 
 // withRemoteArgument is withClient for a command whose argument at index, if present, is a remote path. It resolves
@@ -25,7 +25,13 @@ func (a *app) withRemoteArgument(index int, run func(ctx context.Context, c *cli
 		argument := &arguments[(index+len(arguments))%len(arguments)]
 		if offset := strings.LastIndex(*argument+"/", "/../"); offset >= 0 {
 			offset += len("/..")
-			parent, err := c.ResolvePath(ctx, (*argument)[:offset])
+			resolve := c.ResolvePath
+			if index == lastArgument {
+				resolve = func(ctx context.Context, prefix string) (string, error) {
+					return c.ResolveDestination(ctx, prefix, true)
+				}
+			}
+			parent, err := resolve(ctx, (*argument)[:offset])
 			if err != nil {
 				return err
 			}

@@ -59,9 +59,9 @@ func (a *app) reportRestrictedEntries(entryCount int64) {
 // directory implicitly, so that two racing commands cannot nest one run inside the other.
 func resolveMoveDestination(ctx context.Context, c *client.Client, source, argument string) (string, error) {
 	if isDirectoryArgument(argument) {
-		return c.ResolveParent(ctx, argument+"/"+path.Base(source))
+		return c.ResolveDestination(ctx, argument+"/"+path.Base(source), false)
 	}
-	destination, err := c.ResolveParent(ctx, argument)
+	destination, err := c.ResolveDestination(ctx, argument, false)
 	if err != nil {
 		return "", err
 	}

@@ -96,7 +96,7 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 
 func (a *app) putStandardInput(ctx context.Context, c *client.Client, remotePath string, options client.PutOptions) (client.PutResult, error) {
 	// The input cannot be read twice, so a wrong destination must be found before it is consumed.
-	resolvedPath, err := c.ResolveParent(ctx, remotePath)
+	resolvedPath, err := c.ResolveDestination(ctx, remotePath, false)
 	if err != nil {
 		return client.PutResult{}, err
 	}

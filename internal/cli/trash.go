@@ -104,7 +104,7 @@ needs TO. It goes into TO if that ends in "/".`,
 			if destination = arguments[1]; strings.HasSuffix(destination, "/") {
 				destination += path.Base(source)
 			}
-			if destination, err = c.ResolveParent(ctx, destination); err != nil {
+			if destination, err = c.ResolveDestination(ctx, destination, false); err != nil {
 				return err
 			}
 		}

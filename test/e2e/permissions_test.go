@@ -32,6 +32,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"sizes by directory":                testUsageByDepth,
 		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
 		"a trim after a loss of access":     testTrimAfterLossOfAccess,
+		"a symlink at a taken private path": testSymlinkAtTakenPrivatePath,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,
 	})

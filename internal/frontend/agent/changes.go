@@ -24,7 +24,7 @@ var errPathHasSymlink = errors.New("the path has a symlink")
 // writeFile saves the body, if that arrives whole. A short one is sent to depots while its path is being
 // resolved, which saves two round trips. It is committed at that path only if there is no symlink in it.
 func (c *call) writeFile() error {
-	resolve := sync.OnceValues(func() (string, error) { return c.resolvePath(c.path, c.query.Get("mode") != "xb") })
+	resolve := sync.OnceValues(func() (string, error) { return c.resolveDestination(c.path, c.query.Get("mode") != "xb") })
 	saveAt := func(destination string, input io.Reader) error {
 		return c.saveStream(destination, input, func() (exnode.Attributes, error) {
 			if resolved, err := resolve(); resolved != destination {
@@ -104,7 +104,7 @@ func (c *call) copyFile() error {
 	if err != nil {
 		return err
 	}
-	destination, err := c.resolvePath(c.query.Get("destination"), true)
+	destination, err := c.resolveDestination(c.query.Get("destination"), true)
 	if err != nil || destination == source.Path {
 		return err
 	}
@@ -127,7 +127,7 @@ func (c *call) moveEntry() error {
 	if err != nil {
 		return err
 	}
-	destination, err := c.resolvePath(c.query.Get("destination"), false)
+	destination, err := c.resolveDestination(c.query.Get("destination"), false)
 	if err != nil || destination == source.Path {
 		return err
 	}
@@ -167,7 +167,7 @@ func (c *call) removeEntry() error {
 
 // makeDirectory also creates missing parents. With "exclusive", the directory must be new.
 func (c *call) makeDirectory() error {
-	directory, err := c.resolvePath(c.path, false)
+	directory, err := c.resolveDestination(c.path, false)
 	if err != nil {
 		return err
 	}

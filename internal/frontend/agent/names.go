@@ -46,6 +46,12 @@ func (c *call) resolvePath(remotePath string, followsLast bool) (string, error) 
 	return resolved, refineError(err, client.ErrPrecondition, syscall.ELOOP)
 }
 
+// resolveDestination is resolvePath for a path that is going to be written.
+func (c *call) resolveDestination(remotePath string, followsLast bool) (string, error) {
+	resolved, err := c.Client.ResolveDestination(c.ctx, remotePath, followsLast)
+	return resolved, refineError(err, client.ErrPrecondition, syscall.ELOOP)
+}
+
 // findEntry calls stat for the entry that remotePath leads to. An existing path without symlinks takes one request.
 func (c *call) findEntry(remotePath string, followsLast bool, stat func(context.Context, string) (client.Entry, error)) (client.Entry, error) {
 	statWithMarker := func(remotePath string) (client.Entry, error) {

@@ -70,12 +70,12 @@ func listProtections(directory *Entry) (protections []protection) {
 }
 
 // getAccessOf returns the access of any user.
-func (t *transaction) getAccessOf(user string) (*Access, error) {
-	if user == t.caller.GetName() {
-		return t.access, nil
+func (a *Access) getAccessOf(user string) (*Access, error) {
+	if user == a.user {
+		return a, nil
 	}
-	principal, _, err := t.GetPrincipal(user)
-	access := t.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
+	principal, _, err := a.reader.GetPrincipal(user)
+	access := a.reader.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
 	access.groups, access.hasGroups = principal.GetGroups(), true
 	return access, err
 }
@@ -92,7 +92,7 @@ func (t *transaction) isImplied(former protection, protections []protection) (bo
 			openBits &= 0o001
 		}
 		if candidate.modePendingFrom == 0 && openBits&former.getClosedBits(candidate.group) == 0 {
-			if owner, err := t.getAccessOf(candidate.owner); err != nil || owner.Permits(RightSearch, former.newDirectory()) {
+			if owner, err := t.access.getAccessOf(candidate.owner); err != nil || owner.Permits(RightSearch, former.newDirectory()) {
 				return true, err
 			}
 		}
@@ -129,7 +129,7 @@ func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
 		return entry, nil
 	}
 	// No mode excludes a directory's own owner from what others have saved in it.
-	owner, err := t.getAccessOf(entry.Owner)
+	owner, err := t.access.getAccessOf(entry.Owner)
 	if err == nil && entry.IsDirectory() && !owner.Permits(RightReach, entry) && owner.Permits(RightSearch, parent) {
 		var directory *Directory
 		if directory, err = t.getDirectory(entry.Directory); err == nil && directory.summary.hasOtherOwner(entry.Owner) {
@@ -166,7 +166,7 @@ func (t *transaction) recordFormerAncestors(upload Upload) error {
 // that the caller had at or above its root, and whose path an excluded user has taken since.
 func (t *transaction) recordSupersededAncestors(upload *Upload) error {
 	deepest, err := t.access.findDeepestEntry(upload.Root, false)
-	protections, listErr := t.listSupersededProtections(cmp.Or(deepest.self, deepest.above))
+	protections, listErr := t.access.listSupersededProtections(cmp.Or(deepest.self, deepest.above))
 	for _, next := range protections {
 		upload.addFormerProtection(next)
 	}
@@ -257,7 +257,7 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 	}
 	var former []protection
 	if !t.predatesFormat(4) { // an upload of the gateway or of Python has the root "/"
-		if former, err = t.listSupersededProtections(parent.self); err != nil {
+		if former, err = t.access.listSupersededProtections(parent.self); err != nil {
 			return entry, err
 		}
 	}

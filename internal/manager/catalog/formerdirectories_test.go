@@ -213,5 +213,12 @@ func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {
 	require.NoError(t, s.purgeTree("/project"))
 	bob := s.switchUser("bob")
 	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/links/team"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("/bob")}}})
-	knownbug.ExpectFailure(t, bob.moveTree("/links", "/project") != nil, "a symlink inside a moved tree redirects a former private path")
+	require.NoError(t, bob.moveTree("/links", "/project"))
+	link, err := s.GetView().RequireEntry("/project/team")
+	require.NoError(t, err)
+	for _, user := range []string{"alice", "bob", "dave"} {
+		isRedirect, err := s.GetView().NewAccess(&pb.Caller{Name: user}).RedirectsPrivatePath(link)
+		require.NoError(t, err)
+		require.Equal(t, user == "alice", isRedirect, user)
+	}
 }

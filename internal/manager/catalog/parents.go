@@ -37,7 +37,7 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		return parents, nil
 	}
 	// The user who has taken a private path must not list the names that are saved below it.
-	superseded, err := t.listSupersededProtections(ancestor.self)
+	superseded, err := t.access.listSupersededProtections(ancestor.self)
 	if err == nil {
 		parents[0], err = t.restrictEntry(parents[0], ancestor, superseded)
 	}

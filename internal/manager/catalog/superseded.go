@@ -9,22 +9,32 @@ import (
 
 // listSupersededProtections returns the protection of each private directory that the
 // caller had at the path of directory or of an ancestor, if an excluded user has taken that path since.
-func (t *transaction) listSupersededProtections(directory *Entry) (protections []protection, err error) {
+func (a *Access) listSupersededProtections(directory *Entry) (protections []protection, err error) {
 	for ; directory != nil && err == nil; directory = directory.above {
-		if directory.Owner == t.caller.GetName() {
+		if directory.Owner == a.user {
 			continue
 		}
 		var former Entry
-		if former, err = t.access.findOwnFormerDirectory(directory.Path); err == nil && former.IsDirectory() {
+		if former, err = a.findOwnFormerDirectory(directory.Path); err == nil && former.IsDirectory() {
 			var owner *Access
-			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
+			if owner, err = a.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
 				protections = append(protections, listProtections(former.self)...)
-			} else if !owner.MayRead(former) && t.access.MayRead(former) && !t.predatesFormat(4) { // only unknown names kept the owner out
+			} else if !owner.MayRead(former) && a.MayRead(former) && !a.reader.predatesFormat(4) { // only unknown names kept the owner out
 				protections = append(protections, former.withoutUnlistedSearch().getProtection())
 			}
 		}
 	}
 	return protections, err
+}
+
+// RedirectsPrivatePath reports whether entry is another user's symlink at or below a path that an excluded user has taken from
+// a private directory of the caller. Clients resolve symlinks, so no manager could make private what is saved through it.
+func (a *Access) RedirectsPrivatePath(entry Entry) (bool, error) {
+	if entry.IsFile() || entry.IsDirectory() || entry.Owner == a.user {
+		return false, nil
+	}
+	protections, err := a.listSupersededProtections(&entry)
+	return len(protections) > 0, err
 }
 
 // restrictPendingMode closes a file in flight to other users if its commit will be restricted by listSupersededProtections.
@@ -33,18 +43,22 @@ func (t *transaction) restrictPendingMode(path string, mode uint32) (uint32, err
 		return mode, nil
 	}
 	parent, err := t.access.getParent(Entry{Path: path})
-	protections, listErr := t.listSupersededProtections(parent.self)
+	protections, listErr := t.access.listSupersededProtections(parent.self)
 	if len(protections) > 0 {
 		mode &^= 0o077
 	}
 	return mode, cmp.Or(ignoreRefusal(err), listErr)
 }
 
-// checkSymlinkPath rejects a symlink at the former path of a directory that excluded the caller. Clients
-// resolve symlinks, so it would redirect what is still saved there, and no manager could make that private.
+// checkSymlinkPath rejects a symlink at the former path of a directory that excluded the caller, unless it is in a
+// directory of the caller. It would block what is still saved there; see RedirectsPrivatePath.
 func (t *transaction) checkSymlinkPath(entry Entry, path string) error {
 	if entry.IsFile() || entry.IsDirectory() || t.predatesFormat(4) {
 		return nil
+	}
+	parent, err := t.access.getParent(Entry{Path: path})
+	if parentPath, _ := splitPath(path); err != nil || parent.Path != parentPath || parent.Owner == t.caller.GetName() {
+		return ignoreRefusal(err)
 	}
 	directories, err := t.access.listFormerDirectories(path)
 	for _, former := range directories {

@@ -56,6 +56,9 @@ func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatch
 		return nil, err
 	}
 	file, err := p.addRoot(entry, includeExtents && byteRange.GetLength() <= 0)
+	if err == nil {
+		file.RedirectsPrivatePath, err = p.access.RedirectsPrivatePath(entry)
+	}
 	if err != nil || file.GetUnreadable() {
 		return file, err
 	}

@@ -2411,6 +2411,7 @@ type RestoreTrashResponse struct {
 	Entries           int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Bytes             int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	RestrictedEntries int64                  `protobuf:"varint,3,opt,name=restricted_entries,json=restrictedEntries,proto3" json:"restricted_entries,omitempty"` // as in MoveResponse
+	IsIncomplete      bool                   `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`                // a part of the tree expired or was purged while it was in the trash
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2464,6 +2465,13 @@ func (x *RestoreTrashResponse) GetRestrictedEntries() int64 {
 		return x.RestrictedEntries
 	}
 	return 0
+}
+
+func (x *RestoreTrashResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // EmptyTrashRequest purges one batch of the items that the caller owns and that were at or below path. An admin purges everyone's.
@@ -2929,11 +2937,12 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x1b\n" +
-	"\tupload_id\x18( \x01(\x04R\buploadId\"u\n" +
+	"\tupload_id\x18( \x01(\x04R\buploadId\"\x9a\x01\n" +
 	"\x14RestoreTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12-\n" +
-	"\x12restricted_entries\x18\x03 \x01(\x03R\x11restrictedEntries\"^\n" +
+	"\x12restricted_entries\x18\x03 \x01(\x03R\x11restrictedEntries\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"^\n" +
 	"\x11EmptyTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +

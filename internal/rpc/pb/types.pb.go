@@ -939,7 +939,7 @@ type File struct {
 	// The caller may not read this file, or may not list this directory. The
 	// file then has no extents or checksums, and a listing omits the directory's descendants.
 	Unreadable bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory; if the caller may not list it, only the totals
+	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory; empty if the caller may not list it
 	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
 	// The last revision that saved this content or directory at path, or moved it there. A change
 	// of attributes, policy or replicas does not count. It is omitted from brief listings.
@@ -950,6 +950,9 @@ type File struct {
 	// When the entry was last saved at path, or it or a directory above it was moved there, by a
 	// manager's wall clock. It is zero if that was before catalog format 4.
 	ArrivalTimeUnixNanos int64 `protobuf:"fixed64,40,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`
+	// Set by StatBatch for a symlink at or below the former path of a private directory of the
+	// caller, if that excluded the symlink's owner. A client must not save through it.
+	RedirectsPrivatePath bool `protobuf:"varint,50,opt,name=redirects_private_path,json=redirectsPrivatePath,proto3" json:"redirects_private_path,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1110,7 +1113,14 @@ func (x *File) GetArrivalTimeUnixNanos() int64 {
 	return 0
 }
 
-// Tree summarizes a directory's descendants.
+func (x *File) GetRedirectsPrivatePath() bool {
+	if x != nil {
+		return x.RedirectsPrivatePath
+	}
+	return false
+}
+
+// Tree summarizes a directory's descendants. It counts those that the caller can list.
 type Tree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No name, attribute, content or unfinished mark at or below this path changed after this
@@ -1124,6 +1134,7 @@ type Tree struct {
 	// When a direct child last arrived or left, by a manager's wall clock. It is zero if a tree upload
 	// made that change within its root, because that saves the directory's modification time too.
 	NameChangeTimeUnixNanos int64 `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"`
+	HasUncountedEntries     bool  `protobuf:"varint,50,opt,name=has_uncounted_entries,json=hasUncountedEntries,proto3" json:"has_uncounted_entries,omitempty"` // a subdirectory that the caller may not list has entries
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1198,6 +1209,13 @@ func (x *Tree) GetNameChangeTimeUnixNanos() int64 {
 		return x.NameChangeTimeUnixNanos
 	}
 	return 0
+}
+
+func (x *Tree) GetHasUncountedEntries() bool {
+	if x != nil {
+		return x.HasUncountedEntries
+	}
+	return false
 }
 
 // UnfinishedMark names an upload that has not finished a tree. It outlives the upload.
@@ -1395,7 +1413,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x97\x05\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xcd\x05\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1420,7 +1438,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +
 	"\x16relative_link_revision\x18\x1a \x01(\x04R\x14relativeLinkRevision\x12&\n" +
 	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x125\n" +
-	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\"\xe8\x01\n" +
+	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x124\n" +
+	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\"\x9c\x02\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1429,7 +1448,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\x05 \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
 	"unfinished\x12<\n" +
-	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\"\x8f\x01\n" +
+	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\x122\n" +
+	"\x15has_uncounted_entries\x182 \x01(\bR\x13hasUncountedEntries\"\x8f\x01\n" +
 	"\x0eUnfinishedMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +

@@ -22,8 +22,19 @@ func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast 
 	return resolved, err
 }
 
+// ResolveDestination is ResolvePath for a path at which the caller is going to save. It
+// refuses to follow another user's symlink where the caller had a private directory.
+func (r Reader) ResolveDestination(ctx context.Context, remotePath string, followsLast bool) (string, error) {
+	resolved, _, err := r.followSymlinks(ctx, remotePath, followsLast, true)
+	return resolved, err
+}
+
 // ResolveEntry is ResolvePath, and also reports whether the caller can see an entry at the result.
 func (r Reader) ResolveEntry(ctx context.Context, remotePath string, followsLast bool) (resolved string, exists bool, _ error) {
+	return r.followSymlinks(ctx, remotePath, followsLast, false)
+}
+
+func (r Reader) followSymlinks(ctx context.Context, remotePath string, followsLast, isDestination bool) (resolved string, exists bool, _ error) {
 	resolved, exists, remaining := "/", true, splitPath(remotePath)
 	isDirectory := true // of resolved
 	for symlinkCount := 0; len(remaining) > 0; {
@@ -52,6 +63,10 @@ func (r Reader) ResolveEntry(ctx context.Context, remotePath string, followsLast
 				return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
 			}
 			target := string(file.GetAttributes().GetLinkTarget())
+			if isDestination && file.GetRedirectsPrivatePath() {
+				return "", false, connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
+					"refusing to save through %s's symlink %q, because that path was private before; to save at its target %q, name that", file.GetOwner(), file.GetPath(), target))
+			}
 			remaining = append(splitPath(target), remaining...)
 			if path.IsAbs(target) {
 				resolved = "/"

@@ -155,7 +155,7 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 	var existing listing.Entry
 	var stat sync.WaitGroup
 	stat.Go(func() { existing, err = e.reader.Stat(ctx, root, false) })
-	resolved, resolveErr := e.reader.ResolvePath(ctx, destination.Path, isTree || destination.IsDirectory)
+	resolved, resolveErr := e.reader.ResolveDestination(ctx, destination.Path, isTree || destination.IsDirectory)
 	stat.Wait()
 	if resolveErr == nil && existing.Type == exnode.TypeSymlink && !isTree && !destination.IsDirectory {
 		resolved, resolveErr = e.followLinkToDirectory(ctx, root)
@@ -181,7 +181,7 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 // followLinkToDirectory returns the directory to which the symbolic link at linkPath leads, or linkPath if it leads to none.
 func (e *Engine) followLinkToDirectory(ctx context.Context, linkPath string) (string, error) {
 	var target listing.Entry
-	resolved, err := e.reader.ResolvePath(ctx, linkPath, true)
+	resolved, err := e.reader.ResolveDestination(ctx, linkPath, true)
 	if err == nil {
 		target, err = e.reader.Stat(ctx, resolved, false)
 	}
