@@ -122,6 +122,8 @@ func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // WriteRange writes length bytes from offset to output, or fewer if the file
 // ends first. It is the fastest way to stream a range that is known in advance.
+// After a missing extent it reads the rest of the range, to name them all. If output is an
+// HTTP response it does so for only 5 s, and the error says if there may be more.
 func (f *File) WriteRange(output io.Writer, offset, length int64) (int64, error) {
 	if err := f.checkOpen("read"); err != nil {
 		return 0, err

@@ -24,7 +24,7 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 		Args: cobra.ExactArgs(1),
 	}
 	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
-		file, err := c.OpenPartial(download.WithExactMissingExtents(a.withWaitNotices(ctx)), arguments[0])
+		file, err := c.OpenPartial(a.withWaitNotices(ctx), arguments[0])
 		if err != nil {
 			return err
 		}

@@ -6,3 +6,4 @@
 - **Fix:** The program gets its own process group, which a stop signals, and inherits a lock for which the next run waits.
 - **Test:** `testInterruptedProgramEndsBeforeItsRepetition`.
 - **Cost:** The program cannot read the terminal, and a signal to the subscription's process group no longer reaches it directly.
+- **Limit:** A daemon that an interrupted run has started holds the lock too. It looks the same as a worker in a session of its own, which must be waited for, so the notice says how to stop waiting.

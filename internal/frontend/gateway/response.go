@@ -59,6 +59,14 @@ func (r *response) reset(status int) {
 // sendStatus sends a response that has no body.
 func (r *response) sendStatus(status int) { r.writer.WriteHeader(status) }
 
+// A failed read limits its search for further missing extents only if its output is an [http.ResponseWriter].
+var _ http.ResponseWriter = (*response)(nil)
+
+func (r *response) Header() http.Header { return r.header }
+
+// WriteHeader sets the status, which is sent with the first write.
+func (r *response) WriteHeader(status int) { r.status = status }
+
 // Write sends the content of an object.
 func (r *response) Write(data []byte) (writtenBytes int, err error) {
 	if r.state == stateUnsent {

@@ -24,3 +24,16 @@ func TestRenameInARunThatGrewAndWasRenamedRepeatsNoDeletedOutput(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, os.IsNotExist(statErr), "subscribe repeats an output that was renamed after its run")
 }
+
+func TestOutputThatHasLostAFileDoesNotGetItsName(t *testing.T) {
+	var statErr error
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.fillBacklog("put /run/plt1/a /run/plt1/b", "plt*")
+		f.runScript("rm /run/plt1/a")
+		f.subscribeDuring("wait", position, "plt*")
+		require.NotEmpty(t, f.notices)
+		_, statErr = os.Stat(f.localRoot + "/plt1")
+	})
+	knownbug.ExpectFailure(t, os.IsNotExist(statErr), "subscribe delivers the rest of an output that is being removed file by file")
+}

@@ -1,20 +1,11 @@
 package download
 
 import (
-	"context"
 	"maps"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 )
-
-type exactMissingExtentsKey struct{}
-
-// WithExactMissingExtents returns a context under which [Reader.WriteRange] reads all of
-// the range that follows a missing extent, so that it names the same extents as [Engine.Get].
-func WithExactMissingExtents(ctx context.Context) context.Context {
-	return context.WithValue(ctx, exactMissingExtentsKey{}, true)
-}
 
 // missingSet maps each missing extent to the reason. An extent is read in
 // several ranges, and is named once however many of them fail.

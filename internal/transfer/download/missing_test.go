@@ -2,11 +2,14 @@ package download
 
 import (
 	"io"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
@@ -20,9 +23,26 @@ func TestStreamNamesExtentsThatAreCorruptAfterTheirFirstBlock(t *testing.T) {
 			}
 			expected = append(expected, newMissingExtent("/a", extent))
 		}
-		_, err := f.openReader(file).WriteRange(WithExactMissingExtents(t.Context()), io.Discard, 0, file.Size)
-		var missing *exnode.MissingExtentsError
-		require.ErrorAs(t, err, &missing)
-		require.Equal(t, expected, missing.Extents)
+		for _, output := range []io.Writer{io.Discard, httptest.NewRecorder()} {
+			_, err := f.openReader(file).WriteRange(t.Context(), output, 0, file.Size)
+			var missing *exnode.MissingExtentsError
+			require.ErrorAs(t, err, &missing)
+			require.Equal(t, expected, missing.Extents)
+			require.NotContains(t, err.Error(), "not all")
+		}
+	})
+}
+
+func TestOnlyAResponseCutsTheSearchForMissingExtentsShort(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const extentSize = 64
+		file := f.saveFile("/a", fetchtest.GenerateData(1, 40*fetch.MaxRequestRanges*extentSize), extentSize)
+		f.FreeReplicas(file.extents[0].Replicas...)
+		f.SetBehavior(fetchtest.Behavior{Latency: 3 * time.Second}, f.Depots...)
+		_, err := f.openReader(file).WriteRange(t.Context(), httptest.NewRecorder(), 0, file.Size)
+		require.ErrorAs(t, err, new(*exnode.MissingExtentsError))
+		require.ErrorContains(t, err, "not all later extents were checked")
+		_, err = f.openReader(file).WriteRange(t.Context(), io.Discard, 0, file.Size)
+		require.NotContains(t, err.Error(), "not all")
 	})
 }

@@ -20,7 +20,7 @@ func TestExtentWithACorruptMiddleBlockIsNamedAfterManyMissingOnes(t *testing.T) 
 		require.ErrorAs(t, err, &missing)
 		require.Equal(t, newMissingExtent("/run/a", stored), missing.Extents[len(missing.Extents)-1])
 
-		_, err = f.openReader(file).WriteRange(WithExactMissingExtents(t.Context()), io.Discard, 0, file.Size)
+		_, err = f.openReader(file).WriteRange(t.Context(), io.Discard, 0, file.Size)
 		var streamed *exnode.MissingExtentsError
 		require.ErrorAs(t, err, &streamed)
 		require.Equal(t, missing.Extents, streamed.Extents)

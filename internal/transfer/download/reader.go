@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +16,9 @@ import (
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
+
+// maxResponseSearchTime is how long a failed HTTP response waits for whole extents to be read, only to name those that are missing.
+const maxResponseSearchTime = 5 * time.Second
 
 // Reader reads one content of a file, whatever later happens to its path, through the Engine's
 // read cache. It holds no resources, and is safe for concurrent use.
@@ -61,7 +67,8 @@ func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (lengt
 
 // WriteRange writes length bytes from offset to output, in order, stopping at
 // the end of the file. If an extent is missing, it writes everything before
-// it, and the error also names the later extents that have no replica.
+// it, and reads on so that the error names all the missing extents of the range.
+// For an [http.ResponseWriter], whose client would time out, see maxResponseSearchTime.
 func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, length int64) (written int64, _ error) {
 	ctx = fetch.StartOperation(ctx)
 	err := r.readRange(ctx, offset, length, func(data []byte) error {
@@ -70,7 +77,11 @@ func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, lengt
 		return err
 	})
 	if known, ok := errors.AsType[*exnode.MissingExtentsError](err); ok {
-		err = r.findLaterMissing(ctx, known, offset+min(length, r.entry.Size-offset))
+		searchTime := time.Duration(math.MaxInt64)
+		if _, isResponse := output.(http.ResponseWriter); isResponse {
+			searchTime = maxResponseSearchTime
+		}
+		err = r.findLaterMissing(ctx, known, offset+min(length, r.entry.Size-offset), searchTime)
 	}
 	return written, err
 }
@@ -84,20 +95,21 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver fu
 	return read.run(deliver)
 }
 
-// findLaterMissing extends known with the extents up to end whose first block cannot be read,
-// or under [WithExactMissingExtents] any block. Any other error only ends the search early.
-func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64) error {
+// findLaterMissing extends known with the extents up to end that cannot be read. After searchTime
+// it tries only the first block of each. The error says so if the search was not complete.
+func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64, searchTime time.Duration) error {
 	missing, extents := missingSet{}, r.getExtentIndex()
 	var offset int64
 	for _, extent := range known.Extents {
 		missing[extent], offset = known.Cause, extent.Offset+extent.Length
 	}
 	var mutex sync.Mutex
-	isExact := ctx.Value(exactMissingExtentsKey{}) != nil
+	var hasFailedProbe bool // guarded by mutex
+	startedAt, isComplete := time.Now(), true
 	recordProbe := func(probe *fetch.Range) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		_ = collectMissing(missing, r.entry.Path, probe) // only missing extents are of interest
+		hasFailedProbe = collectMissing(missing, r.entry.Path, probe) != nil || hasFailedProbe
 	}
 	isMissing := func(extent exnode.Extent) bool {
 		mutex.Lock()
@@ -108,11 +120,12 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 	for offset < end {
 		extent, err := extents.findExtent(ctx, offset)
 		if err != nil {
+			isComplete = false
 			break
 		}
-		probeEnd := offset + 1
-		if isExact {
-			probeEnd = min(end, extent.End())
+		probeEnd := min(end, extent.End())
+		if time.Since(startedAt) > searchTime {
+			probeEnd, isComplete = offset+1, false
 		}
 		for ; offset < probeEnd && !isMissing(extent); offset += fetch.MaxRequestBytes {
 			probes.addPiece(&piece{
@@ -121,6 +134,8 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 		}
 		offset = extent.End()
 	}
-	probes.stop()
+	if probes.stop(); hasFailedProbe || !isComplete {
+		return fmt.Errorf("%w; not all later extents were checked", missing.toError())
+	}
 	return missing.toError()
 }
