@@ -18,7 +18,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -274,9 +273,12 @@ func (f sourceFixture) testMappingOfAnotherUser(t *testing.T) {
 	scratch, mapping := mapFileOnOverlay(t)
 	require.NoError(t, os.Chown(scratch+"/field", firstUser, firstUser))
 	f.upload(t, scratch, "/overlay-other-user", "--remove-source")
-	_, err := os.Stat(scratch + "/field")
+	require.FileExists(t, scratch+"/field")
+	mapping[0] = 'a'
 	require.NoError(t, syscall.Munmap(mapping))
-	knownbug.ExpectFailure(t, err == nil, "on overlayfs, a file that another user's process has mapped is removed")
+	f.upload(t, scratch, "/overlay-other-user", "--remove-source", "--watch", "--until-file", ".")
+	require.NoFileExists(t, scratch+"/field")
+	require.Equal(t, "a", f.readRemoteFile(t, "/overlay-other-user/field"))
 }
 
 // overlayfs grants a lease on a mapped file, and a write through the mapping changes no time.
@@ -284,7 +286,7 @@ func (f sourceFixture) testMappingOnOverlay(t *testing.T) {
 	scratch, mapping := mapFileOnOverlay(t)
 	owner := f.cluster.ForTest(t)
 	mapping[0] = 'a'
-	require.Contains(t, owner.MustRun("put", scratch, "/overlay", "--remove-source").Stderr, "kept "+scratch+"/field")
+	require.Contains(t, owner.MustRun("put", scratch, "/overlay", "--remove-source", "--watch", "--until-file", ".").Stderr, "kept "+scratch+"/field")
 	mapping[0] = 'b'
 	require.NoError(t, syscall.Munmap(mapping))
 	owner.MustRun("put", scratch, "/overlay")

@@ -7,7 +7,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
-var errUndetectableWriters = errors.New("the files whose writers cannot be detected, as on a shared file system or of another user")
+var errUndetectableWriters = errors.New("the files whose writers cannot be detected, as on a shared file system, on overlayfs or of another user")
 
 // checkRemovalRules returns why a saved source must stay, whatever its content, or nil. hasRunSucceeded means that an until-file says so.
 func (p *pipeline) checkRemovalRules(entry *localsource.Entry, hasRunSucceeded bool) error {

@@ -28,7 +28,8 @@ func (e *Entry) HasWriter() bool {
 	return e.hasWriterSince(file, time.Now().Add(-maxWriterTableAge))
 }
 
-// CanDetectWriters reports whether HasWriter finds every writer of the entry. That takes a local filesystem, and a lease on a regular file.
+// CanDetectWriters reports whether HasWriter finds every writer of the entry. That takes a local filesystem, and a lease on a regular file
+// that covers its mappings: /proc omits those of other users and PID namespaces.
 func (e *Entry) CanDetectWriters() bool {
 	if !e.mode.IsRegular() {
 		return true
@@ -40,7 +41,7 @@ func (e *Entry) CanDetectWriters() bool {
 	}
 	defer file.Close()
 	err = acquireReadLease(file, e.getFilesystem())
-	return !e.getFilesystem().isShared && (err == nil || errors.Is(err, ErrHasWriter))
+	return !e.getFilesystem().isShared && !e.getFilesystem().hidesMappings && (err == nil || errors.Is(err, ErrHasWriter))
 }
 
 // MayHaveWriter is a cheap test for whether HasWriter is worth its call. It opens nothing, and may miss the processes of other users.

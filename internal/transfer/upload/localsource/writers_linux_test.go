@@ -67,7 +67,7 @@ func TestWritersAreDetectableOnlyOnKnownLocalFilesystems(t *testing.T) {
 	path := t.TempDir() + "/log"
 	createFiles(t, path)
 	for magic, expected := range map[uint32]bool{
-		unix.EXT4_SUPER_MAGIC: true, unix.TMPFS_MAGIC: true, unix.OVERLAYFS_SUPER_MAGIC: true,
+		unix.EXT4_SUPER_MAGIC: true, unix.TMPFS_MAGIC: true, unix.OVERLAYFS_SUPER_MAGIC: false,
 		lustreMagic: false, unix.NFS_SUPER_MAGIC: false, unix.FUSE_SUPER_MAGIC: false, unix.OCFS2_SUPER_MAGIC: false,
 	} {
 		require.Equal(t, expected, openRootOn(t, path, magic).CanDetectWriters(), "type %#x", magic)
