@@ -6,7 +6,7 @@
 
 **Cause:** Every older directory counted as that of an earlier job.
 
-**Fix:** A rename onto a directory with no common file name merges, and declares the older files. With a common name, two hosts and two jobs look the same, and a restarted job must replace its output.
+**Fix:** A rename onto a directory with no common file name merges, and declares the older files. A [later fix](later-host-displaces-part-with-common-name.md) covers a common name.
 
 **Test:** `TestWatch/part_of_earlier_host_stays`, `rename_over_unsaved_declarations`. Three tests and the model, which expected a replacement with wholly other names, now have a common name.
 

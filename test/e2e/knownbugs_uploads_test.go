@@ -17,15 +17,6 @@ func TestKnownUploadBugs(t *testing.T) {
 		return slices.Contains(listRemoteNames(run.user, run.remotePath), name)
 	}
 	for name, checkResult := range map[string]func(first, second watchedRun) bool{
-		"later-host-replaces-part-with-common-name": func(first, second watchedRun) bool {
-			first.writeVersion("plt1", "Header rank0", "first")
-			runPut(first.user, first.source, first.remotePath)
-			watch := second.startWatch()
-			second.writeAndWait("plt1.temp/Header", "plt1.temp/rank1")
-			second.renameEntry("plt1.temp", "plt1")
-			second.endWatch(watch)
-			return hasRemoteFile(first, "plt1/rank0")
-		},
 		"rename-moves-part-of-other-host": func(first, second watchedRun) bool {
 			first.writeFile("plt1/north", "north")
 			second.writeFile("plt1/south", "south")

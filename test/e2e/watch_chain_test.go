@@ -383,14 +383,16 @@ func testRenameReplacesHalfOutputOfDeadJob(t *testing.T, user harness.User) {
 // The first version goes to the trash. The second is an only copy, and gets a numbered name.
 func testFollowerKeepsThreeVersionsApart(t *testing.T, user harness.User) {
 	run, destination := newWatchedRun(t, user, "/three-versions"), t.TempDir()
-	run.writeVersion("plt1", "Header first", "first")
+	run.writeVersion("plt1", "Header first second third", "first")
 	runPut(user, run.source, run.remotePath, "--partial")
 	follower := user.Command("get", "--follow", "--timeout", "1h", run.remotePath, destination).Start()
 	waitForFile(t, destination+"/plt1/first")
 	for _, name := range []string{"second", "third"} {
 		run = newWatchedRun(t, user, run.remotePath)
 		watch := run.startWatch("--remove-source", "--keep-last", "0")
-		run.writeAndWait("plt1.temp/Header", "plt1.temp/"+name)
+		if run.writeAndWait("plt1.temp/Header", "plt1.temp/"+name); name == "second" {
+			run.writeAndWait("plt1.temp/third")
+		}
 		waitForFile(t, destination+"/plt1.temp/"+name)
 		run.renameEntry("plt1.temp", "plt1")
 		run.waitUntilRemoved("plt1/" + name)

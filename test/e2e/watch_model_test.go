@@ -237,22 +237,51 @@ func (m *runModel) renameFileAfterKill() {
 	delete(m.written, name+".tmp")
 }
 
-// rewriteOutputInNextJob replaces a finished output, whose source is gone, by one with other files.
+// rewriteOutputInNextJob has all hosts write a finished output again, whose source is gone. With the same or fewer names it
+// replaces the earlier version. With other names too, that may be a host's part: it stays until the owner removes it.
 func (m *runModel) rewriteOutputInNextJob() {
 	m.killJob()
 	m.deleteOutput(rewrittenOutput)
+	earlier := m.deleted[rewrittenOutput]
 	delete(m.deleted, rewrittenOutput)
 	m.waitForScans()
-	name := fmt.Sprint("/data", m.random.Uint32())
-	for _, file := range []string{"/Header", name} { // without a common name, the earlier version may be another host's part
-		m.writeFile(rewrittenOutput+".temp"+file, name)
-		m.waitUntilSaved(rewrittenOutput+".temp"+file, []byte(name))
-		m.written[rewrittenOutput+file] = name
+	content := fmt.Sprint(m.random.Uint32())
+	names := [][]string{{"Header"}, {"Header", "data"}, {"Header", "data" + content}}[m.random.IntN(3)]
+	for index, host := range m.hosts {
+		for _, name := range names {
+			name = "/" + name + strings.Repeat("b", index)
+			host.writeFile(rewrittenOutput+".temp"+name, content)
+			host.waitUntilSaved(rewrittenOutput+".temp"+name, []byte(content))
+			m.written[rewrittenOutput+name] = content
+		}
 	}
-	m.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
-	m.waitUntilSaved(rewrittenOutput+name, []byte(name))
+	for _, host := range m.hosts {
+		host.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
+		m.waitUntilSaved(rewrittenOutput+"/Header", []byte(content))
+	}
+	expected := m.selectWritten(rewrittenOutput)
+	if stale := subtractNames(earlier, expected); len(stale) > 0 && len(subtractNames(expected, earlier)) > 0 {
+		m.removeStaleFiles(stale, earlier)
+	}
 	harness.WaitUntil(m.t, rewrittenOutput+" is finished", func() bool { return m.runGet(rewrittenOutput).ExitCode == 0 })
-	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))
+	m.checkOutput(rewrittenOutput, expected)
+}
+
+func subtractNames(files, others map[string]string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return others[name] != "" })
+}
+
+// removeStaleFiles requires that rewrittenOutput has kept names and is unfinished. It then does what the watch advises.
+func (m *runModel) removeStaleFiles(names []string, earlier map[string]string) {
+	m.waitForScans()
+	m.waitForScans()
+	for _, name := range names {
+		m.runGet(rewrittenOutput).RequireExitCode(6)
+		requireRemoteContent(m.t, m.user, m.remotePath+"/"+rewrittenOutput+"/"+name, []byte(earlier[name]))
+		m.user.MustRun("rm", m.remotePath+"/"+rewrittenOutput+"/"+name)
+	}
+	m.user.MustRun("uploads", "abort", m.remotePath+"/"+rewrittenOutput)
+	m.waitForScans()
 }
 
 // replaceBackup deletes a backup of the next output just before that appears, and perhaps gets its inode.

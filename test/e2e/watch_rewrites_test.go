@@ -138,6 +138,19 @@ func testPartOfEarlierHostStays(t *testing.T, user harness.User) {
 	require.Equal(t, expected, downloadFiles(t, user, late.remotePath))
 }
 
+func testEarlierPartWithCommonNameStays(t *testing.T, user harness.User) {
+	early, late := newWatchedRun(t, user, "/common-name"), newWatchedRun(t, user, "/common-name")
+	early.writeVersion("plt1", "Header rank0", "plt1.temp/Header")
+	runPut(user, early.source, early.remotePath)
+	watch := late.startWatch()
+	late.writeAndWait("plt1.temp/Header", "plt1.temp/rank1")
+	late.renameEntry("plt1.temp", "plt1")
+	require.Contains(t, late.endUnfinishedWatch(watch), "/common-name/plt1/rank0")
+	late.runGet("plt1").RequireExitCode(6)
+	runPut(user, early.source, early.remotePath)
+	require.Len(t, downloadFiles(t, user, late.remotePath), 3)
+}
+
 // The first job declares its files and saves none. The second saves nothing before its renames.
 func testRenameOverUnsavedDeclarations(t *testing.T, user harness.User) {
 	first, second := newWatchedRun(t, user, "/only-declared"), newWatchedRun(t, user, "/only-declared")

@@ -136,6 +136,7 @@ func TestWatch(t *testing.T) {
 		"slow rewrite of all names is whole":                  testSlowRewriteOfAllNamesIsWhole,
 		"rename over half output of own upload":               testRenameOverHalfOutputOfOwnUpload,
 		"part of earlier host stays":                          testPartOfEarlierHostStays,
+		"earlier part with common name stays":                 testEarlierPartWithCommonNameStays,
 		"rename over unsaved declarations":                    testRenameOverUnsavedDeclarations,
 		"rename of shared output stays unfinished":            testRenameOfSharedOutputStaysUnfinished,
 		"early failure outlasts later host":                   testEarlyFailureOutlastsLaterHost,

@@ -39,7 +39,7 @@ func testRenameOverKilledPutReplaces(t *testing.T, user harness.User) {
 	killCommand(t, run.startHeaderReplacement())
 	run.deleteEntries("plt1")
 	watch := run.startWatch()
-	run.writeAndWait("plt1.temp/Header", "plt1.temp/fresh")
+	run.writeAndWait("plt1.temp/Header")
 	run.renameEntry("plt1.temp", "plt1")
 	run.endWatch(watch)
 	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))

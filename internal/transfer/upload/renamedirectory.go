@@ -66,7 +66,7 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 }
 
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's
-// part if it has no name in common with this source, or has other files too and is being saved, or gained one since source or this Put began.
+// part if it has other files and is being saved, or gained one since source or this Put began, or if isLaterVersion rejects the source.
 func (p *pipeline) prepareMerge(rename localsource.Rename, source exnode.File, existing listing.Entry, files map[string]listing.Entry, mustMerge bool) (bool, error) {
 	version := min(p.startVersion, cmp.Or(source.Tree.Version, p.startVersion))
 	isInUse, hasSiblingsNames, err := p.readSavingState(existing, files, version)
@@ -78,7 +78,7 @@ func (p *pipeline) prepareMerge(rename localsource.Rename, source exnode.File, e
 		return !isOwn(relativePath) && (isInUse || p.isFromOtherHost(relativePath, files[relativePath], version))
 	}
 	isEmpty := len(files) == 0 && len(existing.Tree.Unfinished) == 0
-	if !mustMerge && !containsPath(files, isOtherPart) && (isEmpty || containsPath(files, isOwn)) {
+	if !mustMerge && !containsPath(files, isOtherPart) && (isEmpty || p.isLaterVersion(rename.NewPath, files, isOwn)) {
 		return false, nil
 	} else if mustMerge && !isRenameOfOutput(rename) {
 		return true, nil
@@ -87,6 +87,20 @@ func (p *pipeline) prepareMerge(rename localsource.Rename, source exnode.File, e
 		isDeclared := hasSiblingsNames && isOtherPart(relativePath) // if it is stale, by the watch that is saving there
 		return p.hasLocalFile(relativePath) || isDeclared || p.isFromOtherHost(relativePath, remote, version)
 	})
+}
+
+// isLaterVersion reports whether the local directory has had all of the remote files, or has some of them and no other.
+// If each side has a name that the other lacks, they may be the parts of two hosts, whatever else they share.
+func (p *pipeline) isLaterVersion(directory string, files map[string]listing.Entry, isOwn func(relativePath string) bool) bool {
+	if hasOwnFile := containsPath(files, isOwn); !hasOwnFile || !containsPath(files, func(relativePath string) bool { return !isOwn(relativePath) }) {
+		return hasOwnFile
+	}
+	for entry, err := range p.tree.EntriesAt(directory) {
+		if err != nil || !entry.IsDir() && entry.IsSavable() && files[entry.RelativePath].Type == "" {
+			return false
+		}
+	}
+	return true
 }
 
 // readSavingState reports whether a running upload, which may be this one, is saving into directory. If so, hasSiblingsNames means
