@@ -26,15 +26,15 @@ import (
 // replacedFingerprints gives every committed file one source fingerprint, and keeps its removal flag.
 type replacedFingerprints struct {
 	pbconnect.UploadServiceClient
-	source *localsource.Entry
+	getFingerprint func() []byte
 }
 
 func (u replacedFingerprints) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error) {
 	for _, update := range request.GetFiles() {
 		if attributes := update.GetCommit().GetAttributes(); fingerprint.IsMarkedForRemoval(attributes.GetSourceFingerprint()) {
-			attributes.SourceFingerprint = fingerprint.MarkForRemoval(u.source.Fingerprint())
+			attributes.SourceFingerprint = fingerprint.MarkForRemoval(u.getFingerprint())
 		} else if attributes != nil {
-			attributes.SourceFingerprint = u.source.Fingerprint()
+			attributes.SourceFingerprint = u.getFingerprint()
 		}
 	}
 	return u.UploadServiceClient.SaveFiles(ctx, request)
@@ -52,7 +52,9 @@ func TestRemovalRestsOnSavedContent(t *testing.T) {
 			require.NoError(t, err)
 			second, err := tree.Lookup("2/result")
 			require.NoError(t, err)
-			engine := newUploadEngine(t, cluster, func(services *session.Cluster) { services.Uploads = replacedFingerprints{services.Uploads, second} })
+			engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
+				services.Uploads = replacedFingerprints{services.Uploads, second.Fingerprint}
+			})
 			_, err = engine.Put(t.Context(), []string{run.source + "/1/result"}, upload.Destination{Path: run.remotePath + "/result"}, upload.Options{RemoveSource: isFirstRemoved})
 			require.NoError(t, err)
 
@@ -61,6 +63,24 @@ func TestRemovalRestsOnSavedContent(t *testing.T) {
 			require.ElementsMatch(t, expected, slices.Collect(maps.Values(downloadFiles(t, run.user, run.remotePath))))
 		})
 	}
+	t.Run("plain put of a file on another device", func(t *testing.T) {
+		run := newWatchedRun(t, cluster.ForTest(t), "/other-device")
+		run.writeFile("1/result", "disk 1")
+		run.writeFile("2/result", "disk 2")
+		tree, err := localsource.OpenTree([]string{run.source + "/2/result"}, nil, nil)
+		require.NoError(t, err)
+		second, err := tree.Lookup("")
+		require.NoError(t, err)
+		otherDevice := second.Fingerprint()
+		otherDevice[1] ^= 1
+		engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
+			services.Uploads = replacedFingerprints{services.Uploads, func() []byte { return otherDevice }}
+		})
+		_, err = engine.Put(t.Context(), []string{run.source + "/1/result"}, upload.Destination{Path: run.remotePath}, upload.Options{})
+		require.NoError(t, err)
+		runPut(run.user, second.Path, run.remotePath)
+		requireRemoteContent(t, run.user, run.remotePath, []byte("disk 2"))
+	})
 	t.Run("symlink arguments", func(t *testing.T) {
 		run := newWatchedRun(t, cluster.ForTest(t), "/links")
 		run.writeFile("run/chk1/state", "state")

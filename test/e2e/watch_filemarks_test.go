@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -78,10 +77,13 @@ func testCopyFinishesUnlistedDirectory(t *testing.T, user harness.User) {
 	source, original := t.TempDir()+"/run/", t.TempDir()+"/original"
 	relativePath := putUnlistedDirectory(t, user, source, "/unlisted-copy")
 	require.NoError(t, os.Rename(source, original))
+	require.NoError(t, os.MkdirAll(source+"plt", 0o755))
+	user.MustRun("put", source, "/unlisted-copy")
+	user.Run("get", "/unlisted-copy", t.TempDir()).RequireExitCode(6)
 	require.NoError(t, os.CopyFS(source, os.DirFS(original)))
 	user.MustRun("put", source, "/unlisted-copy")
 	user.MustRun("stat", "/unlisted-copy/"+relativePath)
-	knownbug.ExpectFailure(t, user.Run("get", "/unlisted-copy", t.TempDir()).ExitCode == 0, "a complete copy does not finish a directory that a put could not list")
+	user.MustRun("get", "/unlisted-copy", t.TempDir())
 }
 
 func testRunFinishesAfterMoveOfMark(t *testing.T, user harness.User) {
@@ -161,5 +163,7 @@ func testRestoredFileHasItsMark(t *testing.T, user harness.User) {
 	run.crashJob(run.startWatch())
 	user.MustRun("rm", "/restored/chk_1")
 	user.MustRun("trash", "restore", "/restored/chk_1")
-	knownbug.ExpectFailure(t, run.runGet("chk_1").ExitCode == 6, "a half-written file loses its mark in the trash")
+	run.runGet("chk_1").RequireExitCode(6)
+	user.MustRun("uploads", "abort", "/restored/chk_1")
+	run.runGet("chk_1").RequireExitCode(0)
 }

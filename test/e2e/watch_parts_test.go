@@ -15,7 +15,7 @@ func testOutputWaitsForSlowHost(t *testing.T, user harness.User) {
 	fast, slow := newWatchedRun(t, user, "/waits-for-host"), newWatchedRun(t, user, "/waits-for-host")
 	fastWatch, slowWatch := fast.startWatch("--remove-source", "--keep-last", "0"), slow.startWatch()
 	slow.waitForScan()
-	for _, output := range []string{"plt1", "plt2"} {
+	for _, output := range []string{"plt1", "plt2", "chk1"} {
 		fast.writeAndWait(output + ".temp/level/fast")
 		fast.renameEntry(output+".temp", output)
 		fast.waitUntilRemoved(output + "/level/fast")
@@ -26,7 +26,7 @@ func testOutputWaitsForSlowHost(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "both parts are finished", func() bool { return fast.runGet("plt1").ExitCode == 0 })
 	require.Len(t, downloadFiles(t, user, fast.remotePath+"/plt1"), 2)
 	fast.endWatch(fastWatch)
-	fast.runGet("plt2").RequireExitCode(6)
+	fast.requireExitCodes(map[string]int{"plt2": 6, "chk1": 6})
 	slow.endWatch(slowWatch)
 	fast.runGet("").RequireExitCode(0)
 }

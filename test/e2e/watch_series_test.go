@@ -1,11 +1,12 @@
 package e2e
 
 import (
+	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -50,20 +51,83 @@ func testLatePartIsFinishedDuringRun(t *testing.T, user harness.User) {
 	late.renameIntoPlace("chk1", "b")
 	early.renameIntoPlace("chk1", "a")
 	early.waitUntilWhole("chk1")
-	exitCode := early.runGet("chk0").ExitCode
+	early.waitUntilWhole("chk0")
+	require.Len(t, downloadFiles(t, user, early.remotePath+"/chk0"), 2)
+
+	for index, host := range []watchedRun{early, late} { // both write another version
+		early.runGet("chk1").RequireExitCode(6 * index)
+		host.deleteEntries("chk1")
+		host.waitForScan()
+		name := []string{"a", "b"}[index]
+		host.writeFile("chk1.temp/"+name, "second")
+		host.waitUntilSaved("chk1.temp/"+name, []byte("second"))
+		host.renameEntry("chk1.temp", "chk1")
+		host.waitUntilSaved("chk1/"+name, []byte("second"))
+		host.waitForScan()
+		host.waitForScan()
+	}
 	early.endWatch(earlyWatch)
 	late.endWatch(lateWatch)
-	require.Len(t, downloadFiles(t, user, early.remotePath+"/chk0"), 2)
-	knownbug.ExpectFailure(t, exitCode == 0, "a file that one host adds to a closed output keeps it unfinished until the other watches end")
+	require.Equal(t, map[string]string{"a": "second", "b": "second"}, downloadFiles(t, user, early.remotePath+"/chk1"))
 }
 
-// The watch sees the same events as for added1 in testAdditionAfterRemovalFinishesTheRun.
+func testLastPartWithOtherPatternsFinishesOutput(t *testing.T, user harness.User) {
+	first, last := newWatchedRun(t, user, "/other-patterns"), newWatchedRun(t, user, "/other-patterns")
+	firstWatch, lastWatch := first.startWatch(), last.startWatch("--exclude", "*.lock")
+	last.waitForScan()
+	first.renameIntoPlace("plt1", "a")
+	first.waitForScan()
+	require.NoError(t, firstWatch.Process.Signal(syscall.SIGSTOP))
+	last.renameIntoPlace("plt1", "b")
+	last.waitUntilWhole("plt1")
+	require.NoError(t, firstWatch.Process.Signal(syscall.SIGCONT))
+	interruptCommand(t, firstWatch)
+	interruptCommand(t, lastWatch)
+}
+
+// Both hosts write plots, and only one has written a checkpoint. The other may have a part of it until it has reached a later plot.
+func testOutputWaitsForHostOfSharedSeries(t *testing.T, user harness.User) {
+	fast, slow := newWatchedRun(t, user, "/shared-series"), newWatchedRun(t, user, "/shared-series")
+	fastWatch, slowWatch := fast.startWatch(), slow.startWatch("--exclude", "slice*")
+	slow.waitForScan()
+	fast.renameIntoPlace("plt0", "a")
+	slow.renameIntoPlace("plt0", "b")
+	fast.renameIntoPlace("chk0", "a")
+	for _, output := range []string{"slice0", "slice1"} { // the second is decided in a later round than chk0
+		fast.renameIntoPlace(output, "a")
+		fast.waitUntilWhole(output)
+	}
+	fast.runGet("chk0").RequireExitCode(6)
+	fast.renameIntoPlace("plt1", "a")
+	slow.renameIntoPlace("plt1", "b")
+	fast.waitUntilWhole("chk0")
+	interruptCommand(t, fastWatch)
+	interruptCommand(t, slowWatch)
+}
+
+func testOutputWaitsForEmptyPartOfFailedHost(t *testing.T, user harness.User) {
+	good, failed := newWatchedRun(t, user, "/empty-failed-part"), newWatchedRun(t, user, "/empty-failed-part")
+	goodWatch := good.startWatch()
+	good.writeAndWait("plt1/a")
+	require.NoError(t, os.Mkdir(failed.source+"/plt1", 0o755))
+	failed.crashJob(failed.startWatch())
+	good.writeAndWait("plt2/a")
+	good.waitForScan()
+	good.endWatch(goodWatch)
+	good.runGet("plt1").RequireExitCode(6)
+	failed.writeFile("plt1/b", "b")
+	failed.endWatch(failed.startWatch())
+	require.Len(t, downloadFiles(t, user, good.remotePath+"/plt1"), 2)
+}
+
 func testNewNamesInEmptiedOutput(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/new-names-after-removal")
 	watch := run.startWatch("--remove-source", "--keep-last", "0")
-	run.renameIntoPlace("plt1", "pid4711")
-	run.waitUntilRemoved("plt1/pid4711")
-	run.writeAndWait("plt1/pid815")
-	run.endWatch(watch)
-	knownbug.ExpectFailure(t, len(downloadFiles(t, user, run.remotePath+"/plt1")) == 1, "new names in an output that --remove-source has emptied mix two versions")
+	for _, output := range []string{"plt1", "chk1"} {
+		run.renameIntoPlace(output, "pid4711")
+		run.waitUntilRemoved(output + "/pid4711")
+	}
+	run.writeAndWait("plt1/pid815", "chk1/slice2.png")
+	require.Contains(t, run.endUnfinishedWatch(watch), "plt1/pid4711")
+	run.requireExitCodes(map[string]int{"plt1": 6, "chk1": 0})
 }

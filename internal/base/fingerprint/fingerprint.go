@@ -73,3 +73,10 @@ func GetIdentity(fingerprint []byte) (Identity, bool) {
 	size, err := binary.ReadVarint(reader)
 	return Identity{inode, changeTime - changeDelay, size}, err == nil
 }
+
+// HasSameDevice reports whether two fingerprints for which [IsSame] holds have one device number.
+func HasSameDevice(a, b []byte) bool {
+	aDevice, _ := binary.Uvarint(a[1:])
+	bDevice, _ := binary.Uvarint(b[1:])
+	return aDevice == bDevice
+}

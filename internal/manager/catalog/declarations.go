@@ -25,6 +25,10 @@ const (
 	// undeclaredRest is the declared name that stands for the names of later requests. Before the name of a
 	// file, it stands for the other entries of the source that has this file.
 	undeclaredRest = "./"
+	// unlistedPrefix begins the names that stand for the unread entries of one local directory.
+	unlistedPrefix = "./.unlisted-"
+	// maxOtherUploadIDs bounds the size of a mark.
+	maxOtherUploadIDs = 1 << 12
 )
 
 // covers reports whether the upload saves all that the upload of a mark would have found in the same source.
@@ -65,7 +69,11 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 		return nil // nobody marks someone else's run; each commit reports its own refusal
 	}
 	for _, name := range declaration.GetConfirmedNames() {
-		err = cmp.Or(err, s.confirmName(s.upload, directory, string(name)))
+		if string(name) == unlistedPrefix && !s.predatesFormat(4) {
+			err = cmp.Or(err, s.confirmUnlistedNames(directory))
+		} else {
+			err = cmp.Or(err, s.confirmName(s.upload, directory, string(name)))
+		}
 	}
 	own := markID{s.upload.ID, directory.Directory}
 	for _, name := range declaration.GetWithdrawnNames() {
@@ -74,7 +82,22 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 	if len(declaration.GetNames()) > 0 {
 		err = cmp.Or(err, s.markUnfinished(s.upload, directory), s.addMissingNames(own, declaration.GetNames()))
 	}
-	return cmp.Or(err, s.applyExpectation(directory, declaration.GetExpectation()))
+	return cmp.Or(err, s.applyExpectation(directory, declaration))
+}
+
+// confirmUnlistedNames states that the upload has found entries in a directory that an earlier one of its source could not list.
+func (s *fileSaver) confirmUnlistedNames(directory Entry) error {
+	sourceID := s.upload.encodeMark().GetSourceId()
+	return s.visitMarks(directory.Directory, func(id markID, record *pb.MarkRecord) error {
+		if len(sourceID) == 0 || !bytes.Equal(record.GetSourceId(), sourceID) || record.GetMissingCount() == 0 {
+			return nil
+		}
+		names, _, err := Collect(s.scanMissingNamesWithPrefix(id, unlistedPrefix), -1)
+		for _, name := range names {
+			err = cmp.Or(err, s.deleteMissingName(id, string(name)))
+		}
+		return err
+	})
 }
 
 func (s *fileSaver) validateDeclaration(path string, update *pb.FileUpdate) error {
@@ -93,7 +116,11 @@ func (s *fileSaver) validateDeclaration(path string, update *pb.FileUpdate) erro
 	return nil
 }
 
-func (s *fileSaver) applyExpectation(directory Entry, expectation pb.Expectation) error {
+func (s *fileSaver) applyExpectation(directory Entry, declaration *pb.Declaration) error {
+	expectation, otherIDs := declaration.GetExpectation(), declaration.GetOtherUploadIds()
+	if otherIDs = otherIDs[:min(len(otherIDs), maxOtherUploadIDs)]; s.predatesFormat(4) {
+		otherIDs = nil
+	}
 	isShared := expectation == pb.Expectation_EXPECTATION_SHARED
 	if isShared && s.predatesFormat(4) {
 		return nil
@@ -105,12 +132,13 @@ func (s *fileSaver) applyExpectation(directory Entry, expectation pb.Expectation
 		}
 		record, err := s.editMark(markID{s.upload.ID, directory.Directory})
 		if err == nil {
-			record.IsDeclared, record.IsClosed, record.IsShared = true, false, isShared
+			record.IsDeclared, record.IsClosed, record.IsShared, record.RunningUploadIds = true, false, isShared, otherIDs
 		}
 		return err
 	case pb.Expectation_EXPECTATION_CLOSED:
-		return s.visitMarks(directory.Directory, func(_ markID, record *pb.MarkRecord) error {
-			record.IsClosed = record.GetIsClosed() || s.mayClose(s.upload, directory, record)
+		return s.visitMarks(directory.Directory, func(id markID, record *pb.MarkRecord) error {
+			isNamed := record.GetIsDeclared() && slices.Contains(otherIDs, uint64(id.upload)) && s.mayCloseCovered(directory, record)
+			record.IsClosed = record.GetIsClosed() || isNamed || s.mayClose(s.upload, directory, record)
 			return nil
 		})
 	case pb.Expectation_EXPECTATION_VANISHED:
@@ -122,7 +150,12 @@ func (s *fileSaver) applyExpectation(directory Entry, expectation pb.Expectation
 
 // mayClose reports whether the caller's upload may state that no more is to come for a mark on directory.
 func (t *transaction) mayClose(upload Upload, directory Entry, mark *pb.MarkRecord) bool {
-	return len(mark.GetFileName()) == 0 && upload.covers(mark) && (t.mayModify(mark.GetOwner()) || t.mayModify(directory.Owner))
+	return upload.covers(mark) && t.mayCloseCovered(directory, mark)
+}
+
+// mayCloseCovered is mayClose for a mark whose selection does not matter.
+func (t *transaction) mayCloseCovered(directory Entry, mark *pb.MarkRecord) bool {
+	return len(mark.GetFileName()) == 0 && (t.mayModify(mark.GetOwner()) || t.mayModify(directory.Owner))
 }
 
 // deleteVanishedDirectory deletes a directory in which only this upload has expected something, and nothing is saved or missing.
@@ -180,17 +213,17 @@ func (t *transaction) confirmPath(upload Upload, path string) error {
 
 // completeTree closes what a successful upload has opened, and what the uploads that it covers have opened from the same root.
 func (t *transaction) completeTree(upload Upload) error {
-	isShared, err := t.closeCompletedUpload(upload)
+	shared, err := t.closeCompletedUpload(upload)
 	if err != nil {
 		return err
 	}
 	err = t.visitRootMarks(upload.Root, func(root Entry, id markID, record *pb.MarkRecord) error {
-		if record.GetIsClosed() || !t.mayClose(upload, root, record) {
+		if record.GetIsClosed() || !t.mayClose(upload, root, record) || slices.Contains(shared.GetRunningUploadIds(), uint64(id.upload)) {
 			return nil
 		}
 		other, isOpen, err := t.GetUpload(id.upload)
 		if isOpen && !other.Interrupted { // its client may have just been killed, and a heartbeat takes this back
-			other.IsRepeated = !isShared // the client of a shared root has seen the other one running
+			other.IsRepeated = shared == nil // the client of a shared root has seen the other one running
 			t.writeUpload(other)
 			return err
 		}

@@ -34,8 +34,12 @@ func (id markID) encodeMissingKey(name string) key {
 }
 
 func (r *reader) scanMissingNames(id markID) Scan[[]byte] {
+	return r.scanMissingNamesWithPrefix(id, "")
+}
+
+func (r *reader) scanMissingNamesWithPrefix(id markID, namePrefix string) Scan[[]byte] {
 	prefix := id.encodeMissingKey("")
-	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(prefix), func(suffix, _ []byte) ([]byte, error) {
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(id.encodeMissingKey(namePrefix)), func(suffix, _ []byte) ([]byte, error) {
 		return bytes.Clone(suffix[len(prefix)-1:]), nil
 	})
 }

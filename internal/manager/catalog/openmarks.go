@@ -85,20 +85,20 @@ func (t *transaction) closeSharedDirectories(path string) error {
 	return err
 }
 
-// closeCompletedUpload closes all directories of an upload, or only its root if that is shared.
-func (t *transaction) closeCompletedUpload(upload Upload) (isShared bool, _ error) {
+// closeCompletedUpload closes all directories of an upload, or only its root if that is shared. It then returns the root's mark.
+func (t *transaction) closeCompletedUpload(upload Upload) (shared *pb.MarkRecord, _ error) {
 	if t.predatesFormat(4) {
-		return false, t.closeAllDirectories(upload.ID)
+		return nil, t.closeAllDirectories(upload.ID)
 	}
 	root, _, err := t.GetEntry(upload.Root)
 	if err == nil && root.IsDirectory() {
 		var record *pb.MarkRecord
 		if record, err = t.editMark(markID{upload.ID, root.Directory}); record.GetIsShared() {
 			record.IsClosed = true
-			return true, err
+			return record, err
 		}
 	}
-	return false, cmp.Or(err, t.closeAllDirectories(upload.ID))
+	return nil, cmp.Or(err, t.closeAllDirectories(upload.ID))
 }
 
 // ListFileMarks describes the uploads that have declared that a file may be half written.

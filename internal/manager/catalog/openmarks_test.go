@@ -1,12 +1,14 @@
 package catalog_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -66,4 +68,52 @@ func TestRenameSendsALargeTreeWithoutOnlyCopiesToTheTrash(t *testing.T) {
 	s.saveEmptyFiles("/run/plt1/%d", 8300)
 	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp")}).GetErrorMessage())
 	require.Equal(t, []string{"/run/plt1"}, s.listTrash())
+}
+
+func TestSharedCompletionKeepsTheRunOfAHostThatHasJustFailed(t *testing.T) {
+	failed := startSession(t).startDeclaredTree("/run", "failed", "").declare("/run", opened)
+	good := failed.startDeclaredTree("/run", "good", "")
+	good.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_SHARED, OtherUploadIds: []uint64{failed.token.GetId()}})
+	failed.closeUpload(true)
+	good.completeUpload()
+	require.Equal(t, []string{"/run"}, good.listUnfinished())
+	good.startDeclaredTree("/run", "next job", "").completeUpload()
+	require.Empty(t, good.listUnfinished())
+	checkInvariants(t, good.GetView())
+}
+
+func TestLastPartClosesTheNamedMarksOfOtherSelections(t *testing.T) {
+	first := startSession(t).startDeclaredTree("/run", "first", "").declare("/run", opened).declare("/run/plt1", opened)
+	closed := &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_CLOSED, OtherUploadIds: []uint64{first.token.GetId()}}
+	first.switchUser("bob").startDeclaredTree("/run", "stranger", "").declare("/run/plt1", closed)
+	last := first.startDeclaredTree("/run", "last", "no locks").declare("/run/plt1", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_CLOSED})
+	require.Equal(t, []string{"/run", "/run/plt1"}, first.listUnfinished())
+	last.declare("/run/plt1", closed)
+	require.Equal(t, []string{"/run"}, first.listUnfinished())
+}
+
+func TestHalfWrittenFileHasItsMarkUntilItIsAborted(t *testing.T) {
+	for _, removedPath := range []string{"/run/chk_1", "/run"} {
+		s := startSession(t).startDeclaredTree("/run", "failed", "").declare("/run", &pb.Declaration{Names: splitNames("./chk_1/")})
+		s.mustSaveFile(catalogtest.NewFile("/run/chk_1", 1))
+		s.closeUpload(true)
+		require.NoError(t, s.removeTree(removedPath))
+		require.Empty(t, s.listUnfinished())
+		require.NoError(t, s.restore("/run/chk_1", "/restored/half"))
+		require.Equal(t, []string{"/restored/half"}, s.listMissingPaths("/restored"))
+		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(s.switchUser("bob").abortUploads("/restored/half")))
+		require.NoError(t, s.abortUploads("/restored/half"))
+		require.Empty(t, s.listUnfinished())
+		checkInvariants(t, s.GetView())
+	}
+}
+
+func TestRemovalOfManyInterruptedUploadsStaysWithinTheWorkLimit(t *testing.T) {
+	s := startSession(t)
+	s.AddSites(200)
+	s.interruptUploads(100)
+	catalog.SetWorkLimits(t, 36_000, math.MaxInt)
+	require.NoError(t, s.removeTree("/runs"))
+	require.Len(t, collectAll(t, s.GetView().ScanUploads()), 1, "only the upload of startSession is left")
+	checkInvariants(t, s.GetView())
 }

@@ -23,8 +23,12 @@ func encodeOrphanKey(depot DepotNumber, epoch uint64) key {
 	return newKey(tableOrphanQueue).withDepot(depot).withUint64(epoch)
 }
 
-// enqueueOrphans has every depot searched for the orphans of an epoch that the current command ends.
+// enqueueOrphans has every depot searched for the orphans of an epoch that the current command ends. A user's command
+// that ends too many leaves the rest to their leases, which nothing renews, and to the reclaimer.
 func (t *transaction) enqueueOrphans(epoch uint64) {
+	if !t.budget.canAffordRows(2 * len(t.depots.List())) { // setRow reads and writes
+		return
+	}
 	for _, depot := range t.depots.List() {
 		t.setRow(encodeOrphanKey(depot.Number, epoch), nil)
 	}

@@ -24,14 +24,15 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 		return t.removeFormat1Batch(root, request)
 	}
 	response, err := t.access.PlanRemoval(root, request)
-	if err := cmp.Or(err, t.abortUploadsInto(root), t.recordRemoval(root, "")); err != nil {
+	fileMarks, marksErr := t.encodeFileMarks(root)
+	if err := cmp.Or(err, marksErr, t.abortUploadsInto(root), t.recordRemoval(root, "")); err != nil {
 		return nil, err
 	}
 	t.writeTombstone(root)
 	if request.GetPurge() {
 		err = t.purgeEntry(root)
 	} else {
-		err = t.moveToTrash(root, false)
+		err = t.moveToTrash(root, false, fileMarks...)
 	}
 	if err == nil && request.GetRecursive() {
 		_, err = t.abandonUploads(root.Path)

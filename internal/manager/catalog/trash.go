@@ -38,6 +38,8 @@ type TrashItem struct {
 	Overwritten bool
 	// SavedRevision is the entry's LinkRevision before its removal, or zero if it is unknown.
 	SavedRevision Revision
+
+	fileMarks []*pb.FileMark
 }
 
 func (s Settings) getTrashRetention() time.Duration {
@@ -55,9 +57,14 @@ func encodeTrashPathKey(path, name string) key {
 	return newKey(tableTrashPath).withString(path).withString("\x00").withString(name)
 }
 
-func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
+// moveToTrash keeps the marks of a file. takenMarks are those that recordRemoval has taken from it.
+func (t *transaction) moveToTrash(entry Entry, isOverwritten bool, takenMarks ...*pb.FileMark) error {
+	fileMarks, err := t.encodeFileMarks(entry)
+	if fileMarks = append(fileMarks, takenMarks...); err != nil {
+		return err
+	}
 	id := t.allocateTrashID()
-	record := &pb.TrashRecord{Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten}
+	record := &pb.TrashRecord{Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten, FileMarks: fileMarks}
 	if t.predatesFormat(3) {
 		record.PrivateAncestor = []byte(findFormat2PrivateAncestor(entry))
 	} else {
@@ -65,7 +72,7 @@ func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
 	}
 	t.setMessage(encodeTrashKey(id.getName()), record)
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
-	_, err := t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
+	_, err = t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
 	return err
 }
 
@@ -110,7 +117,7 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 	entry = entry.withParent(decodeAncestors(entry.Path, ancestors))
 	return TrashItem{
 		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
-		SavedRevision: Revision(record.GetSavedRevision()),
+		SavedRevision: Revision(record.GetSavedRevision()), fileMarks: record.GetFileMarks(),
 	}, err
 }
 
@@ -230,7 +237,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := cmp.Or(t.attachEntry(entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
-	if err := t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath); err != nil {
+	if err := cmp.Or(t.restoreOpenName(item, destinationPath), t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath)); err != nil {
 		return nil, err
 	}
 	// Uploads may have been granted the space that the trash occupies.

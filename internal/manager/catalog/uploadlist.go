@@ -112,7 +112,10 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 		if !exists && !isBelowPath {
 			continue // it only may yet create path
 		}
-		isAborted, err := t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner), &rowBudget)
+		isAborted, err := t.acceptOpenFile(entry, info)
+		if err == nil && !isAborted {
+			isAborted, err = t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner), &rowBudget)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -2648,19 +2648,20 @@ func (x *Summary) GetMarks() []*Summary_Marks {
 }
 
 type MarkRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	OpenTime      int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	FileName      []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`              // set if the upload is of one file in the directory
-	SourceId      []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`              // a digest of the upload's source, if it has one
-	IsDeclared    bool                   `protobuf:"varint,5,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`       // unset if the missing names are unknown, as in catalog format 2; the mark is then open
-	IsClosed      bool                   `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`             // no more is to come than the missing names
-	MissingCount  int64                  `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"` // of the mark's rows in the table of missing names
-	Selection     []byte                 `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
-	IsShared      bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`          // set on a root by EXPECTATION_SHARED
-	IsFromMove    bool                   `protobuf:"varint,10,opt,name=is_from_move,json=isFromMove,proto3" json:"is_from_move,omitempty"` // the move of a half-written file has created the mark, possibly outside the upload's root
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Owner            string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	OpenTime         int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	FileName         []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`              // set if the upload is of one file in the directory
+	SourceId         []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`              // a digest of the upload's source, if it has one
+	IsDeclared       bool                   `protobuf:"varint,5,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`       // unset if the missing names are unknown, as in catalog format 2; the mark is then open
+	IsClosed         bool                   `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`             // no more is to come than the missing names
+	MissingCount     int64                  `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"` // of the mark's rows in the table of missing names
+	Selection        []byte                 `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
+	IsShared         bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`                                   // set on a root by EXPECTATION_SHARED
+	IsFromMove       bool                   `protobuf:"varint,10,opt,name=is_from_move,json=isFromMove,proto3" json:"is_from_move,omitempty"`                          // the move of a half-written file has created the mark, possibly outside the upload's root
+	RunningUploadIds []uint64               `protobuf:"varint,11,rep,packed,name=running_upload_ids,json=runningUploadIds,proto3" json:"running_upload_ids,omitempty"` // with is_shared, the other_upload_ids of that declaration
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MarkRecord) Reset() {
@@ -2763,6 +2764,13 @@ func (x *MarkRecord) GetIsFromMove() bool {
 	return false
 }
 
+func (x *MarkRecord) GetRunningUploadIds() []uint64 {
+	if x != nil {
+		return x.RunningUploadIds
+	}
+	return nil
+}
+
 type TrashRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2773,6 +2781,7 @@ type TrashRecord struct {
 	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
 	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
 	SavedRevision   uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
+	FileMarks       []*FileMark            `protobuf:"bytes,9,rep,name=file_marks,json=fileMarks,proto3" json:"file_marks,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2863,6 +2872,66 @@ func (x *TrashRecord) GetSavedRevision() uint64 {
 	return 0
 }
 
+func (x *TrashRecord) GetFileMarks() []*FileMark {
+	if x != nil {
+		return x.FileMarks
+	}
+	return nil
+}
+
+// FileMark is the mark of an upload that has declared that a file may be half written.
+type FileMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Record        *MarkRecord            `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileMark) Reset() {
+	*x = FileMark{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileMark) ProtoMessage() {}
+
+func (x *FileMark) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileMark.ProtoReflect.Descriptor instead.
+func (*FileMark) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *FileMark) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *FileMark) GetRecord() *MarkRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 // TombstoneRecord describes a directory that has left its path, or an item that was purged from the trash.
 type TombstoneRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2875,7 +2944,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2956,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2969,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TombstoneRecord) GetSequence() uint64 {
@@ -2936,7 +3005,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3017,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3030,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -3007,7 +3076,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3088,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3101,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3160,7 +3229,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3241,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3254,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3331,7 +3400,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3412,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3463,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3475,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3566,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3578,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3633,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3645,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3697,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3709,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3784,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3796,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4080,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\xb9\x02\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xe7\x02\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -4026,7 +4095,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tis_shared\x18\t \x01(\bR\bisShared\x12 \n" +
 	"\fis_from_move\x18\n" +
 	" \x01(\bR\n" +
-	"isFromMove\"\x9b\x02\n" +
+	"isFromMove\x12,\n" +
+	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\"\xd0\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -4036,7 +4106,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\voverwritten\x18\x05 \x01(\bR\voverwritten\x12)\n" +
 	"\x10private_ancestor\x18\x06 \x01(\fR\x0fprivateAncestor\x122\n" +
 	"\tancestors\x18\a \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12%\n" +
-	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\"\x89\x01\n" +
+	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\x123\n" +
+	"\n" +
+	"file_marks\x18\t \x03(\v2\x14.depotfs.v1.FileMarkR\tfileMarks\"W\n" +
+	"\bFileMark\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\x89\x01\n" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
@@ -4098,7 +4173,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -4129,70 +4204,71 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Summary)(nil),                   // 26: depotfs.v1.Summary
 	(*MarkRecord)(nil),                // 27: depotfs.v1.MarkRecord
 	(*TrashRecord)(nil),               // 28: depotfs.v1.TrashRecord
-	(*TombstoneRecord)(nil),           // 29: depotfs.v1.TombstoneRecord
-	(*Ancestor)(nil),                  // 30: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),             // 31: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 32: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 33: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 34: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),         // 35: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),        // 36: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),              // 37: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),             // 38: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                  // 39: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 40: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 41: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 42: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),       // 43: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),       // 44: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),       // 45: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),         // 46: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),         // 47: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),        // 48: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 49: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 50: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 51: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 52: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 53: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 54: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 55: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 56: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 57: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 58: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 59: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 60: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 61: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 62: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 63: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 64: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 65: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 66: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 67: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 68: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 69: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 70: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 71: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 72: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 73: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 74: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 75: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 76: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 77: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 78: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 79: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 80: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 81: depotfs.v1.Demand
-	(*Depot)(nil),                     // 82: depotfs.v1.Depot
-	(*Attributes)(nil),                // 83: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 84: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 85: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 86: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),            // 87: depotfs.v1.UploadProgress
+	(*FileMark)(nil),                  // 29: depotfs.v1.FileMark
+	(*TombstoneRecord)(nil),           // 30: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                  // 31: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),             // 32: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 33: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 34: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 35: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),         // 36: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),        // 37: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),              // 38: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),             // 39: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                  // 40: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 41: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 42: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 43: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),       // 44: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),       // 45: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),       // 46: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),         // 47: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),         // 48: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),        // 49: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 50: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 51: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 52: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 53: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 54: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 55: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 56: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 57: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 58: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 59: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 60: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 61: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 62: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 63: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 64: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 65: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 66: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 67: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 68: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 69: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 70: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 71: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 72: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 73: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 74: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 75: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 76: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 77: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 78: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 79: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),          // 80: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 81: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 82: depotfs.v1.Demand
+	(*Depot)(nil),                     // 83: depotfs.v1.Depot
+	(*Attributes)(nil),                // 84: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 85: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 86: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 87: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),            // 88: depotfs.v1.UploadProgress
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	39, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	40, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -4200,91 +4276,93 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	40, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	41, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	42, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	43, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	44, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	45, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	46, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	47, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	41, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	42, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	43, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	44, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	45, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	46, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	47, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	48, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	48, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	49, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	49, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	50, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	51, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	52, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	53, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	54, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	55, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	50, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	51, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	52, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	53, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	54, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	55, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	56, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	56, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	57, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	58, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	59, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	60, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	61, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	62, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	57, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	58, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	59, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	60, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	61, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	62, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	63, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
 	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	63, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	64, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	65, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	66, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	67, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	68, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	69, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	70, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	71, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	72, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	73, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	74, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	56, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	64, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	65, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	66, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	67, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	68, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	69, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	70, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	71, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	72, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	73, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	74, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	75, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	57, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	33, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	33, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	34, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	35, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	75, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	34, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	34, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	35, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	36, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	76, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	76, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	77, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	36, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	77, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	78, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	37, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	78, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	79, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
 	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	79, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	80, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	80, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	81, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
 	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	39, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	40, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
 	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	81, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	81, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	82, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	83, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	82, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	82, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	83, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	84, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
 	26, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	37, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	81, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	38, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	30, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	24, // 80: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	28, // 81: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	84, // 82: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	85, // 83: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 84: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	77, // 85: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	84, // 86: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	86, // 87: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	87, // 88: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	30, // 89: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	38, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	82, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	39, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	31, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	29, // 80: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	27, // 81: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	24, // 82: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	28, // 83: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	85, // 84: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	86, // 85: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 86: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	78, // 87: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	85, // 88: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	87, // 89: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	88, // 90: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	31, // 91: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4356,14 +4434,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[35].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

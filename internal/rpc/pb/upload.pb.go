@@ -911,12 +911,16 @@ func (x *FileUpdate) GetClosedBits() uint32 {
 // declaration of its own. The name "./" stands for the rest of a list that takes several requests. "./NAME" stands for
 // all that the source has beside the file NAME. No commit saves it, and an upload that has listed such a source confirms it.
 // "./NAME/" stands likewise for the rest of the file NAME, which may be half written. A listing of that file shows the mark.
+// Confirming "./.unlisted-" confirms every name with that prefix in the marks that the same source has left.
 type Declaration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Names          [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	ConfirmedNames [][]byte               `protobuf:"bytes,2,rep,name=confirmed_names,json=confirmedNames,proto3" json:"confirmed_names,omitempty"` // found to be saved already
 	WithdrawnNames [][]byte               `protobuf:"bytes,3,rep,name=withdrawn_names,json=withdrawnNames,proto3" json:"withdrawn_names,omitempty"` // declared by this upload, and gone from its source
 	Expectation    Expectation            `protobuf:"varint,4,opt,name=expectation,proto3,enum=depotfs.v1.Expectation" json:"expectation,omitempty"`
+	// The other uploads of the root that the client has seen. CLOSED also closes their marks if they have another selection.
+	// After SHARED, the completion of this upload does not take them for earlier jobs.
+	OtherUploadIds []uint64 `protobuf:"varint,5,rep,packed,name=other_upload_ids,json=otherUploadIds,proto3" json:"other_upload_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -977,6 +981,13 @@ func (x *Declaration) GetExpectation() Expectation {
 		return x.Expectation
 	}
 	return Expectation_EXPECTATION_UNSPECIFIED
+}
+
+func (x *Declaration) GetOtherUploadIds() []uint64 {
+	if x != nil {
+		return x.OtherUploadIds
+	}
+	return nil
 }
 
 type StoredExtent struct {
@@ -2149,12 +2160,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x10merges_directory\x18\x0e \x01(\bR\x0fmergesDirectory\x12\x1f\n" +
 	"\vclosed_bits\x18\x14 \x01(\rR\n" +
 	"closedBitsB\x0f\n" +
-	"\r_pending_mode\"\xb0\x01\n" +
+	"\r_pending_mode\"\xda\x01\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
 	"\x0fconfirmed_names\x18\x02 \x03(\fR\x0econfirmedNames\x12'\n" +
 	"\x0fwithdrawn_names\x18\x03 \x03(\fR\x0ewithdrawnNames\x129\n" +
-	"\vexpectation\x18\x04 \x01(\x0e2\x17.depotfs.v1.ExpectationR\vexpectation\"\x8d\x01\n" +
+	"\vexpectation\x18\x04 \x01(\x0e2\x17.depotfs.v1.ExpectationR\vexpectation\x12(\n" +
+	"\x10other_upload_ids\x18\x05 \x03(\x04R\x0eotherUploadIds\"\x8d\x01\n" +
 	"\fStoredExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +

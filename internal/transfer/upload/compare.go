@@ -75,12 +75,18 @@ func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) 
 		return newMismatch(remote), true
 	case attributes.Type != exnode.TypeFile:
 		return p.options.newMatch(attributes, remote), true
-	case remote.Size == entry.Size() && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) &&
+	case remote.Size == entry.Size() && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) && !isFromOtherDisk(entry, remote) &&
 		!fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && p.trustsTimes(entry) && entry.IsCurrent():
 		return p.options.newMatch(attributes, remote), true
 	default:
 		return newMismatch(remote), remote.Size > entry.Size()
 	}
+}
+
+// isFromOtherDisk reports whether remote has the fingerprint of entry, but from another local device. The number of a shared one differs between hosts.
+func isFromOtherDisk(entry *localsource.Entry, remote *exnode.File) bool {
+	current := entry.Fingerprint()
+	return fingerprint.IsSame(current, remote.SourceFingerprint) && !fingerprint.HasSameDevice(current, remote.SourceFingerprint) && !entry.IsOnSharedFilesystem()
 }
 
 // trustsTimes reports whether a matching fingerprint may stand for the bytes of entry. It never justifies a removal.
@@ -97,7 +103,9 @@ func (p *pipeline) compareContent(ctx context.Context, entry *localsource.Entry,
 		return newMismatch(&remote.File), nil //nolint:nilerr // the send stage saves the new version
 	}
 	attributes, err := readAttributes(entry)
-	return p.options.newMatch(attributes, &remote.File), err
+	c = p.options.newMatch(attributes, &remote.File)
+	c.saved.needsCommit = c.saved.needsCommit || isFromOtherDisk(entry, &remote.File) // a reboot may change the number, and the next put should skip the file
+	return c, err
 }
 
 // findPrefix returns nil unless data, which is that of entry, begins with all bytes of remote.

@@ -46,7 +46,8 @@ type declaredDirectory struct {
 	relativePath string
 	source       *sourceFile // set if the directory needs a commit
 	// hasWork means that the directory is new, or that something below it is going to be saved.
-	hasWork bool
+	hasWork        bool
+	hasListedEntry bool // see confirmListedCopy
 }
 
 func newDeclarations(marked map[string]bool) *declarations {

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 
 // A watch that writes other series, or whose patterns exclude an output, declares an empty part of it: a mark without names. It does so once
 // another host has held that output for the minimum age, within which the parts of one output must appear. That host then closes it.
+// Hosts that share a series run one job, and may lag by any time. Such a host declares nothing until it has reached a later output.
 
 // seriesPrefixPattern captures what the name of an output has before its first digit, without a temporary prefix.
 var seriesPrefixPattern = regexp.MustCompile(`(?i)^\.?(?:` + localsource.TemporaryWord + `[._-])?([^0-9]*)`)
@@ -34,7 +36,7 @@ type marksByOutput map[string][]exnode.UnfinishedMark
 type emptyParts struct {
 	// hasOwnOutput tells a host that writes other series from one that has yet to begin.
 	hasOwnOutput bool
-	ownSeries    map[string]bool // by getSeriesPrefix
+	ownSeries    map[string]string // the output with the newest file, by getSeriesPrefix
 	// candidates has the outputs that only other hosts had, without missing names, at listedAt. declared has those that this one has marked since.
 	candidates, declared marksByOutput
 	listedAt, closedAt   time.Time
@@ -43,13 +45,13 @@ type emptyParts struct {
 }
 
 func newEmptyParts() emptyParts {
-	return emptyParts{ownSeries: map[string]bool{}, declared: marksByOutput{}, hostIDs: map[string][]uint64{}}
+	return emptyParts{ownSeries: map[string]string{}, declared: marksByOutput{}, hostIDs: map[string][]uint64{}}
 }
 
 // recordOwnFile takes a new file that w.outputs has recorded.
 func (w *watch) recordOwnFile(relativePath string) {
 	if output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath)); output != "" {
-		w.emptyParts.ownSeries[getSeriesPrefix(output)], w.emptyParts.hasOwnOutput = true, true
+		w.emptyParts.ownSeries[getSeriesPrefix(output)], w.emptyParts.hasOwnOutput = output, true
 	} else if !w.emptyParts.hasOwnOutput {
 		w.emptyParts.hasOwnOutput = outputs.IsFileOutput(relativePath) && !outputs.IsLogFile(relativePath) && w.outputs.IsStepOfSeries(relativePath)
 	}
@@ -66,7 +68,7 @@ func (e *emptyParts) recordOtherHosts(output string, hostIDs []uint64, mayHaveOt
 
 // mayHavePart reports whether this host may yet save a part of output.
 func (w *watch) mayHavePart(output string) bool {
-	if w.marked[output] || w.emptyParts.ownSeries[getSeriesPrefix(output)] {
+	if w.marked[output] || w.emptyParts.ownSeries[getSeriesPrefix(output)] != "" {
 		return true
 	}
 	return w.tree.MayHaveDirectory(output) && (!w.emptyParts.hasOwnOutput || slices.ContainsFunc([]string{"", ".tmp", ".temp"}, func(suffix string) bool {
@@ -94,12 +96,53 @@ func (w *watch) declareEmptyParts() error {
 	}
 	d := newDeclarations(map[string]bool{})
 	for output, marks := range candidates {
-		if w.emptyParts.candidates[output] != nil {
+		if w.emptyParts.candidates[output] == nil {
+			continue
+		} else if isBehind, err := w.isBehindOutput(output); ignoreInaccessible(err) != nil {
+			return err
+		} else if err == nil && !isBehind {
 			d.getDirectory(output).Expectation, w.emptyParts.declared[output] = pb.Expectation_EXPECTATION_OPEN, marks
 		}
 	}
 	w.emptyParts.candidates, w.emptyParts.listedAt = candidates, time.Now()
 	return w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // after a rejection, the output waits for the end of this watch
+}
+
+// isBehindOutput reports whether other hosts have parts of this one's newest outputs, and wrote none of those after output. It compares
+// modification times, because files need not be saved in the order in which they were written.
+func (w *watch) isBehindOutput(output string) (isBehind bool, _ error) {
+	if !w.tree.MayHaveDirectory(output) {
+		return false, nil
+	}
+	_, writtenAt, err := w.readWriteTimes(output)
+	for _, ownOutput := range w.emptyParts.ownSeries {
+		directoryPath, name := path.Split(ownOutput)
+		for _, directory := range slices.Compact([]string{ownOutput, directoryPath + getFinalName(name)}) {
+			reachedAt, _, readErr := w.readWriteTimes(directory)
+			if err = cmp.Or(err, readErr); err != nil || reachedAt.After(writtenAt) {
+				return false, err
+			}
+			isBehind = isBehind || !reachedAt.IsZero()
+		}
+	}
+	return isBehind, err
+}
+
+// readWriteTimes returns the range of the modification times of the files that other hosts have saved in directory during this watch.
+func (w *watch) readWriteTimes(directory string) (first, last time.Time, _ error) {
+	files, err := w.listRemoteFiles(directory)
+	for relativePath, remote := range files {
+		if !w.isFromOtherHost(relativePath, remote, w.startVersion) || w.hasLocalFile(relativePath) {
+			continue
+		}
+		if first.IsZero() || remote.ModTime.Before(first) {
+			first = remote.ModTime
+		}
+		if remote.ModTime.After(last) {
+			last = remote.ModTime
+		}
+	}
+	return first, last, err
 }
 
 // addEmptyPartCandidates adds the outputs at or below directory that a running upload holds open, and of which this host has no part.

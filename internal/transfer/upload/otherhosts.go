@@ -66,9 +66,22 @@ func (w *watch) selectAwaitedIDs(output string, hosts []*pb.UploadInfo) []uint64
 	})
 }
 
+// keepUnknownNames takes declarations of a walk. It leaves what a host that has stopped has not declared, such as the files of an output that it had only created.
+func (w *watch) keepUnknownNames(d *declarations, hosts []*pb.UploadInfo) {
+	if slices.ContainsFunc(hosts, w.hasStoppedDuringWatch) {
+		for _, directory := range d.ordered {
+			directory.IsComplete = false
+		}
+	}
+}
+
 // holdOutput takes an output whose own part is finished and confirmed. It closes it unless it must wait for one of awaitedIDs.
 func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
-	if w.heldOutputs[output] = awaitedIDs; len(awaitedIDs) > 0 {
+	isExtended, err := w.isOnlyExtended(output)
+	if err != nil {
+		return err
+	}
+	if w.heldOutputs[output] = awaitedIDs; len(awaitedIDs) > 0 && !isExtended {
 		listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.getRemotePath(output)), IncludeMissing: true})
 		begunIDs := selectUploadIDs(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return slices.Contains(awaitedIDs, upload.GetId()) })
 		if err != nil || len(begunIDs) < len(awaitedIDs) || len(listed.GetMissingPaths()) > 0 {
@@ -82,15 +95,16 @@ func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
 			return err
 		}
 		if remote.Type == exnode.TypeDirectory && len(remote.Tree.GetDirectMarks()) > 0 {
-			d.getDirectory(w.getRelativePath(remote.Path)).Expectation = pb.Expectation_EXPECTATION_CLOSED
+			directory := d.getDirectory(w.getRelativePath(remote.Path))
+			directory.Expectation, directory.OtherUploadIDs = pb.Expectation_EXPECTATION_CLOSED, awaitedIDs
 		} else if err == nil && remote.Type != exnode.TypeDirectory && !hasOtherParts {
 			relativePath := w.getRelativePath(remote.Path)
 			hasOtherParts = !w.isFormerFile(relativePath) && !w.hasLocalFile(relativePath)
 		}
 	}
-	w.emptyParts.recordOtherHosts(output, awaitedIDs, hasOtherParts)
-	err := w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // a rejection only leaves a mark
-	if err == nil {
+	w.emptyParts.recordOtherHosts(output, awaitedIDs, hasOtherParts || isExtended)
+	if err = w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}); err == nil { // a rejection only leaves a mark
+		delete(w.reopenedOutputs, output)
 		delete(w.heldOutputs, output)
 	}
 	return err
@@ -178,7 +192,8 @@ func (w *watch) checkOtherHosts() error {
 			w.leavesRootOpen = true
 			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
 		case w.isOtherActiveUpload(upload) && w.tree.IsDirectory():
-			d.getDirectory("").Expectation = pb.Expectation_EXPECTATION_SHARED
+			root := d.getDirectory("")
+			root.Expectation, root.OtherUploadIDs = pb.Expectation_EXPECTATION_SHARED, append(root.OtherUploadIDs, upload.GetId())
 		}
 	}
 	return w.startDeclarations(d)(w.recordDirectory)

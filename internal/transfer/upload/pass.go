@@ -103,6 +103,9 @@ func (p *pipeline) waitForStages() {
 
 // addTask passes one result of the compare stage to the declare stage. isWalked is as in addDirectory.
 func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
+	if isWalked {
+		d.confirmListedCopy(t.Entry)
+	}
 	if !t.IsDir() {
 		if d.addFile(t.RelativePath, t.hasContent()); isWalked {
 			d.confirmSiblings(t.RelativePath)
@@ -209,6 +212,7 @@ func (p *pass) planTask(t task) error {
 func (p *pass) setExpectations() (err error) {
 	if p.watch != nil {
 		p.otherHosts, err = p.watch.listOtherHosts()
+		p.watch.keepUnknownNames(p.declarations, p.otherHosts)
 		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
 	}
 	if p.options.Partial {

@@ -26,6 +26,8 @@ func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *locals
 			return err
 		} else if mustMerge, err = p.prepareMerge(rename, source, existing, existingFiles, mustMerge); err != nil {
 			return err
+		} else if p.watch != nil && mustMerge && len(existing.Tree.Unfinished) == 0 && outputs.FindDirectoryOutput(rename.NewPath) == rename.NewPath {
+			p.watch.recordMergedPart(rename.NewPath, existingFiles)
 		}
 	}
 	switch {

@@ -95,6 +95,8 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	files, err := w.listRemoteFiles(output)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return nil // the commit reports it
+	} else if state.wasFinished {
+		w.recordReopening(output, files)
 	}
 	if isRewrite = (isRewrite || !containsPath(files, w.hasSource)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
 		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
@@ -107,14 +109,26 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	return err
 }
 
-// isAdditionAfterRemoval reports whether this watch has removed the sources of output, whose directory is still the same, and no removed name is in use again.
+// isAdditionAfterRemoval reports whether this watch has removed the sources of output, whose directory is still the same, and no removed name
+// is in use again. If all removed names have numbers, such as a process ID, a later version need not reuse one, so a similar name counts too.
 func (w *watch) isAdditionAfterRemoval(output string, files map[string]listing.Entry) bool {
 	identity, isEmptied := w.emptiedOutputs[output]
 	if directory, err := w.tree.Lookup(output); !isEmptied || err != nil || directory.ReadDirectoryIdentity() != identity {
 		return false
 	}
-	return !containsPath(files, func(relativePath string) bool {
-		return fingerprint.IsMarkedForRemoval(files[relativePath].SourceFingerprint) && w.hasLocalFile(relativePath)
+	removedExtensions, hasFixedName := map[string]bool{}, false
+	for relativePath, remote := range files {
+		if fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
+			if w.hasLocalFile(relativePath) {
+				return false
+			}
+			extension, isNumbered := outputs.GetNumberedExtension(relativePath[len(output):])
+			removedExtensions[extension], hasFixedName = true, hasFixedName || !isNumbered
+		}
+	}
+	return hasFixedName || !slices.ContainsFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool {
+		extension, isNumbered := outputs.GetNumberedExtension(entry.RelativePath[len(output):])
+		return !entry.IsDir() && isNumbered && removedExtensions[extension]
 	})
 }
 

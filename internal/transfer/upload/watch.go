@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -80,6 +81,8 @@ type watch struct {
 	// heldOutputs has the IDs of the uploads for which each finished output is still open; see otherhosts.go.
 	heldOutputs   map[string][]uint64
 	heldCheckedAt time.Time
+	// reopenedOutputs has the files that each output had when this watch found it whole and wrote to it; see reopened.go.
+	reopenedOutputs map[string]map[string]exnode.ContentID
 	// openFiles has the file outputs that the catalog may have as unfinished; see fileoutputs.go.
 	openFiles map[string]bool
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
@@ -102,7 +105,7 @@ type watch struct {
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
-	w.heldOutputs, w.openFiles = map[string][]uint64{}, map[string]bool{}
+	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
 	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})

@@ -118,6 +118,7 @@ func (w *watch) closeWholeUnits(d *declarations, isWhole map[string]bool, findUn
 			return err
 		}
 	}
+	w.keepUnknownNames(d, hosts)
 	for directory := range w.marked {
 		if isWhole[findUnit(directory)] && len(hosts) == 0 {
 			d.getDirectory(directory).Expectation = pb.Expectation_EXPECTATION_CLOSED

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
+	"strings"
 
 	"github.com/suvela/depotfs/internal/base/platform"
 )
@@ -38,9 +38,18 @@ func (t *Tree) detectAliases() error {
 	return nil
 }
 
-// DetectRepeatedDirectories makes HasOverlappingSources cover bind mounts, which no path shows. It lists all directories, and must precede concurrent use.
+// DetectRepeatedDirectories makes HasOverlappingSources cover bind mounts, which no path shows. It lists all selected directories, and must precede concurrent use.
 func (t *Tree) DetectRepeatedDirectories() {
-	index := t.indexDirectories(time.Now())
+	selected := directoryIndex{paths: map[directoryID][]string{}}
+	for _, source := range t.sources {
+		if root := strings.TrimSuffix(source.path, "/") + "/"; source.isDirectory {
+			selected.addTree(root, func(path string) bool {
+				relativePath := filepath.Join(source.name, path[len(root):])
+				return source.isSelected(relativePath, true) || source.mayContainSelected(relativePath)
+			})
+		}
+	}
+	index := selected.paths
 	for _, paths := range index {
 		t.hasOverlap = t.hasOverlap || len(paths) > 1
 	}

@@ -40,6 +40,17 @@ func TestOverlapIsFoundByInode(t *testing.T) {
 	}
 }
 
+func TestOverlapInAnExcludedDirectoryIsIgnored(t *testing.T) {
+	t.Chdir(t.TempDir())
+	createFiles(t, "run/cache/state", "mount/state")
+	tree, err := OpenTree([]string{"run", "mount"}, nil, []string{"cache"})
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll("mount"))
+	require.NoError(t, os.Symlink("run/cache", "mount"))
+	tree.DetectRepeatedDirectories()
+	require.False(t, tree.HasOverlappingSources())
+}
+
 func TestContendedRemovalHoldsNoDescriptorDuringItsWait(t *testing.T) {
 	originalSlots, originalWait := directorySlots, waitForOpens
 	defer func() { directorySlots, waitForOpens = originalSlots, originalWait }()

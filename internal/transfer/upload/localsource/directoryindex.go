@@ -23,15 +23,15 @@ func (t *Tree) indexDirectories(since time.Time) map[directoryID][]string {
 		index.paths, index.readAt = map[directoryID][]string{}, time.Now()
 		for _, source := range t.sources {
 			if source.isDirectory {
-				index.addTree(strings.TrimSuffix(source.path, "/") + "/")
+				index.addTree(strings.TrimSuffix(source.path, "/")+"/", func(string) bool { return true })
 			}
 		}
 	}
 	return index.paths
 }
 
-// addTree takes a path that ends in a slash. The upload reports a directory that cannot be read.
-func (i *directoryIndex) addTree(directory string) {
+// addTree takes a path that ends in a slash, and adds the subdirectories whose paths isIncluded accepts. The upload reports one that cannot be read.
+func (i *directoryIndex) addTree(directory string, isIncluded func(path string) bool) {
 	info, err := os.Stat(directory)
 	if err != nil {
 		return
@@ -40,8 +40,8 @@ func (i *directoryIndex) addTree(directory string) {
 	i.paths[id] = append(i.paths[id], directory)
 	children, _ := os.ReadDir(directory)
 	for _, child := range children {
-		if child.IsDir() {
-			i.addTree(directory + child.Name() + "/")
+		if child.IsDir() && isIncluded(directory+child.Name()) {
+			i.addTree(directory+child.Name()+"/", isIncluded)
 		}
 	}
 }

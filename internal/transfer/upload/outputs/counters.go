@@ -21,3 +21,8 @@ func (t *Tracker) IsStepOfSeries(outputPath string) bool {
 
 // IsLogFile reports whether relativePath has the suffix of a log.
 func IsLogFile(relativePath string) bool { return logSuffixPattern.MatchString(relativePath) }
+
+// GetNumberedExtension returns the extension of a file, with "#" for each number, and reports whether its path has a number.
+func GetNumberedExtension(filePath string) (extension string, isNumbered bool) {
+	return numberPattern.ReplaceAllString(path.Ext(filePath), "#"), hasNumber(filePath)
+}
