@@ -5,4 +5,4 @@
 - **Cause:** The mark is a missing name of the parent, which only declarations changed and only listings reported.
 - **Fix:** A move takes the name along. A removal, a move onto the file and an upload of that file alone delete it. `ListMarksAt` includes it.
 - **Test:** `TestMarksOfUnsavedParts/mark_follows_its_file`.
-- **Cost:** Lookups in each mark of the parent for each moved or removed file; not measured. A file that is restored from the trash has no mark.
+- **Cost:** Lookups in each mark of the parent for each moved or removed file; not measured.

@@ -1,7 +1,8 @@
-# New names in an emptied output mix two versions (open)
+# New names in an emptied output mixed two versions
 
 - **Found by:** a developer (a model).
-- **Symptom:** A job writes wholly new names into a directory that the same watch has emptied with `--remove-source`. The output has both sets of files, and reads as whole.
-- **Cause:** The watch sees the same events as when a job adds files to a finished output.
-- **Fix:** None. Taking every such file for a conflict failed the runs that only add files.
-- **Test:** `TestWatch/new_names_in_emptied_output`, expected to fail.
+- **Symptom:** A job wrote `pid815` into a directory from which its watch had removed `pid4711`. The output had both files, and read as whole.
+- **Cause:** Every name that was not in use before counted as an addition.
+- **Fix:** A later version reuses the fixed names of the earlier one, which was already detected. If all removed names have numbers, a new numbered name with the same extension now counts as a rewrite too. Taking every new file for one had failed the runs that only add files. A version with other fixed names still looks like an addition.
+- **Test:** `TestWatch/new_names_in_emptied_output`.
+- **Cost:** A job that adds `rank7` to a finished and emptied output of only such files exits 6.

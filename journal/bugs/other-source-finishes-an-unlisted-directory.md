@@ -5,4 +5,4 @@
 - **Cause:** Every walk confirms the missing name `./`.
 - **Fix:** The upload also declares a name that has the local directory's inode number, which only a walk of that directory confirms.
 - **Test:** `TestMarksOfUnsavedParts/unlisted_directory_needs_its_source`.
-- **Cost:** A `put` of a copy of that directory leaves the mark. Equal inode numbers on two disks still clear it.
+- **Cost:** A `put` of a copy at [another path](unreadable-directory-keeps-complete-copy-unfinished.md) leaves the mark. Equal inode numbers on two disks still clear it.

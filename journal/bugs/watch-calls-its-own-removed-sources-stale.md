@@ -5,4 +5,4 @@
 - **Cause:** Every write to a finished output counted as a rewrite, whoever had deleted its files.
 - **Fix:** It is an addition if this watch has emptied the output, the directory has the same inode and birth time, and no removed name is in use again. The message says that the files may have no other copy.
 - **Test:** `TestWatch/addition_after_removal_finishes_the_run`, which also has a reused name and a recreated directory.
-- **Cost:** One job that writes wholly new names into the emptied directory, meaning another version, looks the same and gets both sets, as it would have on a disk without `--remove-source`. The receipts of an earlier job still do not count.
+- **Cost:** One job that writes [dissimilar names](new-names-in-emptied-output-mix-two-versions.md) into the emptied directory, meaning another version, looks the same and gets both sets, as it would have on a disk without `--remove-source`. The receipts of an earlier job still do not count.

@@ -49,6 +49,8 @@ type operation struct {
 	isRootNew, wasUnfinished bool
 	// leavesRootOpen keeps a successful operation from completing its upload.
 	leavesRootOpen bool
+	// awaitsStoppedHost means that the root stays unfinished for another upload, which is no failure of this one.
+	awaitsStoppedHost bool
 	// onIdle, if set, is called between two polls of the other uploads.
 	onIdle func()
 
@@ -105,7 +107,7 @@ func (o *operation) run(saveFiles func() error) (Result, error) {
 	if outcome == session.Completed && o.leavesRootOpen {
 		outcome = session.Dropped
 	}
-	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed {
+	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed && !o.awaitsStoppedHost {
 		fatalErr = o.reportUnfinished()
 	}
 	o.reportModes()

@@ -177,8 +177,8 @@ func (w *watch) holdLastOutputs(hosts []*pb.UploadInfo) error {
 	return nil
 }
 
-// checkOtherHosts leaves the run unfinished if another upload of its root has failed during the watch. Only a later job continues
-// that one. If another is running, the open outputs outlast this watch.
+// checkOtherHosts names the other uploads of the root that are running, or have stopped during the watch. The completion
+// of this one leaves their marks, and its open outputs outlast it until they, or a later job, have completed.
 func (w *watch) checkOtherHosts() error {
 	listed, err := w.listSettledUploads(w.root)
 	if err != nil {
@@ -186,12 +186,12 @@ func (w *watch) checkOtherHosts() error {
 	}
 	d := newDeclarations(map[string]bool{})
 	for _, upload := range listed.GetUploads() {
-		switch {
-		case string(upload.GetRoot()) != w.root:
-		case w.hasStoppedDuringWatch(upload):
-			w.leavesRootOpen = true
-			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
-		case w.isOtherActiveUpload(upload) && w.tree.IsDirectory():
+		hasStopped := string(upload.GetRoot()) == w.root && w.hasStoppedDuringWatch(upload)
+		if hasStopped {
+			w.awaitsStoppedHost, w.leavesRootOpen = true, w.leavesRootOpen || !w.tree.IsDirectory()
+			w.sendNotice(fmt.Sprintf("%s stays unfinished until upload %d by %s, which has stopped during this watch, continues, or until a later put", w.root, upload.GetId(), upload.GetOwner()))
+		}
+		if w.tree.IsDirectory() && (hasStopped || string(upload.GetRoot()) == w.root && w.isOtherActiveUpload(upload)) {
 			root := d.getDirectory("")
 			root.Expectation, root.OtherUploadIDs = pb.Expectation_EXPECTATION_SHARED, append(root.OtherUploadIDs, upload.GetId())
 		}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -46,6 +47,7 @@ type put struct {
 	unaccounted map[string]bool
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
+	startTime    time.Time
 	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
 	isCatalogRebuilt bool
 }
@@ -120,7 +122,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{},
-		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{},
+		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{}, startTime: time.Now(),
 	}
 	openTree := localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
@@ -189,7 +191,7 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	})
 	if description := p.describeUnaccounted(func(string) bool { return true }); description != "" && errors.Is(err, errStillUnfinished) {
 		err = fmt.Errorf("%s\n%w", description, err)
-	} else if err == nil && p.watch != nil && p.leavesRootOpen {
+	} else if err == nil && p.watch != nil && (p.leavesRootOpen || p.awaitsStoppedHost) {
 		p.watch.reportUnaccounted(func(string) bool { return true })
 	}
 	return result, err

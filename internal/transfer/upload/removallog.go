@@ -62,6 +62,15 @@ func (l *removalLog) hasFileBelow(directory string) bool {
 	return false
 }
 
+func (l *removalLog) listPaths() (relativePaths []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.files {
+		relativePaths = append(relativePaths, file.relativePath)
+	}
+	return relativePaths
+}
+
 // getTotals counts the removed files, which no later walk finds.
 func (l *removalLog) getTotals() (totals Result) {
 	l.mutex.Lock()

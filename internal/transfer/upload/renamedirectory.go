@@ -61,10 +61,41 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 	}
 	isShared := slices.ContainsFunc(source.Tree.Unfinished, p.isOtherActiveMark)
 	files, err := p.listRemoteFiles(rename.OldPath)
+	if err == nil && isRenameIntoPlace(rename) {
+		err = p.discardDeletedFiles(rename, files)
+	}
 	return cmp.Or(err, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
 		return p.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):]) || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
 			isShared && p.isFromOtherHost(relativePath, remote, p.startVersion)
 	}))
+}
+
+// discardDeletedFiles takes the remote files of a directory that is renamed into place. Those that the job has deleted
+// before, such as a lock, never had the final name. They go to the trash and leave files, unless they are declared as stale.
+func (p *pipeline) discardDeletedFiles(rename localsource.Rename, files map[string]listing.Entry) error {
+	for relativePath, remote := range files {
+		if p.watch == nil || p.options.Watch.ByAge || !p.watch.wasDeletedBeforeRename(relativePath, rename) || p.unaccounted[relativePath] ||
+			fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
+			continue
+		}
+		if err := p.removeSavedFile(relativePath, remote.Version); err == nil {
+			delete(files, relativePath)
+		} else if connect.CodeOf(err) == connect.CodeUnavailable {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasDeletedBeforeRename reports whether a file has left a renamed directory, and is not about to be renamed itself.
+func (w *watch) wasDeletedBeforeRename(relativePath string, rename localsource.Rename) bool {
+	newPath := rename.NewPath + relativePath[len(rename.OldPath):]
+	_, err := w.tree.Lookup(newPath)
+	_, directoryErr := w.tree.Lookup(rename.NewPath)
+	return w.timelyRenames[rename] && w.formerFiles[relativePath] && !w.formerFiles[newPath] && localsource.IsAbsent(err) && directoryErr == nil &&
+		!slices.ContainsFunc(w.renames[min(1, len(w.renames)):], func(other localsource.Rename) bool {
+			return exnode.IsWithin(relativePath, other.OldPath) || exnode.IsWithin(newPath, other.OldPath)
+		})
 }
 
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's

@@ -65,7 +65,11 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) e
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:
 		return localsource.ErrChanged
 	}
-	_, err = p.cluster.Files.Remove(p.ctx, &pb.RemoveRequest{RequestId: managerclient.NewRequestID(), Path: []byte(p.getRemotePath(rename.OldPath)), IfVersion: uint64(remote.Version)})
+	return p.removeSavedFile(rename.OldPath, remote.Version)
+}
+
+func (p *pipeline) removeSavedFile(relativePath string, version exnode.Version) error {
+	_, err := p.cluster.Files.Remove(p.ctx, &pb.RemoveRequest{RequestId: managerclient.NewRequestID(), Path: []byte(p.getRemotePath(relativePath)), IfVersion: uint64(version)})
 	return err
 }
 

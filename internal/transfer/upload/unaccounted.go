@@ -81,6 +81,9 @@ func (w *watch) recordComparedDirectory(t task) {
 		state := w.rewrites[t.RelativePath]
 		state.wasFinished = t.saved != nil && (state.wasFinished || !t.isMarked)
 		w.rewrites[t.RelativePath] = state
+		if _, isKnown := w.firstIdentities[t.RelativePath]; !isKnown {
+			w.firstIdentities[t.RelativePath] = t.ReadDirectoryIdentity()
+		}
 	}
 }
 
@@ -98,7 +101,7 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	} else if state.wasFinished {
 		w.recordReopening(output, files)
 	}
-	if isRewrite = (isRewrite || !containsPath(files, w.hasSource)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
+	if isRewrite = (isRewrite || !containsPath(files, w.hasSource) && !w.hasOnlyLostAuxiliaryFiles(output, files)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
 		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
 			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) || !state.wasFinished && w.rotations.IsRotated(relativePath)
 		})
@@ -109,26 +112,41 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	return err
 }
 
-// isAdditionAfterRemoval reports whether this watch has removed the sources of output, whose directory is still the same, and no removed name
-// is in use again. If all removed names have numbers, such as a process ID, a later version need not reuse one, so a similar name counts too.
+// isAdditionAfterRemoval reports whether this watch has removed the sources of output, whose directory is still the same, and no file may be a later version of those.
 func (w *watch) isAdditionAfterRemoval(output string, files map[string]listing.Entry) bool {
-	identity, isEmptied := w.emptiedOutputs[output]
-	if directory, err := w.tree.Lookup(output); !isEmptied || err != nil || directory.ReadDirectoryIdentity() != identity {
-		return false
-	}
-	removedExtensions, hasFixedName := map[string]bool{}, false
-	for relativePath, remote := range files {
-		if fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
-			if w.hasLocalFile(relativePath) {
-				return false
-			}
-			extension, isNumbered := outputs.GetNumberedExtension(relativePath[len(output):])
-			removedExtensions[extension], hasFixedName = true, hasFixedName || !isNumbered
+	return w.hasDirectoryIdentity(output, w.emptiedOutputs[output]) && !w.mayHaveLaterVersion(output, files, func(relativePath string) bool {
+		return fingerprint.IsMarkedForRemoval(files[relativePath].SourceFingerprint)
+	})
+}
+
+// hasOnlyLostAuxiliaryFiles takes an unfinished output with no saved file left. It reports whether the job has deleted them
+// all from the same directory, as it does with a marker or a scratch file, and no file may be a later version of those.
+func (w *watch) hasOnlyLostAuxiliaryFiles(output string, files map[string]listing.Entry) bool {
+	return w.hasDirectoryIdentity(output, w.firstIdentities[output]) && !w.mayHaveLaterVersion(output, files, w.isFormerFile) &&
+		!containsPath(files, func(relativePath string) bool { return files[relativePath].LinkRevision <= w.startVersion })
+}
+
+func (w *watch) hasDirectoryIdentity(relativePath string, expected localsource.DirectoryIdentity) bool {
+	directory, err := w.tree.Lookup(relativePath)
+	return err == nil && directory.ReadDirectoryIdentity() == expected
+}
+
+// mayHaveLaterVersion reports whether the local output has a name that a later version of the files that isDeleted accepts would have. That is one
+// of theirs. If they all have numbers, such as a process ID, a later version need not reuse one, and any numbered name with the same extension counts.
+func (w *watch) mayHaveLaterVersion(output string, files map[string]listing.Entry, isDeleted func(relativePath string) bool) bool {
+	extensions, hasFixedName := map[string]bool{}, false
+	for relativePath := range files {
+		if !isDeleted(relativePath) {
+			continue
+		} else if w.hasLocalFile(relativePath) {
+			return true
 		}
+		extension, isNumbered := outputs.GetNumberedExtension(relativePath[len(output):])
+		extensions[extension], hasFixedName = true, hasFixedName || !isNumbered
 	}
-	return hasFixedName || !slices.ContainsFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool {
+	return !hasFixedName && slices.ContainsFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool {
 		extension, isNumbered := outputs.GetNumberedExtension(entry.RelativePath[len(output):])
-		return !entry.IsDir() && isNumbered && removedExtensions[extension]
+		return !entry.IsDir() && isNumbered && extensions[extension]
 	})
 }
 
@@ -141,14 +159,24 @@ func (w *watch) hasSource(relativePath string) bool {
 	return w.hasLocalFile(relativePath) || slices.ContainsFunc(w.renames, func(rename localsource.Rename) bool { return exnode.IsWithin(relativePath, rename.OldPath) })
 }
 
+// confirmRemovedFiles follows a walk, and confirms the outputs that are unchanged since the removal of their sources. Another host may have declared those.
+func (w *watch) confirmRemovedFiles(d *declarations) {
+	for _, relativePath := range w.removals.listPaths() {
+		if parentPath := localsource.GetParent(relativePath); d.byPath[parentPath] != nil && w.removing[outputs.FindDirectoryOutput(parentPath)] && !w.unaccounted[relativePath] {
+			d.confirmSiblings(relativePath)
+		}
+	}
+}
+
 // isFormerFile reports whether a watch has seen a local file leave relativePath.
 func (p *put) isFormerFile(relativePath string) bool {
 	return p.watch != nil && p.watch.formerFiles[relativePath]
 }
 
 // isFromOtherHost reports whether another source has saved or renamed a remote file, which has no local one, after version.
+// One that was written again with the same bytes keeps its link revision. A chmod gives it a new version too, but no new time.
 func (p *put) isFromOtherHost(relativePath string, remote listing.Entry, version exnode.Version) bool {
-	return remote.LinkRevision > version && !p.isFormerFile(relativePath)
+	return (remote.LinkRevision > version || remote.Version > version && remote.ModTime.After(p.startTime)) && !p.isFormerFile(relativePath)
 }
 
 // describeUnaccounted names the unaccounted files that isSelected accepts. It returns "" if there is none.

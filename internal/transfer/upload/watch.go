@@ -30,6 +30,8 @@ const (
 	watchTimeout = 100 * 365 * 24 * time.Hour
 	// reopenDelay is the wait before a watch opens its upload again after an outage.
 	reopenDelay = time.Second
+	// maxScanDelay is the longest pause between two scans after which a file that is missing from a renamed directory counts as deleted before that.
+	maxScanDelay = 10 * time.Second
 	// maxKeepNotices bounds the notices that name a kept file or series, for a tree in which each file has a pattern of its own.
 	maxKeepNotices = 100
 )
@@ -61,6 +63,7 @@ type watch struct {
 	outputs   *outputs.Tracker
 
 	hasScanned bool
+	scannedAt  time.Time
 	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
 	earlierUploads map[uint64]int64
 	stoppedUploads map[uint64]bool // see hasStoppedDuringWatch
@@ -74,6 +77,8 @@ type watch struct {
 	formerFiles map[string]bool
 	rewrites    map[string]rewriteState // by output
 	rotations   *outputs.Rotations
+	// firstIdentities has the directory that each output was at its first comparison.
+	firstIdentities map[string]localsource.DirectoryIdentity
 	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
 	emptiedOutputs   map[string]localsource.DirectoryIdentity
 	emptyParts       emptyParts
@@ -90,6 +95,7 @@ type watch struct {
 	// These are the changes that the catalog has not been told of.
 	undeclared      map[string]bool
 	renames         []localsource.Rename
+	timelyRenames   map[localsource.Rename]bool // those of renames that were found within maxScanDelay
 	keepNoticeCount int
 
 	mutex    sync.Mutex // guards results
@@ -107,6 +113,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
+	w.firstIdentities, w.timelyRenames = map[string]localsource.DirectoryIdentity{}, map[localsource.Rename]bool{}
 	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
@@ -202,10 +209,10 @@ func (w *watch) collectChanges() {
 		}
 		delete(w.openOutputs, rename.OldPath)
 		delete(w.openOutputs, rename.NewPath)
-		w.renames = append(w.renames, rename)
+		w.renames, w.timelyRenames[rename] = append(w.renames, rename), time.Since(w.scannedAt) < maxScanDelay
 	}
 	w.rotations.FinishScan()
-	w.hasScanned = true
+	w.hasScanned, w.scannedAt = true, time.Now()
 }
 
 func (w *watch) repeatRenames() error {
@@ -213,6 +220,7 @@ func (w *watch) repeatRenames() error {
 		if err := w.repeatRename(w.renames[0], false); err != nil {
 			return err
 		}
+		delete(w.timelyRenames, w.renames[0])
 	}
 	return nil
 }

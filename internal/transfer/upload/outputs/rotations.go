@@ -2,6 +2,7 @@ package outputs
 
 import (
 	"path"
+	"strings"
 	"time"
 )
 
@@ -25,9 +26,15 @@ func NewRotations(minAge time.Duration) *Rotations {
 	return &Rotations{minAge: minAge, byPattern: map[string]*rotatedSeries{}, appeared: map[string]time.Time{}}
 }
 
+// getRotationPattern returns the path of a file with "#" for each number below its directory output.
+func getRotationPattern(relativePath string) string {
+	output := FindDirectoryOutput(path.Dir(relativePath))
+	return output + numberPattern.ReplaceAllString(relativePath[len(output):], "#")
+}
+
 // RecordCreation takes the path that a new file has once it is complete.
 func (r *Rotations) RecordCreation(finalPath string, modTime time.Time) {
-	if hasNumber(path.Base(finalPath)) {
+	if hasNumber(strings.TrimPrefix(finalPath, FindDirectoryOutput(path.Dir(finalPath)))) {
 		r.appeared[finalPath] = modTime
 	}
 }
@@ -35,7 +42,7 @@ func (r *Rotations) RecordCreation(finalPath string, modTime time.Time) {
 // FinishScan makes the new files count as successors. The order of the changes within one scan is unknown.
 func (r *Rotations) FinishScan() {
 	for relativePath, modTime := range r.appeared {
-		pattern := getSeriesPattern(relativePath)
+		pattern := getRotationPattern(relativePath)
 		if r.byPattern[pattern] == nil {
 			r.byPattern[pattern] = &rotatedSeries{rotatedPaths: map[string]bool{}}
 		}
@@ -48,7 +55,7 @@ func (r *Rotations) FinishScan() {
 
 // RecordRemoval takes a file that no longer exists. Without its newest file, nothing of a series counts as rotated.
 func (r *Rotations) RecordRemoval(relativePath string, modTime time.Time) {
-	pattern := getSeriesPattern(relativePath)
+	pattern := getRotationPattern(relativePath)
 	switch s := r.byPattern[pattern]; {
 	case s == nil:
 	case s.newestPath == relativePath:
@@ -62,6 +69,6 @@ func (r *Rotations) RecordRemoval(relativePath string, modTime time.Time) {
 
 // IsRotated reports whether the file at relativePath was deleted in favour of a later one.
 func (r *Rotations) IsRotated(relativePath string) bool {
-	s := r.byPattern[getSeriesPattern(relativePath)]
+	s := r.byPattern[getRotationPattern(relativePath)]
 	return s != nil && s.rotatedPaths[relativePath]
 }

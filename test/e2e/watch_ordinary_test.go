@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// This file has successful jobs that resemble a rewrite or a failure.
+
+func testDeletedAuxiliaryFilesFinishTheRun(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/auxiliary-files")
+	watch := run.startWatch()
+	run.writeAndWait("marker1/RUNNING", "lock1.tmp/lock", "lock1.tmp/data", "run1/status", "run1/chk1/data", "rewritten1/pid4711")
+	run.writeAndWait("run1/chk2/data")
+	run.deleteEntries("marker1/RUNNING", "lock1.tmp/lock", "run1/chk1", "rewritten1/pid4711")
+	run.renameEntry("lock1.tmp", "lock1")
+	run.waitForScan()
+	run.writeFile("run1/status", "overwritten")
+	run.writeAndWait("marker1/result", "rewritten1/pid815")
+	run.endUnfinishedWatch(watch)
+	run.requireExitCodes(map[string]int{"marker1": 0, "lock1": 0, "run1": 0, "rewritten1": 6})
+	require.Equal(t, []string{"data"}, listRemoteNames(user, run.remotePath+"/lock1"))
+	user.MustRun("trash", "restore", "/auxiliary-files/lock1.tmp/lock", "/auxiliary-lock")
+}
+
+// The slow host finds a file that is older than its watch. The fast one has written plt1/b again with the same bytes, and has inherited chk1/b.
+func testUnchangedPartOfOtherHostFinishesTheRun(t *testing.T, user harness.User) {
+	fast, slow := newWatchedRun(t, user, "/unchanged-part"), newWatchedRun(t, user, "/unchanged-part")
+	fast.writeVersion(".", "plt1/b chk1/b", "same")
+	slow.writeVersion(".", "plt1/a chk1/a", "first")
+	runPut(user, fast.source+"/", slow.source+"/", fast.remotePath)
+	fast.deleteEntries("plt1")
+	slowWatch := slow.startWatch()
+	slow.waitForScan()
+	fastWatch := fast.startWatch("--remove-source", "--keep-last", "0")
+	fast.waitForScan()
+	fast.writeVersion(".", "plt1/b", "same")
+	fast.writeAndWait("chk2/b")
+	fast.waitUntilRemoved("chk1/b")
+	fast.waitForScan()
+	slow.writeFile("chk1/a", "second")
+	slow.waitUntilSaved("chk1/a", []byte("second"))
+	fast.endWatch(fastWatch)
+	slow.writeFile("plt1/a", "second")
+	slow.endWatch(slowWatch)
+	slow.runGet("").RequireExitCode(0)
+}
+
+func testSilentHostFinishesTheRun(t *testing.T, user harness.User) {
+	first, silent := newWatchedRun(t, user, "/silent-host"), newWatchedRun(t, user, "/silent-host")
+	firstWatch := first.startWatch("--exclude", "plt*")
+	first.writeAndWait("chk1/a")
+	silentWatch := silent.startWatch("--exclude", "chk*")
+	silent.writeAndWait("plt1/b")
+	require.NoError(t, silentWatch.Process.Signal(syscall.SIGSTOP))
+	harness.WaitUntil(t, "the upload is interrupted", func() bool {
+		return strings.Contains(user.MustRun("uploads", "ls", first.remotePath).Stdout, "interrupted")
+	})
+	first.endWatch(firstWatch)
+	first.runGet("").RequireExitCode(6)
+	require.NoError(t, silentWatch.Process.Signal(syscall.SIGCONT))
+	silent.endWatch(silentWatch)
+	require.Equal(t, "map[chk1/a:chk1/a plt1/b:plt1/b]", fmt.Sprint(downloadFiles(t, user, first.remotePath)))
+}
