@@ -29,6 +29,7 @@ type runModel struct {
 	watchedRun
 	colleague harness.User
 	random    *rand.Rand
+	variants  *rand.Rand         // chooses within an operation, and leaves the sequence of operations to random
 	hosts     []watchedRun       // each has a part of every output; the embedded one is the first, and has the logs too
 	watches   []*harness.Command // by host; nil between two jobs
 	flags     []string
@@ -38,6 +39,10 @@ type runModel struct {
 	deleted map[string]map[string]string
 	// abandoned has those of them that their job never completed. They must be absent or unfinished.
 	abandoned map[string]bool
+	// partlySaved has the abandoned outputs of which the cluster is known to have a file. They must fail the run.
+	partlySaved map[string]bool
+	// rewritten has the files of the last version of rewrittenOutput.
+	rewritten map[string]string
 	// temporarySuffix ends the name of an output until it is complete.
 	temporarySuffix string
 	outputCount     int // all but the last are complete
@@ -51,6 +56,7 @@ func testRunsAgainstModel(t *testing.T, admin harness.User) {
 			m := &runModel{
 				watchedRun: newWatchedRun(t, owner.ForTest(t), fmt.Sprint("/model-", seed)), colleague: colleague.ForTest(t), random: rand.New(rand.NewPCG(seed, 0)),
 				written: map[string]string{}, deleted: map[string]map[string]string{}, abandoned: map[string]bool{}, temporarySuffix: []string{"", ".temp", ".temp"}[seed%3],
+				variants: rand.New(rand.NewPCG(seed, 1)), partlySaved: map[string]bool{},
 				flags: [][]string{{"--remove-source"}, nil, {"--remove-source", "--exclude", "*.lock"}}[seed/3%3],
 			}
 			if m.hosts = []watchedRun{m.watchedRun}; seed%3 == 2 {
@@ -143,16 +149,21 @@ func (m *runModel) deleteOutput(output string) {
 	}
 }
 
-// abandonCurrentOutput has a part of the current output saved, so that its deletion must leave the run unfinished.
+// abandonCurrentOutput may have a part of the current output saved, so that its deletion must leave the run unfinished. Otherwise that depends on timing.
 func (m *runModel) abandonCurrentOutput() {
+	if m.abandoned[m.getCurrentOutput()] = true; m.variants.IntN(3) == 0 {
+		m.startJob()
+		return
+	}
 	m.waitForScans()
 	name := m.getCurrentOutput() + "/saved"
 	m.writeAndWait(name)
-	m.written[name], m.abandoned[m.getCurrentOutput()] = name, true
+	m.written[name], m.partlySaved[m.getCurrentOutput()] = name, true
 }
 
 func (m *runModel) deleteCurrentOutput() {
 	m.abandonCurrentOutput()
+	m.waitForScans()
 	m.written[m.getCurrentOutput()+"/unsaved"] = ""
 	m.writeUnsavedFile(m.getCurrentOutput() + "/unsaved")
 	if m.random.IntN(2) == 0 { // the deletion is slow
@@ -216,6 +227,7 @@ func (m *runModel) removeDeletedOutput(output string, expected map[string]string
 	m.waitForScans()
 	m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
 	delete(m.abandoned, output)
+	delete(m.partlySaved, output)
 	m.waitForScans()
 }
 
@@ -242,11 +254,10 @@ func (m *runModel) renameFileAfterKill() {
 func (m *runModel) rewriteOutputInNextJob() {
 	m.killJob()
 	m.deleteOutput(rewrittenOutput)
-	earlier := m.deleted[rewrittenOutput]
 	delete(m.deleted, rewrittenOutput)
 	m.waitForScans()
 	content := fmt.Sprint(m.random.Uint32())
-	names := [][]string{{"Header"}, {"Header", "data"}, {"Header", "data" + content}}[m.random.IntN(3)]
+	names := [][]string{{"Header"}, {"Header", "data"}, {"Header", "data" + content}}[m.variants.IntN(3)]
 	for index, host := range m.hosts {
 		for _, name := range names {
 			name = "/" + name + strings.Repeat("b", index)
@@ -259,7 +270,8 @@ func (m *runModel) rewriteOutputInNextJob() {
 		host.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
 		m.waitUntilSaved(rewrittenOutput+"/Header", []byte(content))
 	}
-	expected := m.selectWritten(rewrittenOutput)
+	earlier, expected := m.rewritten, m.selectWritten(rewrittenOutput)
+	m.rewritten = expected
 	if stale := subtractNames(earlier, expected); len(stale) > 0 && len(subtractNames(expected, earlier)) > 0 {
 		m.removeStaleFiles(stale, earlier)
 	}
@@ -398,7 +410,7 @@ func (m *runModel) finishRun() {
 	}
 	// Whether a complete output was saved before its deletion depends on timing. If only that could fail the run, the owner removes them first.
 	for output, expected := range m.deleted {
-		if len(m.abandoned) == 0 {
+		if len(m.partlySaved) == 0 {
 			m.removeDeletedOutput(output, expected)
 		}
 	}
@@ -406,7 +418,7 @@ func (m *runModel) finishRun() {
 	for index, host := range m.hosts {
 		require.NoError(m.t, os.WriteFile(host.untilFile, nil, 0o644))
 		result, expectedExitCode := m.watches[index].Wait(), 0
-		if index == len(m.hosts)-1 && len(m.abandoned) > 0 {
+		if index == len(m.hosts)-1 && len(m.partlySaved) > 0 {
 			expectedExitCode = 6
 		}
 		if result.RequireExitCode(expectedExitCode); m.flags != nil {
