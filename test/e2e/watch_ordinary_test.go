@@ -52,16 +52,33 @@ func testUnchangedPartOfOtherHostFinishesTheRun(t *testing.T, user harness.User)
 	slow.runGet("").RequireExitCode(0)
 }
 
+func (r watchedRun) suspendUntilInterrupted(watch *harness.Command) {
+	require.NoError(r.t, watch.Process.Signal(syscall.SIGSTOP))
+	harness.WaitUntil(r.t, "the upload is interrupted", func() bool {
+		return strings.Contains(r.user.MustRun("uploads", "ls", r.remotePath).Stdout, "interrupted")
+	})
+}
+
+func testSilentWatchOutlastsAnotherPut(t *testing.T, user harness.User) {
+	silent, other := newWatchedRun(t, user, "/superseded-watch"), newWatchedRun(t, user, "/superseded-watch")
+	watch := silent.startWatch()
+	silent.writeAndWait("plt_1")
+	silent.suspendUntilInterrupted(watch)
+	other.writeFile("notes", "notes")
+	runPut(user, other.source, other.remotePath)
+	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
+	silent.writeFile("plt_2", "plt_2")
+	silent.endWatch(watch)
+	require.Len(t, downloadFiles(t, user, silent.remotePath), 3)
+}
+
 func testSilentHostFinishesTheRun(t *testing.T, user harness.User) {
 	first, silent := newWatchedRun(t, user, "/silent-host"), newWatchedRun(t, user, "/silent-host")
 	firstWatch := first.startWatch("--exclude", "plt*")
 	first.writeAndWait("chk1/a")
 	silentWatch := silent.startWatch("--exclude", "chk*")
 	silent.writeAndWait("plt1/b")
-	require.NoError(t, silentWatch.Process.Signal(syscall.SIGSTOP))
-	harness.WaitUntil(t, "the upload is interrupted", func() bool {
-		return strings.Contains(user.MustRun("uploads", "ls", first.remotePath).Stdout, "interrupted")
-	})
+	silent.suspendUntilInterrupted(silentWatch)
 	first.endWatch(firstWatch)
 	first.runGet("").RequireExitCode(6)
 	require.NoError(t, silentWatch.Process.Signal(syscall.SIGCONT))

@@ -135,6 +135,7 @@ func TestWatch(t *testing.T) {
 		"deleted auxiliary files finish the run":              testDeletedAuxiliaryFilesFinishTheRun,
 		"unchanged part of other host finishes the run":       testUnchangedPartOfOtherHostFinishesTheRun,
 		"silent host finishes the run":                        testSilentHostFinishesTheRun,
+		"silent watch outlasts another put":                   testSilentWatchOutlastsAnotherPut,
 		"new names in emptied output":                         testNewNamesInEmptiedOutput,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,

@@ -262,6 +262,9 @@ func (t *transaction) visitRootMarks(path string, visit func(root Entry, id mark
 func (t *transaction) supersedeUpload(id UploadID) error {
 	upload, isOpen, err := t.GetUpload(id)
 	if isOpen && err == nil {
+		if !t.predatesFormat(4) { // its client may only be suspended
+			t.setTombstone(encodeSupersededKey(id), &pb.TombstoneRecord{})
+		}
 		err = t.abortUpload(upload)
 	}
 	if err != nil {

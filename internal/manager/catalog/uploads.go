@@ -156,13 +156,27 @@ func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 	case r.predatesEpoch(token) && (!found || upload.isTree()): // commits that its client saw acknowledged may be lost
 		err = reject(connect.CodeAborted, "%s since upload %d was opened", errorkind.CatalogRebuiltMessage, token.GetId())
 	case !found:
-		err = reject(connect.CodeAborted, "upload %d has ended: its directory was moved or removed, or it was aborted, closed or has expired", token.GetId())
+		err = r.rejectEndedUpload(UploadID(token.GetId()))
 	case upload.Owner != user:
 		err = reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
 	case upload.Epoch != token.GetEpoch():
 		err = reject(connect.CodeAborted, "another client has resumed the upload of %q", upload.Root)
 	}
 	return upload, err
+}
+
+func encodeSupersededKey(id UploadID) key {
+	return newKey(tableTombstone).withString("u").withUint64(uint64(id))
+}
+
+// rejectEndedUpload tells the client of a superseded upload that it may open another.
+func (r *reader) rejectEndedUpload(id UploadID) error {
+	if !r.predatesFormat(4) {
+		if _, isSuperseded, err := r.getTombstone(encodeSupersededKey(id)); err != nil || isSuperseded {
+			return cmp.Or(err, reject(connect.CodeAborted, "%s: upload %d has ended", errorkind.UploadSupersededMessage, id))
+		}
+	}
+	return reject(connect.CodeAborted, "upload %d has ended: its directory was moved or removed, or it was aborted, closed or has expired", id)
 }
 
 func (r *reader) decodePendingRow(_, value []byte) (Content, error) {

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,4 +17,13 @@ func TestStoppedHostIsAwaitedAfterItsUploadExpires(t *testing.T) {
 	require.True(t, w.hasStoppedDuringWatch(ended), "the upload has expired")
 	ended.HasOpenRoot = false
 	require.False(t, w.hasStoppedDuringWatch(ended), "the upload has been completed")
+}
+
+func TestHostThatStopsDuringAnOutageIsNoEarlierJob(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		w := &watch{stoppedUploads: map[uint64]bool{}}
+		w.setEarlierUploads([]*pb.UploadInfo{{Id: 1, State: pb.UploadState_UPLOAD_STATE_ACTIVE}, {Id: 2, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED}}, delay)
+		require.Equal(t, expected, w.hasStoppedDuringWatch(&pb.UploadInfo{Id: 1, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED}))
+		require.False(t, w.hasStoppedDuringWatch(&pb.UploadInfo{Id: 2, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED}))
+	}
 }

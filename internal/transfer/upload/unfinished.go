@@ -18,6 +18,8 @@ const (
 	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted, even if an election delays that.
 	maxInterruptionWait = time.Minute
 	uploadPollInterval  = 250 * time.Millisecond
+	// minOutageDelay exceeds the time that the first requests of a watch take without an outage, even with an election.
+	minOutageDelay = 8 * time.Second
 )
 
 var errStillUnfinished = errors.New("is still unfinished")
@@ -98,10 +100,18 @@ func (w *watch) recordEarlierUploads() error {
 	}
 	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
 	if err == nil {
-		w.earlierUploads = map[uint64]int64{}
-	}
-	for _, upload := range listed.GetUploads() {
-		w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
+		w.setEarlierUploads(listed.GetUploads(), time.Since(w.startTime))
 	}
 	return err
+}
+
+// setEarlierUploads takes the first listing, and the time that the watch has waited for it. After an
+// outage, an upload that still counts as running may have stopped at any time since the watch began.
+func (w *watch) setEarlierUploads(uploads []*pb.UploadInfo, delay time.Duration) {
+	w.earlierUploads = map[uint64]int64{}
+	for _, upload := range uploads {
+		if delay < minOutageDelay || upload.GetState() != pb.UploadState_UPLOAD_STATE_ACTIVE {
+			w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
+		}
+	}
 }

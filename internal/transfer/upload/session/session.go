@@ -205,14 +205,14 @@ func (s *Session) Close(outcome Outcome) error {
 	return nil
 }
 
-// fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent, or with the catalog's epoch.
+// fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent, if it was superseded, or with the catalog's epoch.
 // Otherwise it was aborted, or resumed by another client.
 func (s *Session) fail(err error) {
 	expirySilence := minExpirySilence
 	if len(s.options.Source) > 0 {
 		expirySilence = max(expirySilence, minExpiryWindows*s.repairWindow)
 	}
-	if errorkind.IsCatalogRebuilt(err) || connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > expirySilence {
+	if errorkind.IsCatalogRebuilt(err) || errorkind.IsUploadSuperseded(err) || connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > expirySilence {
 		err = fmt.Errorf("%w: %w", ErrExpired, err)
 	}
 	s.cancel(err)
