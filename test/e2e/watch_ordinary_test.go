@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -84,4 +86,20 @@ func testSilentHostFinishesTheRun(t *testing.T, user harness.User) {
 	require.NoError(t, silentWatch.Process.Signal(syscall.SIGCONT))
 	silent.endWatch(silentWatch)
 	require.Equal(t, "map[chk1/a:chk1/a plt1/b:plt1/b]", fmt.Sprint(downloadFiles(t, user, first.remotePath)))
+}
+
+// The removal of a marked output ends the first session.
+func testWatchKeepsItsResolvedRoot(t *testing.T, user harness.User) {
+	run, links := newWatchedRun(t, user, "/retargeted/current"), t.TempDir()
+	setLink := func(target string) {
+		require.NoError(t, errors.Join(os.RemoveAll(links+"/current"), os.Symlink(target, links+"/current"), os.MkdirAll(links+"/"+target, 0o755)))
+		runPut(user, links+"/", "/retargeted")
+	}
+	setLink("old")
+	watch := run.startWatch()
+	run.writeAndWait("plt1/data")
+	setLink("new")
+	user.MustRun("rm", "-r", "/retargeted/old/plt1")
+	run.endWatch(watch)
+	require.Equal(t, []string{"current", "new/", "old/", "old/plt1/", "old/plt1/data"}, listRemoteNames(user, "/retargeted"))
 }

@@ -214,7 +214,7 @@ func testChmodLeavesRenameAReplacement(t *testing.T, user harness.User) {
 	first.writeVersion("plt5", "rank0 rank1", "first")
 	runPut(user, first.source, first.remotePath)
 	watch := second.startWatch()
-	second.writeAndWait("plt5.temp/rank0")
+	second.writeAndWait("plt5.temp/rank0", "plt5.temp/Header")
 	user.MustRun("chmod", "-R", "g+w", second.remotePath)
 	second.renameEntry("plt5.temp", "plt5")
 	second.endWatch(watch)

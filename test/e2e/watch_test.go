@@ -136,6 +136,7 @@ func TestWatch(t *testing.T) {
 		"unchanged part of other host finishes the run":       testUnchangedPartOfOtherHostFinishesTheRun,
 		"silent host finishes the run":                        testSilentHostFinishesTheRun,
 		"silent watch outlasts another put":                   testSilentWatchOutlastsAnotherPut,
+		"watch keeps its resolved root":                       testWatchKeepsItsResolvedRoot,
 		"new names in emptied output":                         testNewNamesInEmptiedOutput,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,

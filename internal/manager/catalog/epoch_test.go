@@ -131,9 +131,13 @@ func TestTreeUploadCannotContinueInALaterEpoch(t *testing.T) {
 		return f.proposeCommand(&pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: token, Completed: true}}})
 	}
 	tree, file := openUpload("/tree", pb.UploadKind_UPLOAD_KIND_TREE), openUpload("/file", pb.UploadKind_UPLOAD_KIND_FILE)
+	stream, err := f.OpenUpload(ctx, &pb.OpenUploadRequest{Root: []byte("/stream"), Kind: pb.UploadKind_UPLOAD_KIND_FILE}, math.MaxInt32)
+	require.NoError(t, err)
 	f.StartEpoch()
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(tree)))
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: 999, Epoch: 999})), "opened after the backup")
-	require.NoError(t, completeUpload(file))
+	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(file)), "its client may have started again since the backup")
+	require.NoError(t, completeUpload(stream.GetToken()))
+	require.NoError(t, completeUpload(openUpload("/file", pb.UploadKind_UPLOAD_KIND_FILE)))
 	require.NoError(t, completeUpload(openUpload("/tree", pb.UploadKind_UPLOAD_KIND_TREE)))
 }

@@ -153,7 +153,7 @@ func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 	upload, found, err := r.GetUpload(UploadID(token.GetId()))
 	switch {
 	case err != nil:
-	case r.predatesEpoch(token) && (!found || upload.isTree()): // commits that its client saw acknowledged may be lost
+	case r.predatesEpoch(token) && (!found || upload.isTree() || upload.IsResumable()): // commits, extents and restarts that its client saw acknowledged may be lost
 		err = reject(connect.CodeAborted, "%s since upload %d was opened", errorkind.CatalogRebuiltMessage, token.GetId())
 	case !found:
 		err = r.rejectEndedUpload(UploadID(token.GetId()))

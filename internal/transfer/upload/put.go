@@ -79,6 +79,9 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	for isWaiting := false; ; isWaiting = true {
 		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
 		result, err := p.runSession(e, destination)
+		if p.session != nil { // a symbolic link in the destination may change before the next session
+			destination = Destination{Path: p.root}
+		}
 		if err == nil {
 			err = state.tree.CheckMatches()
 		}

@@ -122,11 +122,17 @@ func (p *pipeline) prepareMerge(rename localsource.Rename, source exnode.File, e
 	})
 }
 
-// isLaterVersion reports whether the local directory has had all of the remote files, or has some of them and no other.
-// If each side has a name that the other lacks, they may be the parts of two hosts, whatever else they share.
+// isLaterVersion reports whether the local directory has had some of the remote files, and either has no new name, or lacks only further
+// files of a series that both have, as with fewer ranks. Otherwise the two may be the parts of two hosts, which share only such files as a header.
 func (p *pipeline) isLaterVersion(directory string, files map[string]listing.Entry, isOwn func(relativePath string) bool) bool {
-	if hasOwnFile := containsPath(files, isOwn); !hasOwnFile || !containsPath(files, func(relativePath string) bool { return !isOwn(relativePath) }) {
-		return hasOwnFile
+	ownPatterns := map[string]bool{}
+	for relativePath := range files {
+		if isOwn(relativePath) {
+			ownPatterns[outputs.GetFilePattern(relativePath)] = true
+		}
+	}
+	if len(ownPatterns) == 0 || !containsPath(files, func(relativePath string) bool { return !ownPatterns[outputs.GetFilePattern(relativePath)] }) {
+		return len(ownPatterns) > 0
 	}
 	for entry, err := range p.tree.EntriesAt(directory) {
 		if err != nil || !entry.IsDir() && entry.IsSavable() && files[entry.RelativePath].Type == "" {

@@ -26,8 +26,8 @@ func NewRotations(minAge time.Duration) *Rotations {
 	return &Rotations{minAge: minAge, byPattern: map[string]*rotatedSeries{}, appeared: map[string]time.Time{}}
 }
 
-// getRotationPattern returns the path of a file with "#" for each number below its directory output.
-func getRotationPattern(relativePath string) string {
+// GetFilePattern returns the path of a file with "#" for each number below its directory output.
+func GetFilePattern(relativePath string) string {
 	output := FindDirectoryOutput(path.Dir(relativePath))
 	return output + numberPattern.ReplaceAllString(relativePath[len(output):], "#")
 }
@@ -42,7 +42,7 @@ func (r *Rotations) RecordCreation(finalPath string, modTime time.Time) {
 // FinishScan makes the new files count as successors. The order of the changes within one scan is unknown.
 func (r *Rotations) FinishScan() {
 	for relativePath, modTime := range r.appeared {
-		pattern := getRotationPattern(relativePath)
+		pattern := GetFilePattern(relativePath)
 		if r.byPattern[pattern] == nil {
 			r.byPattern[pattern] = &rotatedSeries{rotatedPaths: map[string]bool{}}
 		}
@@ -55,7 +55,7 @@ func (r *Rotations) FinishScan() {
 
 // RecordRemoval takes a file that no longer exists. Without its newest file, nothing of a series counts as rotated.
 func (r *Rotations) RecordRemoval(relativePath string, modTime time.Time) {
-	pattern := getRotationPattern(relativePath)
+	pattern := GetFilePattern(relativePath)
 	switch s := r.byPattern[pattern]; {
 	case s == nil:
 	case s.newestPath == relativePath:
@@ -69,6 +69,6 @@ func (r *Rotations) RecordRemoval(relativePath string, modTime time.Time) {
 
 // IsRotated reports whether the file at relativePath was deleted in favour of a later one.
 func (r *Rotations) IsRotated(relativePath string) bool {
-	s := r.byPattern[getRotationPattern(relativePath)]
+	s := r.byPattern[GetFilePattern(relativePath)]
 	return s != nil && s.rotatedPaths[relativePath]
 }
