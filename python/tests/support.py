@@ -9,7 +9,9 @@ from collections.abc import Callable
 import pytest
 from fsspec.callbacks import Callback
 
-needs_monitoring = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reason="Python 3.11 lacks sys.monitoring")
+needs_monitoring = pytest.mark.xfail(
+    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="Python 3.11 lacks sys.monitoring"
+)
 
 
 def run_depotfs(*arguments: str | os.PathLike[str], input: bytes = b"") -> bytes:

@@ -39,6 +39,7 @@ var (
 	extentHashes  = exnode.BlockHashes(nil).AppendBlocks(extentData)
 	readKey       = exnode.NewManageKey().ReadKey()
 	sourceDepot   = exnode.Depot{Address: "source"}
+	silentDepot   = exnode.Depot{Address: "silent"}
 	outcomeOK     = []byte{byte(pb.ItemOutcome_ITEM_OUTCOME_OK)}
 	outcomeFailed = []byte{byte(pb.ItemOutcome_ITEM_OUTCOME_IO_ERROR)}
 )
@@ -87,10 +88,10 @@ func (f *fixture) fetchFromSource(ctx context.Context, ranges []*fetch.Range) {
 }
 
 func (f *fixture) probeSource(_ context.Context, source exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
-	assert.Equal(f.t, sourceDepot, source)
+	assert.Contains(f.t, []exnode.Depot{sourceDepot, silentDepot}, source)
 	assert.Equal(f.t, []exnode.ReadKey{readKey}, keys)
 	switch {
-	case f.isUnreachable.Load():
+	case f.isUnreachable.Load() || source == silentDepot:
 		return nil, context.DeadlineExceeded
 	case f.isFreed.Load():
 		return []depotclient.Allocation{{Err: depotclient.ErrAbsent}}, nil
@@ -366,5 +367,19 @@ func testPurgedExtentIsDeleted(t *testing.T, isUnreachable bool) {
 		names, err := os.ReadDir(f.config.Directory)
 		require.NoError(t, err)
 		require.Empty(t, names)
+	})
+}
+
+func TestExtentStaysWhileOnlyOneOfItsSourcesIsUnreachable(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		item := newItem(0, blockCount)
+		item.Replicas = append(item.Replicas, exnode.Replica{Depot: silentDepot, ReadKey: readKey})
+		f.serveItems(item)
+		time.Sleep(3*minRevalidationInterval + time.Second)
+		require.Zero(t, f.checkRead(0, blockCount))
+
+		f.isFreed.Store(true) // the next round asks silentDepot first
+		time.Sleep(minRevalidationInterval + time.Second)
+		require.Empty(t, f.listFilePaths())
 	})
 }

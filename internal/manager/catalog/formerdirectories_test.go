@@ -34,8 +34,10 @@ func TestMergeMovesNoSharedDirectory(t *testing.T) {
 	s.saveFileWithMode("/project/shared/own", 0o644)
 	s.asAdmin().mustSetMode("/project", 0o755, "")
 	s.switchUser("bob").saveFileWithMode("/project/shared/result", 0o644)
-	s.mustSetMode("/project", 0o700, "")
-	requireErrorCode(t, connect.CodePermissionDenied, s.moveTree("/project", "/archive"))
+	for _, mode := range []uint32{0o755, 0o700} { // at 0o700, the rule for private directories refuses the move too
+		s.mustSetMode("/project", mode, "")
+		requireErrorCode(t, connect.CodePermissionDenied, s.moveTree("/project", "/archive"))
+	}
 	require.NoError(t, s.moveTree("/project", "/renamed"))
 	require.EqualValues(t, 0o1777, s.readModelEntry("/renamed/shared").mode)
 }
