@@ -59,7 +59,7 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 }
 
 // StatMarker returns the entry at remotePath if that is an unfinished marker, which [Client.Stat] does not find.
-// It sends no request unless the path ends in [exnode.UnfinishedMarkerName].
+// It sends no request unless [exnode.HasMarkerName] is true.
 func (c *Client) StatMarker(ctx context.Context, remotePath string) (marker Entry, found bool, err error) {
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return Entry{}, false, err

@@ -73,7 +73,7 @@ func (f File) GetUnfinishedMarker() (marker File, found bool) {
 
 // IsUnfinishedMarker reports whether the entry is a result of [File.GetUnfinishedMarker].
 func (f File) IsUnfinishedMarker() bool {
-	return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 && path.Base(f.Path) == UnfinishedMarkerName
+	return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 && HasMarkerName(f.Path)
 }
 
 // UnfinishedError says that a tree was read while it held only a part of what an upload has for it.

@@ -7,4 +7,4 @@
 - **Test:** `test_transactions.py`, and an expected failure in `test_known_bugs.py`.
 - **Cost:** None.
 - **Second fix:** A rollback restores each removal from the trash, newest first, and raises if it cannot. Deferring removals was rejected: they would delete what a later `put` or `mv` has saved. A removal in a transaction takes one more request; not measured.
-- **Still open:** zarr builds its own instance from the options, and writes from its own thread. Those calls equal the writes of an unrelated thread, which a rollback must keep. A deferred write still replaces a file that is later moved to its path.
+- **Still open:** zarr builds its own instance from the options, and writes from its own thread. Those calls equal the writes of an unrelated thread, which a rollback must keep.

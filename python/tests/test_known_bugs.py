@@ -4,22 +4,12 @@ import gc
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import dask.dataframe
 import fsspec
-import pandas
 import pytest
 import zarr
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the pattern does not match the marker")
-def test_dask_does_not_read_an_unfinished_dataset_through_a_pattern(run_url: str, tmp_path: Path) -> None:
-    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part.0.parquet")
-    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
-    with pytest.raises(OSError):
-        len(dask.dataframe.read_parquet(f"{run_url}/*.parquet"))
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
@@ -60,3 +50,13 @@ def test_rollback_discards_the_writes_of_zarr(run_url: str) -> None:
         zarr.create_array(filesystem.get_mapper(run_url), shape=(1,), dtype="i4")
         raise KeyError
     assert filesystem.find(run_url) == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the pattern matches no marker")
+@pytest.mark.parametrize("name", ["chk.h5", "year=1/part.0.parquet"])
+def test_pattern_does_not_read_an_unfinished_tree_as_whole(run_url: str, tmp_path: Path, name: str) -> None:
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_bytes(b"saved")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    with pytest.raises(OSError):
+        DepotFileSystem().cat(f"{run_url}/{'*/' * name.count('/')}*{Path(name).suffix}")

@@ -1,5 +1,6 @@
 """A transaction covers the writes through its own file system instance."""
 
+import multiprocessing
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -94,3 +95,24 @@ def test_rollback_names_a_removal_that_was_purged(run_url: str, file_url: str) -
         filesystem.rm(file_url)
         run_depotfs("trash", "empty", run_url.removeprefix("depotfs://"))
         raise ZeroDivisionError
+
+
+def test_commit_does_not_undo_a_later_move(run_url: str) -> None:
+    filesystem = DepotFileSystem()
+    mapper = filesystem.get_mapper(run_url)
+    mapper.setitems({"final": b"moved", "tree/a": b"moved", "out/b": b"old"})
+    with filesystem.transaction:
+        mapper.setitems({"result": b"draft", "out/a": b"draft", "out/b": b"new"})
+        filesystem.mv(f"{run_url}/final", f"{run_url}/result")
+        filesystem.mv(f"{run_url}/tree/", f"{run_url}/out")
+    assert dict(mapper) == {"result": b"moved", "out/a": b"moved", "out/b": b"new"}
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_forked_child_writes_outside_the_transaction(file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with filesystem.transaction:
+        child = multiprocessing.get_context("fork").Process(target=filesystem.pipe, args=(file_url, b"new"))
+        child.start()
+        child.join()
+    assert filesystem.cat_file(file_url) == b"new"

@@ -1,4 +1,4 @@
-"""zarr stores in and below a run that ``put --partial`` has left open."""
+"""zarr stores and Parquet datasets in and below a run that ``put --partial`` has left open."""
 
 import errno
 import shutil
@@ -6,6 +6,9 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import dask.dataframe
+import fsspec
+import pandas
 import pytest
 import xarray
 import zarr
@@ -44,9 +47,26 @@ def test_arrays_of_an_unfinished_group_cannot_be_listed(run_url: str, tmp_path: 
     assert "density" in xarray.open_zarr(f"{run_url}/cube", consolidated=False, storage_options={"partial": True})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the root of the run lists an unfinished marker")
 def test_group_below_an_unfinished_run_is_not_read_without_its_coordinate(run_url: str, tmp_path: Path) -> None:
     write_store_without_coordinate(tmp_path / "cube")
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
     with suppress(OSError):
         assert xarray.open_zarr(f"{run_url}/cube", consolidated=False).density.sel(step=1) == 10
+
+
+def test_dask_does_not_read_an_unfinished_dataset_through_a_pattern(run_url: str, tmp_path: Path) -> None:
+    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part.0.parquet")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    with pytest.raises(OSError):
+        len(dask.dataframe.read_parquet(f"{run_url}/*.parquet"))
+    fsspec.filesystem("depotfs").rm(f"{run_url}/*.parquet")
+
+
+@pytest.mark.parametrize("expression", ["mapper['3']", "mapper.getitems(['3'], on_error='return')"])
+def test_zarr_2_gets_no_error_that_it_takes_for_absence(run_url: str, tmp_path: Path, expression: str) -> None:
+    (tmp_path / ".zarray").write_text("{}")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    module = {"__name__": "zarr.storage", "mapper": fsspec.get_mapper(run_url)}  # it cannot be installed beside zarr 3
+    with pytest.raises(RuntimeError, match="partial=True"):
+        eval(expression, module)
+    assert eval("mapper.get('.zattrs')", module) is None

@@ -3,13 +3,17 @@
 package interop
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -29,4 +33,61 @@ func TestMountReportsAnAbsentChunkOfAnUnfinishedZarrStore(t *testing.T) {
 	require.ErrorIs(t, readChunk(mount.directory), syscall.ENOENT)
 	require.Contains(t, mount.stop(), "is unfinished")
 	partialMount.stop()
+}
+
+// zarr reads the metadata below each entry of a group, and dask each entry that has a Parquet extension.
+func TestMountFailsReadersThatSelectEntriesOfAnUnfinishedDirectory(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	for _, name := range []string{"zarr.json", "rho/zarr.json", "part.0.parquet"} {
+		harness.WriteRandomFile(t, source+"/"+name, 1)
+	}
+	cluster.MustRun("put", "--partial", source, "/run")
+	mount := startMount(t, cluster.User)
+	hasUnfinishedMatch := func(pattern, suffix string) bool {
+		matches, err := filepath.Glob(mount.directory + "/" + pattern)
+		require.NoError(t, err)
+		return slices.ContainsFunc(matches, func(match string) bool {
+			_, err := os.Lstat(match)
+			require.NoError(t, err)
+			_, err = os.ReadFile(match + suffix)
+			return errors.Is(err, syscall.ENODATA)
+		})
+	}
+	require.True(t, hasUnfinishedMatch("*", "/zarr.json"))
+	require.True(t, hasUnfinishedMatch("part.*.parquet", ""))
+	cluster.MustRun("put", source, "/run")
+	require.False(t, hasUnfinishedMatch("*", "/zarr.json") || hasUnfinishedMatch("*", ""))
+	mount.stop()
+}
+
+// zarr 2 reads a chunk only if stat finds a regular file.
+func TestMountShowsAnUnsavedChunkToZarr2(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	for name, metadata := range map[string]string{"flat": `{}`, "nested": `{"dimension_separator": "/"}`} {
+		require.NoError(t, os.Mkdir(source+"/"+name, 0o755))
+		require.NoError(t, os.WriteFile(source+"/"+name+"/.zarray", []byte(metadata), 0o644))
+	}
+	cluster.MustRun("put", "--partial", source, "/run")
+	mount := startMount(t, cluster.User)
+	require.FileExists(t, mount.directory+"/flat/3")
+	for _, chunk := range []string{"/flat/3", "/nested/0/3"} {
+		_, err := os.ReadFile(mount.directory + chunk)
+		require.ErrorIs(t, err, syscall.ENODATA)
+	}
+	t.Run("nested chunk", func(t *testing.T) {
+		_, err := os.Stat(mount.directory + "/nested/0/3")
+		knownbug.ExpectFailure(t, err == nil, "zarr 2 reads an unsaved nested chunk as its fill value")
+	})
+	t.Run("group below the root of a run", func(t *testing.T) {
+		harness.WriteRandomFile(t, source+"/group/.zgroup", 1)
+		cluster.ForTest(t).MustRun("put", "--partial", source, "/run")
+		entries, err := os.ReadDir(mount.directory + "/group")
+		knownbug.ExpectFailure(t, err != nil || len(entries) > 1, "a group below the root of a --partial run lists no marker")
+	})
+	cluster.MustRun("put", source, "/run")
+	_, err := os.Stat(mount.directory + "/flat/3")
+	require.ErrorIs(t, err, syscall.ENOENT)
+	mount.stop()
 }

@@ -1,27 +1,37 @@
 package s3
 
 import (
-	"regexp"
+	"net/url"
+	"path"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
 // dask lists a directory, and reads the keys that have a Parquet suffix.
 func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 	t.Parallel()
-	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
 	bucket := newBucketClient(t, cluster.StartGateway(), "runs")
-	harness.WriteRandomFile(t, source+"/part.0.parquet", 1)
-	cluster.MustRun("put", "--partial", source, "/runs/table")
-	listing := bucket.send("GET", "?list-type=2&prefix=table/", "").requireSuccess()
-	matches := regexp.MustCompile(`<Key>([^<]*\.parquet)</Key>`).FindAllStringSubmatch(listing.body, -1)
-	require.NotEmpty(t, matches)
-	hasFailed := slices.ContainsFunc(matches, func(match []string) bool { return bucket.send("GET", match[1], "").status != 200 })
-	knownbug.ExpectFailure(t, hasFailed, "dask reads a part of an unfinished Parquet directory through the gateway")
+	for table, names := range map[string][]string{"flat": {"part.0.parquet"}, "mixed": {"a.csv", "a.parquet"}, "partitioned": {"year=1/part.0.parquet"}} {
+		source := t.TempDir()
+		for _, name := range names {
+			harness.WriteRandomFile(t, source+"/"+name, 1)
+		}
+		cluster.MustRun("put", "--partial", source, "/runs/"+table)
+		for _, pageSize := range []string{"1", "1000"} {
+			keys := bucket.listAllPages(url.Values{"prefix": {table}, "max-keys": {pageSize}})
+			require.True(t, slices.IsSorted(keys), keys)
+			keys = slices.DeleteFunc(keys, func(key string) bool { return path.Ext(key) != ".parquet" })
+			require.Len(t, keys, 2)
+			bucket.send("GET", escapeKey(keys[0]), "").requireError(409, "UnfinishedTree")
+			bucket.mustSend("GET", escapeKey(keys[1]), "")
+		}
+		cluster.MustRun("put", source, "/runs/"+table)
+		require.Len(t, bucket.listAllPages(url.Values{"prefix": {table}}), len(names))
+	}
 }

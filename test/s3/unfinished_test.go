@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"testing"
@@ -51,4 +52,30 @@ func TestUnfinishedDirectoriesHaveAMarker(t *testing.T) {
 	finishOuter()
 	require.Equal(t, saved, marked.listAllPages(url.Values{}))
 	marked.send("GET", "a/%21UNFINISHED", "").requireError(404, "NoSuchKey")
+}
+
+func testPagedListingShowsUploadThatBeginsDuringIt(t *testing.T, f fixture) {
+	c, source := f.plain, t.TempDir()
+	harness.WriteRandomFile(t, source+"/c", 1)
+	for _, test := range []struct {
+		run, firstKey, version, delimiter string
+		expected                          []string
+	}{
+		{"v2/", "a", "2", "", []string{"v2/a!UNFINISHED", "v2/b", "v2/c"}},
+		{"v1/", "a/a", "", "", []string{"v1/a0!UNFINISHED", "v1/b", "v1/c"}},
+		{"flat/", "a/a", "", "/", []string{"flat/a0!UNFINISHED", "flat/b", "flat/c"}},
+	} {
+		c.mustSend("PUT", test.run+test.firstKey, "")
+		c.mustSend("PUT", test.run+"b", "")
+		query := url.Values{"prefix": {test.run}, "delimiter": {test.delimiter}, "max-keys": {"1"}}
+		if test.version == "" {
+			query.Set("marker", unescapeKey(t, c.listPage(query.Encode()).NextMarker))
+		} else {
+			query.Set("list-type", test.version)
+			query.Set("continuation-token", c.listPage(query.Encode()).NextContinuationToken)
+		}
+		f.cli.MustRun("put", "--partial", source, path.Join("/", c.bucket, test.run))
+		require.Equal(t, test.expected, c.listAllPages(query))
+		c.send("GET", escapeKey(test.expected[0]), "").requireError(409, "UnfinishedTree")
+	}
 }

@@ -153,6 +153,8 @@ func (c *call) removeEntry() error {
 	switch isDirectory := entry.Type == exnode.TypeDirectory; {
 	case err != nil:
 		return err
+	case entry.IsUnfinishedMarker() && path.Base(entry.Path) != exnode.UnfinishedMarkerName: // "*.parquet" has matched it
+		return nil
 	case !isDirectory && c.query.Has("directory"):
 		return newPathError(c.path, syscall.ENOTDIR)
 	case isDirectory && !c.query.Has("directory") && !c.query.Has("recursive"):

@@ -72,7 +72,7 @@ func (c *call) openFile() error {
 
 // findFile asks a name cache, which can answer for a regular file, or for a name that a directory lacks.
 func (c *call) findFile(offset, length int64) (client.Entry, error) {
-	if exnode.ValidatePath(c.path) == nil && path.Base(c.path) != exnode.UnfinishedMarkerName {
+	if exnode.ValidatePath(c.path) == nil && !exnode.HasMarkerName(c.path) {
 		if cache := c.names.recordLookup(c.path); cache != nil {
 			entry, err := cache.Stat(c.ctx, c.path)
 			if entry.Type == exnode.TypeFile && (c.query.Has("partial") || !cache.MayHaveMarks(c.ctx, entry)) || errors.Is(err, client.ErrUnavailable) {

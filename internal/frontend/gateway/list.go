@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/base64"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
@@ -12,6 +13,12 @@ import (
 
 // maxPageSize is the default and the maximum number of keys, uploads or parts in a response.
 const maxPageSize = 1000
+
+// maxPageInterval is how long the gateway remembers the position of a listing.
+const maxPageInterval = 24 * time.Hour
+
+// listPosition is the start of a page.
+type listPosition struct{ bucket, prefix, delimiter, startAfter string }
 
 // keyEncoder applies the encoding-type parameter of a listing.
 type keyEncoder struct {
@@ -101,6 +108,8 @@ type objectListElements struct {
 
 // listObjects returns a page, and the start key of the next one if there is one.
 func (c *call) listObjects(request *listRequest, includeOwner bool) (elements objectListElements, nextStart string, err error) {
+	position := listPosition{c.name.Bucket, request.Prefix, request.Delimiter, request.StartAfter}
+	request.LacksMarker = c.server.unmarkedListings.hasKey(position)
 	page, err := c.store.ListObjects(c.ctx, c.name.Bucket, request.ListQuery)
 	if err != nil {
 		return elements, "", err
@@ -118,7 +127,10 @@ func (c *call) listObjects(request *listRequest, includeOwner bool) (elements ob
 		elements.Contents = append(elements.Contents, element)
 	}
 	if page.IsTruncated {
-		nextStart = page.LastKey
+		nextStart, position.startAfter = page.LastKey, page.LastKey
+		if !page.HasMarker && (request.LacksMarker || request.StartAfter == "") {
+			c.server.unmarkedListings.addKey(position)
+		}
 	}
 	return elements, nextStart, nil
 }

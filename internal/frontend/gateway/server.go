@@ -52,12 +52,14 @@ type Server struct {
 	listener net.Listener
 
 	selfCopies recentSet[selfCopy]
+	// unmarkedListings has the next pages of the listings that have had no unfinished marker. Only version 2 has a token that could say so.
+	unmarkedListings recentSet[listPosition]
 }
 
 // Listen opens the gateway's socket. The caller must call Serve.
 func Listen(config Config) (server *Server, err error) {
 	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
-	server.selfCopies.lifetime = maxMoveInterval
+	server.selfCopies.lifetime, server.unmarkedListings.lifetime = maxMoveInterval, maxPageInterval
 	if config.SocketPath != "" {
 		server.listener, err = net.Listen("unix", config.SocketPath)
 		return server, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"sync"
 	"syscall"
 	"time"
@@ -48,8 +49,11 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 
-// checkFinished refuses a half-written file. One that has been removed or replaced since its lookup has no marks.
+// checkFinished refuses an unsaved chunk and a half-written file. One that has been removed or replaced since its lookup has no marks.
 func (f *fileSystem) checkFinished(entry client.Entry) error {
+	if isUnsavedChunk(entry) {
+		return &client.UnfinishedError{Path: path.Dir(entry.Path), Marks: entry.Tree.Unfinished}
+	}
 	if f.Partial || !f.names.MayHaveMarks(f.ctx, entry) {
 		return nil
 	}

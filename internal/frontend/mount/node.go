@@ -74,7 +74,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	childPath := path.Join(n.entry.Load().Path, name)
 	entry, err := n.fileSystem.statForCaller(ctx, childPath)
 	if errors.Is(err, client.ErrNotFound) && !n.fileSystem.Partial {
-		entry, err = n.fileSystem.chunkResults.ConfirmAbsence(n.fileSystem.ctx, n.fileSystem.Client, n.fileSystem.names, childPath, err)
+		entry, err = n.fileSystem.lookUpAbsentName(childPath, err)
 	}
 	// Each child of a directory that has replaced this one has a LinkRevision above all of this one's versions.
 	if own := n.entry.Load(); errors.Is(err, client.ErrNotFound) || entry.LinkRevision > max(own.LinkRevision, own.Tree.Version) {

@@ -13,19 +13,22 @@ import (
 
 // StatMarker returns the unfinished marker at remotePath, if there is one. It sends no request for any other name.
 func (r Reader) StatMarker(ctx context.Context, remotePath string) (marker Entry, found bool, err error) {
-	if path.Base(remotePath) != exnode.UnfinishedMarkerName {
+	if !exnode.HasMarkerName(remotePath) {
 		return Entry{}, false, nil
 	}
 	directory, err := r.Stat(ctx, path.Dir(remotePath), false)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return Entry{}, false, nil
 	}
-	marker.File, found = directory.GetUnfinishedMarker()
+	if marker.File, found = directory.GetUnfinishedMarker(); found {
+		marker.Path = remotePath
+	}
 	return marker, found, err
 }
 
 // listWithMarkers is List for Options.IncludeMarkers.
 func (r Reader) listWithMarkers(ctx context.Context, root string, options Options, yield func(Entry, error) bool) {
+	yield = r.addDatasetMarkers(ctx, root, options.StartAfter, yield)
 	pending, err := r.statMarkersAboveStart(ctx, root, options)
 	if err != nil {
 		yield(Entry{}, err)

@@ -1,4 +1,4 @@
-"""Corrects two classes of fsspec that call a file system without saying what they mean. Only the stack shows them."""
+"""Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
 import os
@@ -8,6 +8,8 @@ from contextvars import ContextVar
 from typing import Any
 
 from depotfs._unwinding import find_exit_frame, get_propagating_error, list_frames
+
+ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
 
 is_mapper_call: ContextVar[bool] = ContextVar("depotfs_is_mapper_call", default=False)
 
@@ -24,6 +26,29 @@ def detect_mapper(method: Callable[..., Any]) -> Callable[..., Any]:
             is_mapper_call.reset(token)
 
     return call_method
+
+
+def convert_errors_for_zarr_2(cat: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap ``cat``. zarr 2, which calls it through ``FSMap``, reads a chunk as its fill value after any ``OSError``."""
+
+    def check_result(result: object) -> None:
+        if isinstance(result, OSError) and not isinstance(result, ABSENT_KEY_ERRORS):
+            raise RuntimeError(f"depotfs cannot read a key of the zarr store: {result}") from result
+
+    @functools.wraps(cat)
+    def call_cat(*args: Any, **kwargs: Any) -> Any:
+        if all(frame.f_globals.get("__name__") != "zarr.storage" for frame in list_frames()):
+            return cat(*args, **kwargs)
+        try:
+            contents = cat(*args, **kwargs)
+        except OSError as error:
+            check_result(error)
+            raise
+        for content in contents.values() if isinstance(contents, dict) else ():
+            check_result(content)
+        return contents
+
+    return call_cat
 
 
 def discard_failed_cache_files(put: Callable[..., Any]) -> Callable[..., Any]:

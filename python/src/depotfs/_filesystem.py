@@ -22,7 +22,7 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
-from depotfs._adapters import detect_mapper, discard_failed_cache_files, is_mapper_call
+from depotfs._adapters import convert_errors_for_zarr_2, detect_mapper, discard_failed_cache_files, is_mapper_call
 from depotfs._agent import Agent
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
@@ -37,6 +37,8 @@ Entry = dict[str, Any]
 # Each concurrent request takes a thread and up to two file descriptors.
 DEFAULT_BATCH_SIZE = 64
 WRITE_MODES = {"overwrite": "wb", "create": "xb"}
+ZARR_GROUP_NAMES = frozenset({"zarr.json", ".zgroup"})
+ABSENT_CHUNK_NAME = "c.00"  # zarr writes no leading zeros
 # Options of s3fs and of fsspec's listings cache. They are accepted, and have no meaning here.
 IGNORED_OPTIONS = frozenset(
     """anon cache_regions client_kwargs config_kwargs default_fill_cache endpoint_url fixed_upload_size key
@@ -46,6 +48,13 @@ IGNORED_OPTIONS = frozenset(
 # The blocking methods that change remote or local files from other threads.
 MUTATING_METHODS = (
     "copy cp_file get get_file makedirs mkdir mv pipe pipe_file put put_file rm rm_file rmdir".split()  # noqa: SIM905
+)
+# Each wraps a blocking method. detect_mapper must be the outermost.
+ADAPTERS = (
+    ("cat", convert_errors_for_zarr_2),
+    ("cat", detect_mapper),
+    ("rm", detect_mapper),
+    ("put", discard_failed_cache_files),
 )
 
 
@@ -95,7 +104,7 @@ class DepotFileSystem(AsyncFileSystem):
         mirror_sync_methods(self)
         for name in MUTATING_METHODS:
             setattr(self, name, cancel_on_error(getattr(self, name)))
-        for name, wrap in {"cat": detect_mapper, "rm": detect_mapper, "put": discard_failed_cache_files}.items():
+        for name, wrap in ADAPTERS:
             setattr(self, name, wrap(getattr(self, name)))
 
     @classmethod
@@ -113,6 +122,15 @@ class DepotFileSystem(AsyncFileSystem):
             self._loop, self._pid = None if self.asynchronous else get_loop(), os.getpid()
         return self._loop
 
+    @property
+    def _intrans(self) -> bool:
+        """A forked child is outside its parent's transaction, which would never commit its files."""
+        return self._transaction_pid == os.getpid()
+
+    @_intrans.setter
+    def _intrans(self, is_active: bool) -> None:
+        self._transaction_pid = os.getpid() if is_active else None
+
     async def _call(self, operation: str, path: str, **arguments: Any) -> Any:
         is_idempotent = operation not in ("move", "remove") and not arguments.get("exclusive")
         call = self.client.call if is_idempotent else self.client.call_once
@@ -120,13 +138,20 @@ class DepotFileSystem(AsyncFileSystem):
             call = defer_cancellation()(call)
         return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
 
-    def _discard_deferred_writes(self, path: str, recursive: bool = False) -> None:
-        """Keep the commit of a transaction from undoing the removal or replacement of ``path``, which was immediate."""
+    def _list_deferred_writes(self, path: str, recursive: bool) -> list[FileWriter]:
+        """Return the complete files of the transaction at ``path``, and with ``recursive`` below it."""
         changed_path = PurePosixPath(to_absolute_path(self._strip_protocol(path)))
+        files = []
         for file in list(self.transaction.files) if self._intrans else []:
             file_path = PurePosixPath(to_absolute_path(file.path))
             if file.closed and (file_path == changed_path or (recursive and changed_path in file_path.parents)):
-                file.discard()
+                files.append(file)
+        return files
+
+    def _discard_deferred_writes(self, path: str, recursive: bool = False) -> None:
+        """Keep the commit of a transaction from undoing the removal or replacement of ``path``, which was immediate."""
+        for file in self._list_deferred_writes(path, recursive):
+            file.discard()
 
     # Names. Only a missing path reads as absent: the inherited methods would also hide an outage or a refusal.
 
@@ -180,7 +205,17 @@ class DepotFileSystem(AsyncFileSystem):
     async def _ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
         root, *children = await self._list_entries(path)
         entries = sorted(children, key=lambda entry: entry["name"]) if root["type"] == "directory" else [root]
-        return entries if detail else [entry["name"] for entry in entries]
+        if detail:
+            return entries
+        names = [entry["name"] for entry in entries]
+        if self.asynchronous and ZARR_GROUP_NAMES.intersection(map(posixpath.basename, names)):
+            await self._check_store_finished(root["name"])
+        return names
+
+    async def _check_store_finished(self, group: str) -> None:
+        """Keep zarr from listing only the saved arrays. The agent refuses an absent chunk of an unfinished store."""
+        with suppress(FileNotFoundError):
+            await self.client.open_with_content(posixpath.join(group, ABSENT_CHUNK_NAME))
 
     async def _find(
         self,
@@ -404,7 +439,18 @@ class DepotFileSystem(AsyncFileSystem):
         await self._rm(await self._match_paths(path, escape_brackets=True), *args, **kwargs)
 
     async def _mv_file(self, path1: str, path2: str, into: bool = False) -> None:
+        async def get_handle(file: FileWriter) -> Any:
+            with suppress(FileNotFoundError):
+                return (await self._call("stat", file.path)).get("handle")
+
+        files = self._list_deferred_writes(path2, recursive=True)
+        previous_handles = await gather_results(get_handle, files)
         await self._call("move", path1, destination=to_absolute_path(self._strip_protocol(path2)), into=into)
+        for file, previous, current in zip(
+            files, previous_handles, await gather_results(get_handle, files), strict=True
+        ):
+            if current not in (None, previous):  # the commit must not undo the move
+                file.discard()
 
     async def _mv(self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any) -> None:
         """Move ``path1`` to ``path2``, or into it if that is a directory. ``"a/"`` stands for the contents of ``a``."""

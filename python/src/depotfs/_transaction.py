@@ -18,6 +18,10 @@ class RestoringTransaction(Transaction):
         super().__init__(*args, **kwargs)
         self.removals: list[dict[str, Any]] = []
 
+    def start(self) -> None:
+        super().start()
+        self.removals = []  # those of a parent process
+
     def complete(self, commit: bool = True) -> None:
         client, removals, self.removals = self.fs.client, self.removals, []
         super().complete(commit)

@@ -22,6 +22,9 @@ type ListQuery struct {
 	StartAfter string
 	// Limit is the maximum of items and common prefixes together.
 	Limit int
+	// LacksMarker means that the query continues a listing that has had no unfinished marker. An
+	// upload may have begun since, whose marker sorts before StartAfter. The page then has it under a later name.
+	LacksMarker bool
 }
 
 // Page is the result of a ListQuery, in byte order.
@@ -31,6 +34,8 @@ type Page[T any] struct {
 	IsTruncated    bool
 	// LastKey is the last key or common prefix, and so the StartAfter of the next page.
 	LastKey string
+	// HasMarker means that an unfinished marker is among the items or common prefixes.
+	HasMarker bool
 }
 
 // addItem adds an item, or the common prefix of its key, and reports whether the page takes more.
@@ -73,7 +78,11 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		Recursive: query.Delimiter != "/", IncludeRoot: true, IncludeMarkers: !s.Partial, PageSize: query.Limit + extraCatalogEntries,
 		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
 	}
-	for entry, err := range s.Client.List(ctx, directory, options) {
+	entries := s.Client.List(ctx, directory, options)
+	if query.LacksMarker && !s.Partial {
+		entries = s.addPassedMarker(ctx, entries, directory, Name{bucket, query.Prefix}.getSortKey(), options)
+	}
+	for entry, err := range entries {
 		if errors.Is(err, client.ErrNotFound) || entry.Path == directory && entry.Type != exnode.TypeDirectory {
 			return page, s.CheckBucket(ctx, bucket)
 		} else if err != nil {
@@ -95,6 +104,7 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, summary) {
 			break
 		}
+		page.HasMarker = page.HasMarker || entry.IsUnfinishedMarker()
 	}
 	return page, nil
 }
