@@ -59,22 +59,32 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 }
 
 // copyOrRestore copies size bytes to output, which is the open file final. If that fails, it writes the
-// old content back from a backup. There is none if the old file cannot be read, or its copy does not fit.
+// old content back from a backup. There is none if the old file cannot be read, or its copy does not fit beside the new content.
 func (p *Partial) copyOrRestore(output *os.File, final entry, size int64) error {
 	oldInfo, err := output.Stat()
 	if err != nil {
 		return err
 	}
 	backup := p.tree.NewPartial(p.name, rand.Text(), 0) // the next download removes one that a SIGKILL leaves
-	defer backup.Close()
-	discardBackup := sync.OnceFunc(func() { _ = backup.discardCopied(final.getSibling(backup.hiddenName)) })
+	discardBackup := sync.OnceFunc(func() {
+		defer backup.Close()
+		if backup.file != nil {
+			_ = backup.file.Truncate(0) // FUSE frees a removed file only some time after its close
+			_ = backup.discardCopied(final.getSibling(backup.hiddenName))
+		}
+	})
 	defer discardBackup()
 	backupErr := backup.copyFrom(final, oldInfo.Size())
 	if backupErr != nil {
 		discardBackup()
 	}
 	syncOutput := func() error { return p.tree.options.Syncer.Sync(output) }
-	if err = copyBehindMarker(output, p.file, size, syncOutput); err == nil {
+	err = copyBehindMarker(output, p.file, size, syncOutput)
+	if info, statErr := output.Stat(); isOutOfSpace(err) && statErr == nil && backupErr == nil && !backup.isStaged && info.Size()+oldInfo.Size() >= size {
+		discardBackup() // the rest fits in its space
+		backupErr, err = err, copyBehindMarker(output, p.file, size, syncOutput)
+	}
+	if err == nil {
 		return nil
 	}
 	// The sync may be what fails, so only the last one counts.
@@ -100,6 +110,8 @@ func (p *Partial) copyFrom(source entry, size int64) error {
 	return err
 }
 
+func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
 // checkSpace fails, and leaves the content of file as it is, if the disk or a quota has no room for size bytes of it.
 // It finds nothing on a file system that cannot allocate in advance.
 func checkSpace(file *os.File, size int64) error {
@@ -107,7 +119,7 @@ func checkSpace(file *os.File, size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := allocateSpace(file, size); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if err := allocateSpace(file, size); isOutOfSpace(err) {
 		_ = file.Truncate(info.Size()) // it frees what was allocated beyond the end
 		return err
 	}

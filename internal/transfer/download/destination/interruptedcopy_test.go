@@ -2,6 +2,7 @@ package destination
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"syscall"
 	"testing"
@@ -57,6 +58,25 @@ func TestFailedCopyInPlaceLeavesOneWholeVersion(t *testing.T) {
 			require.True(t, bytes.Equal(expected, content), "%d bytes, failures %v", oldSize, failures)
 			requireNames(t, root, "file")
 		}
+	}
+}
+
+func TestCopyInPlaceGivesUpItsBackupOnlyIfThatMakesRoom(t *testing.T) {
+	for oldSize, fits := range map[int]bool{950: true, 300: false} {
+		root, oldContent, newContent := t.TempDir(), sampledata.GenerateBytes("old", oldSize), sampledata.GenerateBytes("new", 1000)
+		require.NoError(t, os.WriteFile(root+"/file", oldContent, 0o600))
+		syncCount := 0
+		err := overwriteTestFile(t, root, newContent, func() error {
+			if syncCount++; syncCount == 2 { // the disk has taken 100 bytes
+				return cmp.Or(os.Truncate(root+"/file", 100), error(syscall.ENOSPC))
+			}
+			return nil
+		})
+		require.Equal(t, fits, err == nil, err)
+		content, err := os.ReadFile(root + "/file")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(map[bool][]byte{true: newContent, false: oldContent}[fits], content))
+		requireNames(t, root, "file")
 	}
 }
 
