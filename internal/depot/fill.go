@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -92,6 +93,8 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	defer stopTimeout()
 	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
 	defer call.transfer.end()
+	// A manager's copy that does not yield is an urgent repair, which must not get one share among all the users' streams.
+	call.transfer.skipsBandwidthQueue = !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager
 	sendProgress := func(progress *pb.DepotProgress) {
 		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()}) // a failure also ends ctx
 	}
@@ -214,7 +217,9 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 	}
 	s.load.addWaits(1)
 	defer s.load.addWaits(-1)
-	if err := s.traffic.inbound.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
+	limit := s.traffic.inbound
+	limit.skipsQueue = transfer.skipsBandwidthQueue
+	if err := limit.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
 		return err
 	}
 	return write()

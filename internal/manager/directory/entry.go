@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -39,6 +40,12 @@ func (s Status) GetLastDamageAge() time.Duration {
 		return 0
 	}
 	return time.Since(s.LastDamageAt)
+}
+
+// CanStoreNothing reports whether the depot would have no free space even if it were emptied, as after
+// a failed test write. listedBytes stands in for UsedBytes if that is zero.
+func (s Status) CanStoreNothing(listedBytes int64) bool {
+	return s.CapacityBytes > 0 && s.FreeBytes == 0 && s.DeficitBytes >= cmp.Or(s.UsedBytes, listedBytes)
 }
 
 // Entry is what one manager knows about a depot. For one silence timeout after

@@ -30,7 +30,7 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if isSourceTrial && !r.admitsSourceTrial(source, newTask(extent, pace.priority)) {
 		return "", attemptDeferred
 	}
-	batch := r.chooseBatch(sites, extent.Length, pace, !isSourceTrial)
+	batch := r.chooseBatchOrOvertake(extent, sourceIndexes, sites, pace, !isSourceTrial)
 	if batch == nil {
 		return "", attemptDeferred
 	}
@@ -89,6 +89,21 @@ func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement
 		ExcludedSites: exnode.SubtractSites(r.onlineSites, sites),
 		IsUsable:      func(depot exnode.DepotID) bool { return r.targets.isReady(depot, r.pacer.now) },
 	}
+}
+
+// chooseBatchOrOvertake is chooseBatch, but lets a repair stop yielding to users if the windows are full or its deadline has passed.
+func (r *round) chooseBatchOrOvertake(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency, mayShare bool) *copyBatch {
+	hasBusySource := slices.ContainsFunc(sourceIndexes, func(index int) bool { return r.pacer.isBusy(extent.resolved[index].Depot.Site) })
+	contestedSites := slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.mayOvertakeUsers(site, hasBusySource, pace) })
+	if r.pacer.now.After(pace.deadline) {
+		sites = exnode.SubtractSites(sites, contestedSites)
+	}
+	batch := r.chooseBatch(sites, extent.Length, pace, mayShare)
+	if batch == nil && len(contestedSites) > 0 {
+		pace.isBehind = true
+		batch = r.chooseBatch(contestedSites, extent.Length, pace, mayShare)
+	}
+	return batch
 }
 
 // chooseBatch returns a batch of this round to one of sites, which it may add. It returns nil if none of their links has room.

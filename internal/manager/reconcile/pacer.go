@@ -19,15 +19,19 @@ const (
 	busyHoldTime = 2 * time.Second
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
 	minRepairRate = 512 << 10
+	// A repair that is behind gets this many windows, unless its target receives slowSiteFactor times less than another site.
+	behindWindowFactor, slowSiteFactor = 4, 8
 )
 
 // urgency says how a copy may compete with users.
 type urgency struct {
 	priority priority
 	deadline time.Time // by which a repair should be finished
+	// isBehind means that the copies that yield to users cannot keep the rate that the deadline needs.
+	isBehind bool
 }
 
-func (u urgency) isBackground() bool { return u.priority != priorityLastReplica }
+func (u urgency) isBackground() bool { return u.priority != priorityLastReplica && !u.isBehind }
 
 // pacer decides when a site gets another copy; the receiving depot decides how to read it. At a site with user
 // transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
@@ -107,7 +111,7 @@ func (p *pacer) getSamples() map[exnode.Site]linkSample {
 func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }
 
 func (p *pacer) isPaced(site exnode.Site, work urgency) bool {
-	return work.isBackground() && work.priority.isRepair() && p.isBusy(site) && p.now.Before(work.deadline)
+	return work.priority != priorityLastReplica && work.priority.isRepair() && p.isBusy(site) && p.now.Before(work.deadline)
 }
 
 // isDue allows for the time until the next round.
@@ -124,12 +128,29 @@ func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
 func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
 	link := p.getLink(site)
 	window := max(link.recentCost, minWindowCost)
-	if !work.isBackground() {
+	if work.isBehind {
+		window *= behindWindowFactor
+	} else if !work.isBackground() {
 		window = 2*window + exnode.MaxExtentSize // the most urgent copies wait for no others
 	} else if !work.priority.isRepair() && p.isBusy(site) {
 		window = minWindowCost / 4
 	}
 	return float64(link.queuedCost.Load()) < windowShare*window && (!p.isPaced(site, work) || p.isDue(link.inbound))
+}
+
+// mayOvertakeUsers reports whether a repair that finds no room in target's window may compete with users as their equal.
+// It is still paced, so it takes no more than its deadline needs.
+func (p *pacer) mayOvertakeUsers(target exnode.Site, hasBusySource bool, work urgency) bool {
+	link := p.getLink(target)
+	if !work.isBackground() || !work.priority.isRepair() || work.deadline.IsZero() || !hasBusySource && !p.isBusy(target) {
+		return false
+	}
+	for _, other := range p.sites {
+		if other.recentCost > slowSiteFactor*link.recentCost {
+			return false
+		}
+	}
+	return !link.queuedSince.IsZero() && p.now.Sub(link.queuedSince) >= windowTime
 }
 
 // startCopy charges target with a copy of length bytes, and each of sources with an equal part of it.

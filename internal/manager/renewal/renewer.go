@@ -171,7 +171,9 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 			managerCount:   len(r.peers) + 1,
 			jitter:         state.jitter,
 		}
-		if overdue := state.failureCount > 0 && plan.isOverdue(now); overdue != state.overdue {
+		// The other managers need no turn at a depot that reports the failure of its own disk.
+		hasFailedDisk := entry.CanStoreNothing(view.GetDepotUsage(depot.Number).Bytes)
+		if overdue := state.failureCount > 0 && (hasFailedDisk || plan.isOverdue(now)); overdue != state.overdue {
 			state.overdue = overdue
 			r.config.Resolver.Directory.SetRenewalFailing(depot.ID, overdue)
 		}

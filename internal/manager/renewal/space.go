@@ -1,7 +1,6 @@
 package renewal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -56,6 +55,6 @@ func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
 func (r *Resolver) AddsSpace(view *catalog.View, depot catalog.Depot) bool {
 	// A depot that could store nothing even if it were emptied, as with a failing disk, would be a site of size zero.
 	entry := r.Directory.Get(depot.ID)
-	isUnwritable := entry.Online && entry.CapacityBytes > 0 && entry.FreeBytes == 0 && entry.DeficitBytes >= cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes)
+	isUnwritable := entry.CanStoreNothing(view.GetDepotUsage(depot.Number).Bytes)
 	return !entry.IsOffline() && !isUnwritable && !depot.Draining && placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
 }
