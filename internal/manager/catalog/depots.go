@@ -69,6 +69,11 @@ func (t *DepotTable) List() []Depot {
 	return slices.DeleteFunc(slices.Clone(t.rows), isForgotten)
 }
 
+// HasHadSite reports whether any depot is at site, forgotten ones included.
+func (t *DepotTable) HasHadSite(site exnode.Site) bool {
+	return slices.ContainsFunc(t.rows, func(depot Depot) bool { return depot.Site == site })
+}
+
 // Get returns the depot with the given number.
 func (t *DepotTable) Get(number DepotNumber) (Depot, bool) {
 	if number < 1 || int(number) > len(t.rows) {

@@ -3,10 +3,10 @@ package maintenanceservice
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -18,7 +18,7 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 		return nil, err
 	}
 	defer view.Close()
-	if err := checkTrimmedSites(view.Depots().List(), request.GetChange()); err != nil {
+	if err := checkTrimmedSites(view.Depots(), request.GetChange()); err != nil {
 		return nil, err
 	}
 	if err := s.config.Resolver.CheckDirectoryKnown(view); err != nil {
@@ -36,13 +36,13 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 	return result.GetChangePolicy(), err
 }
 
-// checkTrimmedSites rejects a trim of a site without depots, so that a misspelled name is not reported as a success.
-func checkTrimmedSites(depots []catalog.Depot, change *pb.PolicyChange) error {
+// checkTrimmedSites rejects a trim of a site that never had a depot, so that a misspelled name is not reported as a success.
+func checkTrimmedSites(depots *catalog.DepotTable, change *pb.PolicyChange) error {
 	if !change.GetTrim() {
 		return nil
 	}
 	for _, site := range change.GetSites() {
-		if !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return string(depot.Site) == site }) {
+		if !depots.HasHadSite(exnode.Site(site)) {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("site %q has no depot", site))
 		}
 	}

@@ -14,7 +14,9 @@ const (
 	maxQueuedTasks = 1 << 17
 	// maxDeferredTasks is how many tasks of one priority a pass defers at the head of the queue, and again at its [taskCursor].
 	maxDeferredTasks = 512
-	priorityCount    = int(priorityRemoval) + 1
+	// trashSizeClass exceeds every size class, and so puts the trash after the other files of its priority.
+	trashSizeClass = 64
+	priorityCount  = int(priorityRemoval) + 1
 )
 
 // task is an extent that needed work when it was scanned.
@@ -27,7 +29,11 @@ type task struct {
 }
 
 func newTask(extent *extentState, level priority) task {
-	return task{extent.ExtentID, level, bits.Len64(uint64(extent.content.Size) >> 20)}
+	sizeClass := bits.Len64(uint64(extent.content.Size) >> 20)
+	if extent.isRemoved {
+		sizeClass += trashSizeClass
+	}
+	return task{extent.ExtentID, level, sizeClass}
 }
 
 func compareTasks(a, b task) int {

@@ -14,6 +14,7 @@ import (
 type extentState struct {
 	catalog.Extent
 	content    catalog.Content
+	isRemoved  bool             // its file is in the trash
 	resolved   []exnode.Replica // the effective state of each of Replicas
 	conditions depotConditions
 	// blockedIndexes are those of the unreachable replicas whose depots still send heartbeats.
@@ -38,6 +39,9 @@ type snapshot struct {
 	overloadedSites []exnode.Site
 	// unpurgeableSites are set by the purger; see assessPurges.
 	unpurgeableSites []exnode.Site
+	// isLocatedRemoved is extentState.isRemoved of locatedContent, the last that was read.
+	locatedContent   exnode.ContentID
+	isLocatedRemoved bool
 }
 
 func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
@@ -62,7 +66,11 @@ func (s *snapshot) readUnresolvedExtent(id catalog.ExtentID) (*extentState, erro
 	if !found {
 		return nil, err
 	}
-	return &extentState{Extent: extent, content: content, conditions: s.conditions}, nil
+	if s.locatedContent != content.ID {
+		_, isLive, _ := s.view.GetContentPath(content) // it only orders the work
+		s.locatedContent, s.isLocatedRemoved = content.ID, !isLive
+	}
+	return &extentState{Extent: extent, content: content, isRemoved: s.isLocatedRemoved, conditions: s.conditions}, nil
 }
 
 func (s *snapshot) ensureResolved(extent *extentState) {
