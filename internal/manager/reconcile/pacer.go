@@ -128,11 +128,12 @@ func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
 func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
 	link := p.getLink(site)
 	window := max(link.recentCost, minWindowCost)
-	if work.isBehind {
+	switch {
+	case work.isBehind:
 		window *= behindWindowFactor
-	} else if !work.isBackground() {
+	case !work.isBackground():
 		window = 2*window + exnode.MaxExtentSize // the most urgent copies wait for no others
-	} else if !work.priority.isRepair() && p.isBusy(site) {
+	case !work.priority.isRepair() && p.isBusy(site):
 		window = minWindowCost / 4
 	}
 	return float64(link.queuedCost.Load()) < windowShare*window && (!p.isPaced(site, work) || p.isDue(link.inbound))
