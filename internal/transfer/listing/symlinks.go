@@ -59,14 +59,10 @@ func (r Reader) followSymlinks(ctx context.Context, remotePath string, followsLa
 				continue
 			}
 			symlinkCount++
-			if symlinkCount > maxSymlinkCount {
-				return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
+			if err := checkSymlink(file, remotePath, symlinkCount, isDestination); err != nil {
+				return "", false, err
 			}
 			target := string(file.GetAttributes().GetLinkTarget())
-			if isDestination && file.GetRedirectsPrivatePath() {
-				return "", false, connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
-					"refusing to save through %s's symlink %q, because that path was private before; to save at its target %q, name that", file.GetOwner(), file.GetPath(), target))
-			}
 			remaining = append(splitPath(target), remaining...)
 			if path.IsAbs(target) {
 				resolved = "/"
@@ -75,6 +71,17 @@ func (r Reader) followSymlinks(ctx context.Context, remotePath string, followsLa
 		}
 	}
 	return resolved, exists, nil
+}
+
+// checkSymlink takes a link that is about to be followed, as the symlinkCount-th in remotePath.
+func checkSymlink(link *pb.File, remotePath string, symlinkCount int, isDestination bool) error {
+	if symlinkCount > maxSymlinkCount {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
+	} else if isDestination && link.GetRedirectsPrivatePath() {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("refusing to save through %s's symlink %q, because that path was private before; to save at its target %q, name that",
+			link.GetOwner(), link.GetPath(), link.GetAttributes().GetLinkTarget()))
+	}
+	return nil
 }
 
 func splitPath(remotePath string) []string {
