@@ -119,7 +119,7 @@ func selectLastRemoval(items []TrashItem, omitted map[string]uint64) (removal tr
 }
 
 func (i TrashItem) isEmptyDirectory() bool {
-	return i.Type == exnode.TypeDirectory && i.Tree.Files+i.Tree.Directories == 0
+	return i.Type == exnode.TypeDirectory && !i.Unreadable && i.Tree.Files+i.Tree.Directories == 0
 }
 
 // treeRestorer restores items that were at or below root to the same relative paths at destination.

@@ -18,7 +18,7 @@ const maxConcurrentListings, maxUsageWalks = 16, 4
 type DirectoryUsage struct {
 	Usage
 	Path, Owner string
-	// Unreadable means that the caller may not list the directory, so none below it is named.
+	// Unreadable means that the caller may not list the directory, so nothing below it is named or counted.
 	Unreadable bool
 }
 
@@ -30,7 +30,7 @@ func newDirectoryUsage(entry Entry) DirectoryUsage {
 	return DirectoryUsage{Usage: usage, Path: entry.Path, Owner: entry.Owner, Unreadable: entry.Unreadable}
 }
 
-// Usage is the size of a tree, before replication.
+// Usage is the size of a tree, before replication. It omits the entries of the directories that the caller may not list.
 type Usage struct {
 	Files       int64 `json:"files"`
 	Directories int64 `json:"directories"`

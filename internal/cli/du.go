@@ -38,8 +38,8 @@ func (a *app) newUsageCommand() *cobra.Command {
 		reports := make([]usageReport, len(usages))
 		for index, usage := range usages {
 			reports[index] = usageReport{newPathReport(usage.Path), usage.Owner, usage.Usage, usage.Unreadable}
-			if usage.Unreadable && usage.Directories > 0 {
-				fmt.Fprintf(a.stderr, "depotfs: you may not list %q, so only its total is shown\n", usage.Path)
+			if usage.Unreadable {
+				fmt.Fprintf(a.stderr, "depotfs: you may not list %q, so its entries are not counted\n", usage.Path)
 			}
 		}
 		return printItems(a, reports, []any{"SIZE", "FILES", "OWNER", "PATH"}, func(report usageReport) (any, []any) {

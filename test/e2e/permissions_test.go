@@ -335,8 +335,9 @@ func testUsageByDepth(t *testing.T, f treesFixture) {
 	listSizes := func(depth string) []row {
 		return harness.DecodeLines[row](f.omar.MustRun("du", "--json", "-d", depth, "/sizes"))
 	}
-	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/private", 20}}, listSizes("1"))
-	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 20}}, listSizes("9"))
+	require.Equal(t, []row{{"/sizes", 20}, {"/sizes/open", 20}, {"/sizes/private", 0}}, listSizes("1"))
+	require.Equal(t, []row{{"/sizes", 20}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 0}}, listSizes("9"))
+	require.EqualValues(t, 40, harness.DecodeLastLine[client.Usage](f.mira.MustRun("du", "--json", "/sizes")).Bytes)
 	require.Contains(t, f.omar.MustRun("du", "-d", "2", "/sizes").Stderr, `may not list "/sizes/private"`)
 	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
 }

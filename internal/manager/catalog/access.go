@@ -59,6 +59,8 @@ type Access struct {
 	directories map[string]Entry // by path; those that a lookup has passed through
 	// formerDirectories caches listFormerDirectories.
 	formerDirectories map[string][]Entry
+	// listableTotals caches sumListableChildren.
+	listableTotals map[DirectoryID]Totals
 	// lastDirectory caches the last directory's path, since consecutive contents often share it.
 	lastDirectory Entry
 	// lastSearchable is a directory that the caller may search, with all above it. It spares siblings that check.

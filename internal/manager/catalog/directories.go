@@ -40,6 +40,11 @@ type Directory struct {
 
 	nameChangeTime int64 // as in [pb.Tree]
 
+	// See guards.go.
+	guard            string
+	guarded          guardedTotals
+	hasTooManyGuards bool
+
 	parent DirectoryID
 	name   string
 	// firstSortName is a lower bound of the children of a hidden directory, which are deleted
@@ -56,6 +61,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
 		nameChangeTime: record.GetNameChangeTimeUnixNanos(),
+		guard:          record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
 	}
 	for _, upload := range record.GetDirectMarks() {
 		directory.directMarks = append(directory.directMarks, UploadID(upload))
@@ -68,6 +74,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 		Version: uint64(d.version), LastRemoval: uint64(d.lastRemoval), LastMove: uint64(d.lastMove),
 		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(), HasSpilledMarks: d.hasSpilledMarks,
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName), NameChangeTimeUnixNanos: d.nameChangeTime,
+		Guard: d.guard, GuardedTotals: d.guarded.encode(), HasTooManyGuards: d.hasTooManyGuards,
 	}
 	for _, upload := range d.directMarks {
 		record.DirectMarks = append(record.DirectMarks, uint64(upload))
@@ -157,6 +164,7 @@ func (r *reader) getDirectoryPath(id DirectoryID) (top DirectoryID, path string,
 // the directory and its ancestors once, however many of the children have changed.
 type treeChange struct {
 	summary       summary
+	guarded       guardedTotals // add leaves it out; see countGuardedTotals
 	maxPathLength int
 	isVisible     bool // it raises the version; a change of policy alone does not
 	hasRemoval    bool
@@ -230,7 +238,10 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 		return err
 	}
 	delete(t.treeChanges, id)
+	t.countGuardedTotals(id, directory, -1)
 	directory.applyChange(change, t.revision)
+	directory.applyGuardedChange(change.guarded)
+	t.countGuardedTotals(id, directory, 1)
 	if id > lastReservedDirectory {
 		t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"testing"
 
@@ -68,6 +69,7 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		return nil, err
 	}
 	var expected summary
+	var expectedGuarded guardedTotals
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
 		rowCounts[tableMark]++
@@ -96,9 +98,18 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			return nil, err
 		}
 		expected.add(below.summary, 1)
+		if child.IsDirectory() {
+			below.visitGuardedTotals(child.Directory, func(guards string, totals Totals) { expectedGuarded.add(guards, totals, 1) })
+			if (below.guard != "" || child.Directory <= r.lastGuarded) && below.guard != encodeGuard(child) {
+				return nil, fmt.Errorf("%q has guard %q, expected %q", child.Path, below.guard, encodeGuard(child))
+			}
+		}
 		if below.parent != entry.Directory || below.name != child.name || below.version > directory.version || 1+len(child.name)+below.maxPathLength > directory.maxPathLength {
 			return nil, fmt.Errorf("%q has %+v, and its parent %+v", child.Path, below, directory)
 		}
+	}
+	if isTracked := !directory.hasTooManyGuards && entry.Directory != trashDirectory && entry.Directory != purgedDirectory; isTracked && !maps.Equal(expectedGuarded, directory.guarded) {
+		return nil, fmt.Errorf("%q has guarded totals %v, expected %v", entry.Path, directory.guarded, expectedGuarded)
 	}
 	if !proto.Equal(expected.encode(), directory.summary.encode()) {
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())

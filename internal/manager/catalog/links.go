@@ -8,6 +8,7 @@ import "cmp"
 // insertRow writes an entry that has no row. It leaves descendants and content to the caller.
 func (t *transaction) insertRow(entry Entry) {
 	t.setEntryRow(entry)
+	t.writeErr = cmp.Or(t.updateGuard(entry), t.writeErr)
 	change := t.getTreeChange(entry.parent)
 	change.summary.addEntry(entry, 1)
 	change.maxPathLength, change.isVisible = max(change.maxPathLength, 1+len(entry.name)), true
@@ -80,7 +81,9 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 		}
 		t.getTreeChange(entry.parent).summary.add(whole, -1)
 		t.getTreeChange(moved.parent).add(&treeChange{summary: whole}, 1+len(name)+directory.maxPathLength)
+		t.countGuardedTotals(entry.Directory, directory, -1)
 		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
+		t.countGuardedTotals(entry.Directory, directory, 1)
 		t.changedDirectories[entry.Directory] = directory
 		t.directoryLocations.Clear()
 		clear(t.access.directories)

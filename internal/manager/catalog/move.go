@@ -34,7 +34,7 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 			return nil, err
 		}
 	}
-	totals, err := t.countTree(source)
+	totals, err := t.countListableTree(source)
 	if err := cmp.Or(err, t.access.Check(RightUnlink, source), t.access.checkNotShared(source, "move")); err != nil {
 		return nil, err
 	}

@@ -73,6 +73,7 @@ type state struct {
 	lastContent   exnode.ContentID
 	lastDirectory DirectoryID
 	lastTrash     TrashID
+	lastGuarded   DirectoryID // see backfillGuards
 	counters      Counters
 	depots        *DepotTable
 	depotUsage    []DepotUsage // at the depot's number minus one
@@ -128,6 +129,8 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		FileBytes:           s.counters.Bytes,
 		ExtentCount:         s.counters.Extents,
 		Ledger:              s.ledger.encode(),
+
+		LastGuardedDirectoryId: uint64(s.lastGuarded),
 	}
 }
 
@@ -144,6 +147,7 @@ func (r *reader) loadState() error {
 	}
 	r.commandFormat, r.isMigrating, r.migrationCursor = record.GetCommandFormat(), record.GetIsMigrating() || r.format == 1, string(record.GetMigrationCursor())
 	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
+	r.lastGuarded = DirectoryID(record.GetLastGuardedDirectoryId())
 	r.revision = Revision(record.GetRevision())
 	r.time = Time(record.GetTime())
 	r.settings = decodeSettings(record.GetSettings())

@@ -220,7 +220,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err == nil {
 		err = t.checkOverwrittenItemStaysProtected(item, destination)
 	}
-	totals, countErr := t.countTree(item.Entry)
+	totals, countErr := t.countListableTree(item.Entry)
 	if err := cmp.Or(err, countErr, t.checkPathLengths(item.Entry, destinationPath)); err != nil {
 		return nil, err
 	}

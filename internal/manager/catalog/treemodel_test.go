@@ -349,6 +349,18 @@ func (s session) readModelEntry(entryPath string) modelEntry {
 	return modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
 }
 
+// countListableEntries assumes that the user may list directory itself.
+func (m *namespaceModel) countListableEntries(directory string) (count int64) {
+	for child := range m.tree {
+		if path.Dir(child) == directory {
+			if count++; m.isDirectory(child) && m.hasBits(child, 5) {
+				count += m.countListableEntries(child)
+			}
+		}
+	}
+	return count
+}
+
 func (m *namespaceModel) compareWith(s session) {
 	view, actual := s.GetView(), modelTree{"/": m.tree["/"]}
 	checkInvariants(s.t, view)
@@ -356,6 +368,9 @@ func (m *namespaceModel) compareWith(s session) {
 	require.True(s.t, slices.IsSortedFunc(entries, func(a, b catalog.Entry) int { return strings.Compare(a.SortKey(), b.SortKey()) }))
 	for _, entry := range entries {
 		actual[entry.Path] = modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
+		if entry.IsDirectory() && m.hasBits(entry.Path, 5) {
+			require.Equal(s.t, m.countListableEntries(entry.Path), s.sumListableTotals(m.user, entry.Path).CountEntries(), "%s counts %q", m.user, entry.Path)
+		}
 		if entry.IsFile() {
 			_, err := view.NewAccess(&pb.Caller{Name: m.user}).RequireFile(entry.Content)
 			require.Equal(s.t, m.mayReach(entry.Path) && m.hasBits(entry.Path, 4), err == nil, "%s reads %q: %v", m.user, entry.Path, err)

@@ -138,13 +138,20 @@ func (p *page) requireFile(entry catalog.Entry) (catalog.File, error) {
 	return catalog.NewFile(entry, content), err
 }
 
-// describeTree gives the totals even of a directory that the caller may not list, since those of its parent include them.
+// describeTree counts only the entries that the caller can list.
 func (p *page) describeTree(directory catalog.Entry, isReadable bool) (*pb.Tree, error) {
-	tree, err := p.view.GetTree(directory)
-	message := &pb.Tree{Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes}
-	if err != nil || !isReadable {
-		return message, err
+	if !isReadable {
+		return &pb.Tree{}, nil
 	}
+	tree, err := p.view.GetTree(directory)
+	if err != nil {
+		return nil, err
+	}
+	totals, err := p.access.SumListableTotals(tree)
+	if err != nil {
+		return nil, err
+	}
+	message := &pb.Tree{Files: totals.Files + totals.Symlinks, Directories: totals.Directories, Bytes: totals.Bytes, HasUncountedEntries: totals != tree.Totals}
 	marks, err := p.view.ListMarks(tree)
 	message.NameChangeTimeUnixNanos = tree.GetNameChangeTime()
 	message.Version, message.Unfinished = uint64(tree.Version), encodeMarks(marks)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestTotalsOmitAPrivateDirectory(t *testing.T) {
@@ -24,5 +23,5 @@ func TestTotalsOmitAPrivateDirectory(t *testing.T) {
 	require.Positive(t, publicBytes)
 	alice.saveFile(catalogtest.NewFile("/run/drafts/paper", 1))
 	alice.setMode("/run/drafts", 0o700)
-	knownbug.ExpectFailure(t, getVisibleBytes() == publicBytes, "totals reveal the size of a private directory")
+	require.Equal(t, publicBytes, getVisibleBytes())
 }

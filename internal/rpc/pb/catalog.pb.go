@@ -1969,25 +1969,26 @@ func (x *ConcatenateCommand) GetConfirmation() *Confirmation {
 }
 
 type StateRecord struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion       uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Revision            uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Time                int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Settings            *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	LastContentId       uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
-	FileCount           int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	FileBytes           int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
-	ExtentCount         int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
-	LastDirectoryId     uint64                 `protobuf:"varint,9,opt,name=last_directory_id,json=lastDirectoryId,proto3" json:"last_directory_id,omitempty"`
-	LastTrashId         uint64                 `protobuf:"varint,10,opt,name=last_trash_id,json=lastTrashId,proto3" json:"last_trash_id,omitempty"`
-	CommandFormat       uint32                 `protobuf:"varint,11,opt,name=command_format,json=commandFormat,proto3" json:"command_format,omitempty"`      // the highest Command.format that has been applied
-	IsMigrating         bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
-	MigrationCursor     []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
-	Ledger              *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	RowDigest           []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                            // see rowstore.Digest; absent from the catalogs of earlier releases
-	IsDigestUnconfirmed bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // row_digest began with the rows of an earlier release, and no majority has matched it yet
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion          uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Revision               uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Time                   int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Settings               *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	LastContentId          uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
+	FileCount              int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	FileBytes              int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	ExtentCount            int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	LastDirectoryId        uint64                 `protobuf:"varint,9,opt,name=last_directory_id,json=lastDirectoryId,proto3" json:"last_directory_id,omitempty"`
+	LastTrashId            uint64                 `protobuf:"varint,10,opt,name=last_trash_id,json=lastTrashId,proto3" json:"last_trash_id,omitempty"`
+	CommandFormat          uint32                 `protobuf:"varint,11,opt,name=command_format,json=commandFormat,proto3" json:"command_format,omitempty"`      // the highest Command.format that has been applied
+	IsMigrating            bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
+	MigrationCursor        []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
+	Ledger                 *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	LastGuardedDirectoryId uint64                 `protobuf:"varint,50,opt,name=last_guarded_directory_id,json=lastGuardedDirectoryId,proto3" json:"last_guarded_directory_id,omitempty"` // the directories up to it have their guard; all ones once every directory has
+	RowDigest              []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                                       // see rowstore.Digest; absent from the catalogs of earlier releases
+	IsDigestUnconfirmed    bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"`            // row_digest began with the rows of an earlier release, and no majority has matched it yet
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StateRecord) Reset() {
@@ -2116,6 +2117,13 @@ func (x *StateRecord) GetLedger() *Ledger {
 		return x.Ledger
 	}
 	return nil
+}
+
+func (x *StateRecord) GetLastGuardedDirectoryId() uint64 {
+	if x != nil {
+		return x.LastGuardedDirectoryId
+	}
+	return 0
 }
 
 func (x *StateRecord) GetRowDigest() []byte {
@@ -2344,6 +2352,7 @@ type EntryRecord struct {
 	ModeSentBy           uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`                                  // the upload whose source has the entry's mode; zero once anything else has chosen the mode
 	ModeSource           uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                                   // CRC-32 of the source of the last upload that saved the entry
 	ArrivalTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"` // as in File, without the directories above
+	HasProvisionalGroup  bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`       // the entry has a temporary name, and gets the group of its final name at the rename
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2462,6 +2471,13 @@ func (x *EntryRecord) GetArrivalTimeUnixNanos() int64 {
 	return 0
 }
 
+func (x *EntryRecord) GetHasProvisionalGroup() bool {
+	if x != nil {
+		return x.HasProvisionalGroup
+	}
+	return false
+}
+
 type DirectoryRecord struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	ParentId                uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
@@ -2475,6 +2491,9 @@ type DirectoryRecord struct {
 	FirstSortName           []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
 	HasSpilledMarks         bool                   `protobuf:"varint,10,opt,name=has_spilled_marks,json=hasSpilledMarks,proto3" json:"has_spilled_marks,omitempty"`                              // the summary's mark counts add to rows of the table of mark counts
 	NameChangeTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"` // as in Tree
+	Guard                   string                 `protobuf:"bytes,50,opt,name=guard,proto3" json:"guard,omitempty"`                                                                            // "OWNER:GROUP:CLASS" if the directory's mode lets some users not list it; see guards.go
+	GuardedTotals           []*GuardedTotals       `protobuf:"bytes,51,rep,name=guarded_totals,json=guardedTotals,proto3" json:"guarded_totals,omitempty"`
+	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"` // guarded_totals is empty, and follows from the subdirectories
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2586,6 +2605,104 @@ func (x *DirectoryRecord) GetNameChangeTimeUnixNanos() int64 {
 	return 0
 }
 
+func (x *DirectoryRecord) GetGuard() string {
+	if x != nil {
+		return x.Guard
+	}
+	return ""
+}
+
+func (x *DirectoryRecord) GetGuardedTotals() []*GuardedTotals {
+	if x != nil {
+		return x.GuardedTotals
+	}
+	return nil
+}
+
+func (x *DirectoryRecord) GetHasTooManyGuards() bool {
+	if x != nil {
+		return x.HasTooManyGuards
+	}
+	return false
+}
+
+// GuardedTotals counts the descendants that only a user who passes all of guards can list.
+type GuardedTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Guards        string                 `protobuf:"bytes,1,opt,name=guards,proto3" json:"guards,omitempty"` // sorted, and separated by spaces
+	Files         int64                  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Symlinks      int64                  `protobuf:"varint,3,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
+	Directories   int64                  `protobuf:"varint,4,opt,name=directories,proto3" json:"directories,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuardedTotals) Reset() {
+	*x = GuardedTotals{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuardedTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuardedTotals) ProtoMessage() {}
+
+func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuardedTotals.ProtoReflect.Descriptor instead.
+func (*GuardedTotals) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *GuardedTotals) GetGuards() string {
+	if x != nil {
+		return x.Guards
+	}
+	return ""
+}
+
+func (x *GuardedTotals) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *GuardedTotals) GetSymlinks() int64 {
+	if x != nil {
+		return x.Symlinks
+	}
+	return 0
+}
+
+func (x *GuardedTotals) GetDirectories() int64 {
+	if x != nil {
+		return x.Directories
+	}
+	return 0
+}
+
+func (x *GuardedTotals) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Summary is a sum over the descendants of a directory.
 type Summary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2598,7 +2715,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2727,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2740,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Summary) GetUsers() []*Summary_User {
@@ -2666,7 +2783,7 @@ type MarkRecord struct {
 
 func (x *MarkRecord) Reset() {
 	*x = MarkRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2795,7 @@ func (x *MarkRecord) String() string {
 func (*MarkRecord) ProtoMessage() {}
 
 func (x *MarkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2808,7 @@ func (x *MarkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecord.ProtoReflect.Descriptor instead.
 func (*MarkRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkRecord) GetOwner() string {
@@ -2788,7 +2905,7 @@ type TrashRecord struct {
 
 func (x *TrashRecord) Reset() {
 	*x = TrashRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2917,7 @@ func (x *TrashRecord) String() string {
 func (*TrashRecord) ProtoMessage() {}
 
 func (x *TrashRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2930,7 @@ func (x *TrashRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
 func (*TrashRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrashRecord) GetId() uint64 {
@@ -2890,7 +3007,7 @@ type FileMark struct {
 
 func (x *FileMark) Reset() {
 	*x = FileMark{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3019,7 @@ func (x *FileMark) String() string {
 func (*FileMark) ProtoMessage() {}
 
 func (x *FileMark) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3032,7 @@ func (x *FileMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileMark.ProtoReflect.Descriptor instead.
 func (*FileMark) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FileMark) GetUploadId() uint64 {
@@ -2944,7 +3061,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3073,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3086,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TombstoneRecord) GetSequence() uint64 {
@@ -2999,13 +3116,14 @@ type Ancestor struct {
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	DirectoryId   uint64                 `protobuf:"varint,4,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"` // only in a trash item, from format 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3135,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3148,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -3050,6 +3168,13 @@ func (x *Ancestor) GetGroup() string {
 func (x *Ancestor) GetMode() uint32 {
 	if x != nil {
 		return x.Mode
+	}
+	return 0
+}
+
+func (x *Ancestor) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
 	}
 	return 0
 }
@@ -3076,7 +3201,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3213,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3226,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3229,7 +3354,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3366,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3379,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3400,7 +3525,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3537,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3588,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3600,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3691,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3703,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3758,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3770,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3822,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3834,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3847,7 @@ func (x *Summary_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_User.ProtoReflect.Descriptor instead.
 func (*Summary_User) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Summary_User) GetName() string {
@@ -3784,7 +3909,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3921,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3934,7 @@ func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_Marks.ProtoReflect.Descriptor instead.
 func (*Summary_Marks) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26, 1}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *Summary_Marks) GetUploadId() uint64 {
@@ -3996,7 +4121,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xf7\x04\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xb2\x05\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -4014,7 +4139,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecommand_format\x18\v \x01(\rR\rcommandFormat\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
-	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x12\"\n" +
+	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x129\n" +
+	"\x19last_guarded_directory_id\x182 \x01(\x04R\x16lastGuardedDirectoryId\x12\"\n" +
 	"\n" +
 	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01\x122\n" +
 	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmedB\r\n" +
@@ -4033,7 +4159,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
-	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xae\x03\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xe2\x03\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -4052,7 +4178,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"modeSentBy\x12\x1f\n" +
 	"\vmode_source\x18\v \x01(\aR\n" +
 	"modeSource\x125\n" +
-	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\"\xa8\x03\n" +
+	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x122\n" +
+	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\"\xaf\x04\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -4065,7 +4192,16 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\x12*\n" +
 	"\x11has_spilled_marks\x18\n" +
 	" \x01(\bR\x0fhasSpilledMarks\x12<\n" +
-	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\"\xb9\x03\n" +
+	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\x12\x14\n" +
+	"\x05guard\x182 \x01(\tR\x05guard\x12@\n" +
+	"\x0eguarded_totals\x183 \x03(\v2\x19.depotfs.v1.GuardedTotalsR\rguardedTotals\x12-\n" +
+	"\x13has_too_many_guards\x184 \x01(\bR\x10hasTooManyGuards\"\x91\x01\n" +
+	"\rGuardedTotals\x12\x16\n" +
+	"\x06guards\x18\x01 \x01(\tR\x06guards\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
+	"\bsymlinks\x18\x03 \x01(\x03R\bsymlinks\x12 \n" +
+	"\vdirectories\x18\x04 \x01(\x03R\vdirectories\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb9\x03\n" +
 	"\aSummary\x12.\n" +
 	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
@@ -4115,11 +4251,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
-	"\x04item\x18\x03 \x01(\v2\x17.depotfs.v1.TrashRecordR\x04item\"J\n" +
+	"\x04item\x18\x03 \x01(\v2\x17.depotfs.v1.TrashRecordR\x04item\"m\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xe5\x03\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xe5\x03\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4173,7 +4310,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -4201,74 +4338,75 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*DepotRecord)(nil),               // 23: depotfs.v1.DepotRecord
 	(*EntryRecord)(nil),               // 24: depotfs.v1.EntryRecord
 	(*DirectoryRecord)(nil),           // 25: depotfs.v1.DirectoryRecord
-	(*Summary)(nil),                   // 26: depotfs.v1.Summary
-	(*MarkRecord)(nil),                // 27: depotfs.v1.MarkRecord
-	(*TrashRecord)(nil),               // 28: depotfs.v1.TrashRecord
-	(*FileMark)(nil),                  // 29: depotfs.v1.FileMark
-	(*TombstoneRecord)(nil),           // 30: depotfs.v1.TombstoneRecord
-	(*Ancestor)(nil),                  // 31: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),             // 32: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 33: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 34: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 35: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),         // 36: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),        // 37: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),              // 38: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),             // 39: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                  // 40: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 41: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 42: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 43: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),       // 44: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),       // 45: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),       // 46: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),         // 47: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),         // 48: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),        // 49: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 50: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 51: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 52: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 53: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 54: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 55: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 56: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 57: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 58: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 59: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 60: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 61: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 62: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 63: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 64: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 65: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 66: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 67: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 68: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 69: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 70: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 71: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 72: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 73: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 74: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 75: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 76: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 77: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 78: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 79: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 80: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 81: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 82: depotfs.v1.Demand
-	(*Depot)(nil),                     // 83: depotfs.v1.Depot
-	(*Attributes)(nil),                // 84: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 85: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 86: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 87: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),            // 88: depotfs.v1.UploadProgress
+	(*GuardedTotals)(nil),             // 26: depotfs.v1.GuardedTotals
+	(*Summary)(nil),                   // 27: depotfs.v1.Summary
+	(*MarkRecord)(nil),                // 28: depotfs.v1.MarkRecord
+	(*TrashRecord)(nil),               // 29: depotfs.v1.TrashRecord
+	(*FileMark)(nil),                  // 30: depotfs.v1.FileMark
+	(*TombstoneRecord)(nil),           // 31: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                  // 32: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),             // 33: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 34: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 35: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 36: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),         // 37: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),        // 38: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),              // 39: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),             // 40: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                  // 41: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 42: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 43: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 44: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),       // 45: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),       // 46: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),       // 47: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),         // 48: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),         // 49: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),        // 50: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 51: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 52: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 53: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 54: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 55: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 56: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 57: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 58: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 59: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 60: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 61: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 62: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 63: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 64: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 65: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 66: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 67: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 68: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 69: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 70: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 71: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 72: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 73: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 74: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 75: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 76: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 77: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 78: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 79: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 80: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),          // 81: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 82: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 83: depotfs.v1.Demand
+	(*Depot)(nil),                     // 84: depotfs.v1.Depot
+	(*Attributes)(nil),                // 85: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 86: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 87: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 88: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),            // 89: depotfs.v1.UploadProgress
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	40, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	41, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -4276,93 +4414,94 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	41, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	42, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	43, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	44, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	45, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	46, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	47, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	48, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	42, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	43, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	44, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	45, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	46, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	47, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	48, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	49, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	49, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	50, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	50, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	51, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	52, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	53, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	54, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	55, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	56, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	51, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	52, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	53, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	54, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	55, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	56, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	57, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	57, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	58, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	59, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	60, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	61, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	62, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	63, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	58, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	59, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	60, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	61, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	62, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	63, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	64, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
 	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	64, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	65, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	66, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	67, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	68, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	69, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	70, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	71, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	72, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	73, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	74, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	75, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	57, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	65, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	66, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	67, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	68, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	69, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	70, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	71, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	72, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	73, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	74, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	75, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	76, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	58, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	34, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	34, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	35, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	36, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	76, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	35, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	35, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	36, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	37, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	77, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	77, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	78, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	37, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	78, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	79, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	38, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	79, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	80, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
 	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	80, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	81, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	81, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	82, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
 	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	40, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	41, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
 	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	82, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	82, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	83, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	84, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	26, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	38, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	82, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	39, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	31, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	29, // 80: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	27, // 81: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	24, // 82: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	28, // 83: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	85, // 84: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	86, // 85: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 86: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	78, // 87: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	85, // 88: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	87, // 89: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	88, // 90: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	31, // 91: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	83, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	83, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	84, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	85, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	27, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	26, // 76: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	39, // 77: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	83, // 78: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	40, // 79: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	32, // 80: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	30, // 81: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	28, // 82: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	24, // 83: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	29, // 84: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	86, // 85: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	87, // 86: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 87: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	79, // 88: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	86, // 89: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	88, // 90: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	89, // 91: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	32, // 92: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4434,14 +4573,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[36].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
