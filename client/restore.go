@@ -50,7 +50,7 @@ func (c *Client) Restore(ctx context.Context, remotePath string, options Restore
 	} else if err == nil {
 		err = restorer.restoreTree(ctx, removal)
 	}
-	if err == nil && removal.isIncomplete {
+	if err == nil && (removal.isIncomplete || restorer.hasLostPart) {
 		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, or belongs to other users", root, restorer.total.Entries)
 	}
 	return restorer.total, classifyError(err)
@@ -66,22 +66,18 @@ type treeRemoval struct {
 func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval, error) {
 	var items []TrashItem
 	var lastWhole, lastPart TrashID
-	var wholeItem TrashItem
 	omitted := map[string]uint64{}
 	for item, err := range c.listTrash(ctx, root, omitted) {
 		switch {
 		case err != nil:
 			return treeRemoval{}, err
 		case item.Path == root && !item.isEmptyDirectory():
-			if item.ID > lastWhole {
-				lastWhole, wholeItem = item.ID, item
-			}
+			lastWhole = max(lastWhole, item.ID)
 		case !item.WasOverwritten:
 			items, lastPart = append(items, item), max(lastPart, item.ID)
 		}
 	}
 	whole := treeRemoval{otherItemCount: int64(len(items))}
-	whole.isIncomplete = lastWhole != 0 && omitted[wholeItem.RemovedBy] == wholeItem.removedRevision // a part has expired or was purged
 	if lastPart <= lastWhole {
 		return whole, nil
 	}
@@ -128,8 +124,9 @@ type treeRestorer struct {
 	root, destination string
 	uploadID          uint64 // whose marks the restored items get, if any
 
-	mutex sync.Mutex // guards total
-	total TreeSize
+	mutex       sync.Mutex // guards the fields below
+	total       TreeSize
+	hasLostPart bool // of a restored tree, which expired or was purged in the trash
 }
 
 func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id TrashID) error {
@@ -140,6 +137,7 @@ func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id Tr
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.hasLostPart = r.hasLostPart || response.GetIsIncomplete()
 	r.total.Entries += response.GetEntries()
 	r.total.Bytes += response.GetBytes()
 	r.total.RestrictedEntries += response.GetRestrictedEntries()
@@ -162,7 +160,7 @@ func (r *treeRestorer) restoreTree(ctx context.Context, removal treeRemoval) err
 	if connect.CodeOf(err) == connect.CodeUnavailable || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
-	isWhole = isWhole && !removal.isIncomplete
+	isWhole = isWhole && !removal.isIncomplete && !r.hasLostPart
 	_, closeErr := r.uploadService.CloseUpload(ctx, &pb.CloseUploadRequest{
 		Token: opened.GetToken(), Completed: isWhole, KeepResumable: !isWhole && (opened.GetResumed() || r.total.Entries > 0),
 	})

@@ -25,6 +25,21 @@ func (t *transaction) purgeTrashItem(item TrashItem) error {
 	return t.purgeEntry(item.Entry)
 }
 
+// recordLostPart is called for a part of an item that is about to be deleted. A restore of its tree then reports that it is incomplete.
+func (t *transaction) recordLostPart(part TrashItem) {
+	t.writeTrashTombstone(part)
+	t.getTreeChange(part.Entry.parent).hasRemoval = true
+}
+
+// hasLostPart reports whether recordLostPart has been called for a descendant of an item since its removal.
+func (r *reader) hasLostPart(item TrashItem) (bool, error) {
+	if !item.Entry.IsDirectory() || r.predatesFormat(4) {
+		return false, nil
+	}
+	directory, err := r.getDirectory(item.Entry.Directory)
+	return err == nil && directory.lastRemoval > item.Entry.Revision, err
+}
+
 // scanOldestTrash iterates over all items in order of age.
 func (r *reader) scanOldestTrash() Scan[TrashItem] {
 	return func(yield func(TrashItem, error) bool) {
@@ -263,7 +278,7 @@ func (t *transaction) expireFile(content Content) error {
 	} else if top == trashDirectory && !t.predatesFormat(4) {
 		var part TrashItem
 		if part, found, err = t.findTrashItemOf(content); found {
-			t.writeTrashTombstone(part) // a restore of the tree then reports that it is incomplete
+			t.recordLostPart(part)
 		}
 	}
 	return cmp.Or(err, t.deleteEntry(entry))

@@ -224,6 +224,10 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := cmp.Or(err, countErr, t.checkPathLengths(item.Entry, destinationPath)); err != nil {
 		return nil, err
 	}
+	isIncomplete, err := t.hasLostPart(item)
+	if err != nil {
+		return nil, err
+	}
 	if item.Entry.parent == trashDirectory {
 		t.forgetTrashItem(item)
 	}
@@ -241,8 +245,8 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 		return nil, err
 	}
 	// Uploads may have been granted the space that the trash occupies.
-	err = t.admitChange(t.space, t.charges.space.live)
-	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes, RestrictedEntries: t.restrictedCount}, err
+	err = cmp.Or(t.fitRestoreToOthersQuotas(destinationPath), t.admitChange(t.space, t.charges.space.live))
+	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes, RestrictedEntries: t.restrictedCount, IsIncomplete: isIncomplete}, err
 }
 
 func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
@@ -292,6 +296,6 @@ func (t *transaction) purgeOwnItem(item TrashItem, response *pb.EmptyTrashRespon
 		return cmp.Or(err, t.purgeTrashItem(item))
 	}
 	t.writeChildTombstone(item.Entry)
-	t.writeTrashTombstone(item)
+	t.recordLostPart(item)
 	return cmp.Or(err, t.purgeEntry(item.Entry))
 }

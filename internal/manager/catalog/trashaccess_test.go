@@ -81,3 +81,19 @@ func TestExpiryInsideARemovedTreeCountsAsAPurge(t *testing.T) {
 	require.NoError(t, s.GetView().NewAccess(nil).AddPurgedRemovals(revisions, "/run"))
 	require.EqualValues(t, item.Entry.Revision, revisions["alice"])
 }
+
+func TestRestoreOfAnOverwrittenTreeReportsAnExpiredPart(t *testing.T) {
+	s := startSession(t)
+	s.saveFileWithMode("/run/whole/file", 0o644)
+	s.saveFileWithMode("/next/file", 0o644)
+	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
+	command := &pb.ExpireFilesCommand{Contents: []uint64{s.saveFileWithMode("/run/expiring/file", 0o644).GetContentId()}}
+	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run"), RenamedFrom: []byte("/next")}).GetErrorMessage())
+	s.AdvanceTime(time.Minute)
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
+	for _, path := range []string{"/run/whole", "/run"} {
+		request := &pb.RestoreTrashRequest{Path: []byte(path), Destination: []byte("/restored-" + path[len("/run"):] + "tree")}
+		result := s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_RestoreTrash{RestoreTrash: request}})
+		require.Equal(t, path == "/run", result.GetRestoreTrash().GetIsIncomplete(), path)
+	}
+}
