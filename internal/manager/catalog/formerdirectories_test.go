@@ -9,7 +9,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func (s session) saveFileWithMode(filePath string, mode uint32) *pb.FileResult {
@@ -156,12 +155,37 @@ func TestSubdirectoryKeepsItsGroupAfterItsTreeIsCollected(t *testing.T) {
 }
 
 func TestTrashHonoursAChmodThatPrecededAMove(t *testing.T) {
+	for name, vacate := range map[string]func(session) error{
+		"move":    func(s session) error { return s.moveTree("/project", "/old") },
+		"removal": func(s session) error { return s.removeTree("/project") },
+		"merge": func(s session) error {
+			s.saveFileWithMode("/old/file", 0o644)
+			return s.moveTree("/project", "/old")
+		},
+		"purge": func(s session) error {
+			defer collectAllGarbage(s.t, s.Fixture)
+			return s.purgeTree("/project")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startNestedGroups(t, "project", "team")
+			bob, saved := s.switchUser("bob"), s.saveFileWithMode("/project/team/second", 0o644)
+			require.NoError(t, bob.removeTree("/project/team/second"))
+			s.mustSetMode("/project", 0o700, "")
+			require.NoError(t, vacate(s))
+			requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/team/second", "/taken"))
+			require.NoError(t, s.restore("/project/team/second", "/restored"))
+			require.False(t, s.mayRead("bob", saved))
+		})
+	}
+}
+
+func TestMoveAloneKeepsTheRightToRestore(t *testing.T) {
 	s := startNestedGroups(t, "project", "team")
 	bob := s.switchUser("bob")
 	require.NoError(t, bob.removeTree("/project/team/first"))
-	s.mustSetMode("/project", 0o700, "")
 	require.NoError(t, s.moveTree("/project", "/old"))
-	knownbug.ExpectFailure(t, bob.restore("/project/team/first", "/taken") != nil, "the trash ignores a chmod of a directory that has left its path")
+	require.NoError(t, bob.restore("/project/team/first", "/old/team/first"))
 }
 
 func TestPrivateSubdirectoryOutlastsManyLaterParents(t *testing.T) {

@@ -203,7 +203,9 @@ func decodeAncestors(path string, ancestors []*pb.Ancestor) *Entry {
 	directory, end := newRootEntry(rootDirectory).self, 0
 	for _, ancestor := range ancestors {
 		end += 1 + strings.IndexByte(path[end+1:], '/')
-		directory = Entry{Path: path[:end], Owner: ancestor.GetOwner(), Group: ancestor.GetGroup(), Attributes: newDirectoryAttributes(ancestor.GetMode())}.withParent(directory).self
+		directory = Entry{
+			Path: path[:end], Owner: ancestor.GetOwner(), Group: ancestor.GetGroup(), Attributes: newDirectoryAttributes(ancestor.GetMode()), Directory: DirectoryID(ancestor.GetDirectoryId()),
+		}.withParent(directory).self
 	}
 	return directory
 }

@@ -165,5 +165,8 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		return err
 	}
 	m.changes[len(m.changes)-1].Removal.IsMerge = true
+	if source.getProtection().hidesAnything() {
+		m.writeDeletedTombstone(source)
+	}
 	return cmp.Or(m.copyDirectMarks(source.Directory, destination.Directory), m.deleteEntry(source))
 }

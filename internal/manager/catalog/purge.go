@@ -248,7 +248,9 @@ func (t *transaction) deleteChildren(parent Entry, budget *int) (isEmpty bool, e
 			return false, err
 		}
 		*budget--
-		t.writeChildTombstone(child)
+		if t.writeChildTombstone(child); child.IsDirectory() && child.hidesMoreThanParent() {
+			t.writeDeletedTombstone(child)
+		}
 		if err := t.deleteEntry(child); err != nil {
 			return false, err
 		}

@@ -69,6 +69,7 @@ func (t *transaction) moveToTrash(entry Entry, isOverwritten bool, takenMarks ..
 		record.PrivateAncestor = []byte(findFormat2PrivateAncestor(entry))
 	} else {
 		record.Ancestors, record.SavedRevision = encodeAncestors(entry.above), uint64(entry.LinkRevision)
+		t.addAncestorIDs(record.GetAncestors(), entry.above)
 	}
 	t.setMessage(encodeTrashKey(id.getName()), record)
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
@@ -234,7 +235,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if t.predatesFormat(3) {
 		item.Entry.above = decodeAncestors(path, listFormat2Ancestors(findFormat2PrivateAncestor(item.Entry)))
 	}
-	entry, err := t.access.withCurrentAncestors(item.Entry)
+	entry, err := t.access.withCurrentAncestors(item.Entry, true)
 	if err := cmp.Or(err, t.checkSymlinkPath(entry, destinationPath), t.reviveParents(destination, item.Entry, int(request.GetDepth()))); err != nil {
 		return nil, err
 	}

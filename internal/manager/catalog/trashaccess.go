@@ -1,8 +1,47 @@
 package catalog
 
+import (
+	"slices"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// addAncestorIDs takes the result of encodeAncestors for directory.
+func (t *transaction) addAncestorIDs(ancestors []*pb.Ancestor, directory *Entry) {
+	if t.predatesFormat(4) {
+		return
+	}
+	for _, ancestor := range slices.Backward(ancestors) {
+		ancestor.DirectoryId, directory = uint64(directory.Directory), directory.above
+	}
+}
+
+func encodeDeletedTombstoneKey(id DirectoryID) key {
+	return newKey(tableTombstone).withString("i").withUint64(uint64(id))
+}
+
+// writeDeletedTombstone keeps the last protection of a directory that is about to be deleted, for the items that were removed from it.
+func (t *transaction) writeDeletedTombstone(directory Entry) {
+	if !t.predatesFormat(4) {
+		t.setTombstone(encodeDeletedTombstoneKey(directory.Directory), t.encodeDirectoryTombstone(directory, t.revision))
+	}
+}
+
+// findLastState returns an item's ancestor as it is now, wherever that is, or as it was when it was deleted. It keeps the former path.
+func (r *reader) findLastState(former *Entry) (Entry, bool, error) {
+	last, found, err := r.findDirectoryEntry(former.Directory)
+	if err == nil && !found {
+		var record *pb.TombstoneRecord
+		record, found, err = r.getTombstone(encodeDeletedTombstoneKey(former.Directory))
+		last = newEntry(record.GetEntry())
+	}
+	last.Path = former.Path
+	return last, found, err
+}
+
 // withCurrentAncestors returns an item's entry below both the ancestors that it had and what chmod or chown have made of
-// them since. A directory with which another user has taken the path of one does not count.
-func (a *Access) withCurrentAncestors(entry Entry) (Entry, error) {
+// them since. A directory with which another user has taken the path of one does not count. One that has left its path counts if includesMoved is set.
+func (a *Access) withCurrentAncestors(entry Entry, includesMoved bool) (Entry, error) {
 	for former := entry.above; former.above != nil && !a.reader.predatesFormat(4); former = former.above {
 		current, _, err := a.GetEntry(former.Path)
 		if err := ignoreRefusal(err); err != nil {
@@ -11,6 +50,14 @@ func (a *Access) withCurrentAncestors(entry Entry) (Entry, error) {
 		isRelated := current.Owner == former.Owner || former.Owner != "" && current.LinkRevision < entry.Revision // see listFormat2Ancestors
 		if current.IsDirectory() && isRelated && current.getProtection() != former.getProtection() {
 			entry = entry.withParent(current.withParent(entry.above).self)
+		}
+		if !includesMoved || former.Directory == 0 || former.Directory == current.Directory {
+			continue
+		}
+		if moved, found, err := a.reader.findLastState(former); err != nil {
+			return entry, err
+		} else if found && moved.getProtection() != former.getProtection() {
+			entry = entry.withParent(moved.withParent(entry.above).self)
 		}
 	}
 	return entry, nil
@@ -21,7 +68,16 @@ func (a *Access) MayRestore(item TrashItem) (bool, error) {
 	if !a.IsOwner(item.Entry.Owner) && a.user != item.RemovedBy {
 		return false, nil
 	}
-	entry, err := a.withCurrentAncestors(item.Entry)
+	// The caller's own data stays restorable when its directory is gone.
+	hasOthersData := item.Entry.Owner != a.user
+	if !hasOthersData && item.Entry.IsDirectory() && !a.reader.predatesFormat(4) {
+		directory, err := a.reader.getDirectory(item.Entry.Directory)
+		if err != nil {
+			return false, err
+		}
+		hasOthersData = directory.summary.hasOtherOwner(a.user)
+	}
+	entry, err := a.withCurrentAncestors(item.Entry, hasOthersData && !a.isAdmin)
 	return err == nil && (a.Permits(RightReach, entry) || a.reader.predatesFormat(3)), err
 }
 

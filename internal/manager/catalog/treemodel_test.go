@@ -34,6 +34,7 @@ type modelTrashItem struct {
 	root, removedBy    string
 	entries, ancestors modelTree
 	isOverwritten      bool
+	directoryIDs       map[string]catalog.DirectoryID // at the time of the removal
 }
 
 // namespaceModel predicts whether each command succeeds, and its effect. Where a private directory
@@ -47,6 +48,9 @@ type namespaceModel struct {
 	hasLeft map[string]bool                   // the paths from which a tree was moved or removed
 	// departures has the trees that were moved or removed, as they were then, the latest last.
 	departures []modelDeparture
+
+	directoryIDs map[string]catalog.DirectoryID     // before the command
+	lastStates   map[catalog.DirectoryID]modelEntry // of each directory, when it last had a path
 }
 
 // isModelMember describes the only group, "team".
@@ -152,7 +156,7 @@ func (m *namespaceModel) insertSubtree(subtree, former modelTree, root, destinat
 
 func (m *namespaceModel) moveToTrash(root string, isOverwritten bool) {
 	entries := m.tree.extractSubtree(root)
-	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree), isOverwritten})
+	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree), isOverwritten, m.directoryIDs})
 }
 
 func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
@@ -232,7 +236,7 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 func (m *namespaceModel) restore(root, destination string) bool {
 	for index, item := range slices.Backward(m.trash) {
 		former := withTree(m.user, item.ancestors, item.entries)
-		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !m.mayStillReach(former, root) {
+		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !m.mayStillReach(item, former, root) {
 			continue
 		}
 		if parent := path.Dir(root); item.isOverwritten && item.entries[root].owner != m.user && !former.mayUnlink(root) &&
@@ -244,6 +248,14 @@ func (m *namespaceModel) restore(root, destination string) bool {
 			m.tree = before
 			return false
 		}
+		for parent := path.Dir(root); parent != "/"; parent = path.Dir(parent) {
+			current := before[parent]
+			if m.lastStates[item.directoryIDs[parent]].mode&0o011 != 0o011 || current.owner == former.tree[parent].owner && current.mode&0o011 != 0o011 {
+				top := m.tree[destination]
+				top.mode &= m.observe(destination).mode | 0o1700
+				m.tree[destination] = top
+			}
+		}
 		item.entries.extractSubtree(root)
 		if root == item.root {
 			m.trash = slices.Delete(m.trash, index, index+1)
@@ -254,8 +266,13 @@ func (m *namespaceModel) restore(root, destination string) bool {
 }
 
 // mayStillReach checks a removed entry's former ancestors, and the directories of the same owners that have their paths now.
-func (m *namespaceModel) mayStillReach(former *namespaceModel, entryPath string) bool {
+// If it holds other users' entries, the last states of those ancestors count too.
+func (m *namespaceModel) mayStillReach(item modelTrashItem, former *namespaceModel, entryPath string) bool {
+	hasOtherOwner := slices.ContainsFunc(slices.Collect(maps.Values(maps.Clone(item.entries).extractSubtree(entryPath))), func(entry modelEntry) bool { return entry.owner != m.user })
 	for parent := path.Dir(entryPath); parent != "/"; parent = path.Dir(parent) {
+		if hasOtherOwner && !withTree(m.user, modelTree{parent: m.lastStates[item.directoryIDs[parent]]}).hasBits(parent, 1) {
+			return false
+		}
 		if m.isDirectory(parent) && m.tree[parent].owner == former.tree[parent].owner && m.mayReach(parent) && !m.hasBits(parent, 1) {
 			return false
 		}
@@ -266,13 +283,13 @@ func (m *namespaceModel) mayStillReach(former *namespaceModel, entryPath string)
 func (m *namespaceModel) emptyTrash(root string) {
 	for _, item := range m.trash {
 		former := withTree(m.user, item.ancestors, item.entries)
-		if root != item.root && item.entries[root].owner == m.user && m.mayStillReach(former, root) && former.mayRemoveDescendants(root) {
+		if root != item.root && item.entries[root].owner == m.user && m.mayStillReach(item, former, root) && former.mayRemoveDescendants(root) {
 			item.entries.extractSubtree(root)
 		}
 	}
 	m.trash = slices.DeleteFunc(m.trash, func(item modelTrashItem) bool {
 		former := withTree(m.user, item.ancestors, item.entries)
-		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user && m.mayStillReach(former, item.root) && former.mayRemoveDescendants(item.root)
+		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user && m.mayStillReach(item, former, item.root) && former.mayRemoveDescendants(item.root)
 	})
 }
 
@@ -366,8 +383,12 @@ func (m *namespaceModel) compareWith(s session) {
 	checkInvariants(s.t, view)
 	entries := listEntries(s.t, view)
 	require.True(s.t, slices.IsSortedFunc(entries, func(a, b catalog.Entry) int { return strings.Compare(a.SortKey(), b.SortKey()) }))
+	m.directoryIDs = map[string]catalog.DirectoryID{}
 	for _, entry := range entries {
 		actual[entry.Path] = modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
+		if entry.IsDirectory() {
+			m.directoryIDs[entry.Path], m.lastStates[entry.Directory] = entry.Directory, m.tree[entry.Path]
+		}
 		if entry.IsDirectory() && m.hasBits(entry.Path, 5) {
 			require.Equal(s.t, m.countListableEntries(entry.Path), s.sumListableTotals(m.user, entry.Path).CountEntries(), "%s counts %q", m.user, entry.Path)
 		}
@@ -418,7 +439,7 @@ func TestTreesTrashAndPermissionsMatchModelOnEveryManager(t *testing.T) {
 			base.addGroup("team", "alice", "bob")
 			sessions := map[string]session{"alice": base.switchUser("alice"), "bob": base.switchUser("bob"), "carol": base.switchUser("carol")}
 			model, history, outcomes := &namespaceModel{tree: modelTree{"/": {mode: 0o1777}}}, versionHistory{}, map[string]int{}
-			model.hasLeft, model.observe = map[string]bool{}, base.readModelEntry
+			model.hasLeft, model.observe, model.lastStates = map[string]bool{}, base.readModelEntry, map[catalog.DirectoryID]modelEntry{}
 			for range 300 {
 				model.user = users[random.IntN(len(users))]
 				s := sessions[model.user]
