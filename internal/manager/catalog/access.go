@@ -61,6 +61,8 @@ type Access struct {
 	formerDirectories map[string][]Entry
 	// listableTotals caches sumListableChildren.
 	listableTotals map[DirectoryID]Totals
+	// narrowerGroups caches chooseNarrowerGroup.
+	narrowerGroups map[[2]string]string
 	// lastDirectory caches the last directory's path, since consecutive contents often share it.
 	lastDirectory Entry
 	// lastSearchable is a directory that the caller may search, with all above it. It spares siblings that check.

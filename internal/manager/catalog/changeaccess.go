@@ -95,8 +95,8 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 	if len(request.GetModeChanges()) > 0 {
 		updated.modePendingFrom, updated.modeSentBy = 0, 0
 	}
-	if updated.getProtection() == entry.getProtection() {
-		if updated.modeSentBy != entry.modeSentBy {
+	if updated.hasProvisionalGroup = false; updated.getProtection() == entry.getProtection() {
+		if updated.modeSentBy != entry.modeSentBy || entry.hasProvisionalGroup {
 			t.setEntryRow(updated) // readers see no change
 		}
 		return nil

@@ -41,6 +41,8 @@ type Entry struct {
 	// modeSentBy is the upload whose source has the entry's mode. It is zero once anything else has chosen the mode.
 	modeSentBy UploadID
 	modeSource uint32 // a checksum of that upload's Source
+	// hasProvisionalGroup means that the entry has a temporary name, and gets the wider group of its final name only by the rename.
+	hasProvisionalGroup bool
 
 	// above is the directory through which the entry was reached, or that held it before it went to the trash.
 	// It is nil for the root. Children of a directory point to its self.
@@ -170,6 +172,8 @@ func newEntry(record *pb.EntryRecord) Entry {
 		modePendingFrom: UploadID(record.GetModePendingFrom()),
 		modeSentBy:      UploadID(record.GetModeSentBy()),
 		modeSource:      record.GetModeSource(),
+
+		hasProvisionalGroup: record.GetHasProvisionalGroup(),
 	}
 }
 
@@ -190,6 +194,7 @@ func (t *transaction) encodeEntry(entry Entry) *pb.EntryRecord {
 		ModeSource:  entry.modeSource,
 
 		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos,
+		HasProvisionalGroup:  entry.hasProvisionalGroup,
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)

@@ -216,7 +216,13 @@ func (t *transaction) choosePredecessor(entry *Entry, path string, replaced *Ent
 	if isNewDirectory && replaced != nil && replaced.Directory != final.Directory { // otherwise final has its later mode
 		final = final.withMode(final.Attributes.GetMode() & replaced.Attributes.GetMode())
 	}
-	entry.Group = final.Group
+	if entry.Group != final.Group {
+		entry.Group, err = t.access.chooseNarrowerGroup(final.Group, entry.Group)
+	}
+	if entry.hasProvisionalGroup = entry.Group != final.Group; entry.hasProvisionalGroup {
+		mode := final.Attributes.GetMode()
+		final = final.withMode(mode &^ (^mode >> 3 & 0o007)) // members of its group may now count as others
+	}
 	return &final, err
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestTemporaryNameGetsNoWiderGroupThanItsParent(t *testing.T) {
@@ -16,7 +15,21 @@ func TestTemporaryNameGetsNoWiderGroupThanItsParent(t *testing.T) {
 	s.saveTreeWithModes("/run/plt", 0o755, 0o644)
 	s.mustSetMode("/run", 0o755, "team")
 	s.asAdmin().mustSetMode("/run/plt", 0o775, "others")
-	knownbug.ExpectFailure(t, !s.mayRead("bob", s.saveTreeWithModes("/run/plt.tmp", 0o750, 0o644)), "NAME.tmp gets the group of NAME")
+	saved := s.saveTreeWithModes("/run/plt.tmp", 0o750, 0o644)
+	require.False(t, s.mayRead("bob", saved))
+	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), RenamedFrom: []byte("/run/plt.tmp")}).GetErrorMessage())
+	require.True(t, s.mayRead("bob", saved), "the rename gives the group")
+}
+
+func TestChmodOfATemporaryNameKeepsItsGroupAtTheRename(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("team", "alice", "bob")
+	s.saveTreeWithModes("/run/plt", 0o755, 0o644)
+	s.mustSetMode("/run/plt", 0o750, "team")
+	saved := s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)
+	s.mustSetMode("/run/plt.tmp", 0o750, "")
+	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), RenamedFrom: []byte("/run/plt.tmp")}).GetErrorMessage())
+	require.False(t, s.mayRead("bob", saved))
 }
 
 func TestTemporaryNameIsNoMoreOpenThanItsOwnPath(t *testing.T) {

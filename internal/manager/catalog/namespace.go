@@ -82,7 +82,7 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	if replaced != nil && replaced.IsDirectory() != entry.IsDirectory() {
 		replaced = nil
 	} else if replaced != nil {
-		entry.Group, entry.ArrivalTimeUnixNanos = replaced.Group, replaced.ArrivalTimeUnixNanos
+		entry.Group, entry.hasProvisionalGroup, entry.ArrivalTimeUnixNanos = replaced.Group, replaced.hasProvisionalGroup, replaced.ArrivalTimeUnixNanos
 	}
 	entry, err = t.restrictSavedEntry(entry, destination.path, parent, replaced)
 	if err == nil && existing != nil {

@@ -183,14 +183,14 @@ func (s *fileSaver) checkDetachable(entry Entry) error {
 // user's, or its mode is not that of its own source, it keeps its group and only loses bits.
 func (s *fileSaver) inheritAccess(existing, source Entry) Entry {
 	if existing.IsDirectory() && source.IsDirectory() && existing.modePendingFrom == 0 || existing.IsFile() && source.IsFile() {
-		if source.Owner != s.caller.GetName() || !source.HasSourceMode() {
+		if source.Owner != s.caller.GetName() || !source.HasSourceMode() && !source.hasProvisionalGroup {
 			allowed := existing.Attributes.GetMode()
 			if source.Group != existing.Group {
 				allowed = allowed&0o007<<3 | allowed&0o007
 			}
 			return source.withMode(source.Attributes.GetMode() & filemode.LimitReplacement(source.Attributes.GetMode(), allowed, source.IsDirectory()))
 		}
-		if source.Group = existing.Group; !existing.HasSourceMode() || existing.Owner != s.caller.GetName() {
+		if source.Group, source.hasProvisionalGroup = existing.Group, false; !existing.HasSourceMode() || existing.Owner != s.caller.GetName() {
 			source.modeSentBy = 0
 		}
 		if !s.isSourceChmodOf(source, existing) {

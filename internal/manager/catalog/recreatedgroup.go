@@ -14,7 +14,7 @@ func (t *transaction) findRecreatedDirectory(path, parentGroup string) (_ Entry,
 	case former.Group == "" || former.Group == parentGroup || former.Owner == t.caller.GetName():
 	case t.access.isMember(former.Group):
 		if !former.getProtection().hidesAnything() {
-			former.Group, err = t.chooseNarrowerGroup(former.Group, parentGroup)
+			former.Group, err = t.access.chooseNarrowerGroup(former.Group, parentGroup)
 		}
 	case former.getProtection().isPrivate():
 		former = former.withMode(mode &^ (^mode >> 3 & 0o007)) // the members now count as others
@@ -26,7 +26,20 @@ func (t *transaction) findRecreatedDirectory(path, parentGroup string) (_ Entry,
 }
 
 // chooseNarrowerGroup returns the group whose members all belong to the other too, or "" if there is none.
-func (r *reader) chooseNarrowerGroup(first, second string) (string, error) {
+func (a *Access) chooseNarrowerGroup(first, second string) (group string, err error) {
+	group, isCached := a.narrowerGroups[[2]string{first, second}]
+	if isCached {
+		return group, nil
+	} else if a.narrowerGroups == nil {
+		a.narrowerGroups = map[[2]string]string{}
+	}
+	if group, err = a.reader.findNarrowerGroup(first, second); err == nil {
+		a.narrowerGroups[[2]string{first, second}] = group
+	}
+	return group, err
+}
+
+func (r *reader) findNarrowerGroup(first, second string) (string, error) {
 	isFirstSubset, isSecondSubset := true, true
 	for principal, err := range r.ScanPrincipals() {
 		if err != nil {

@@ -88,7 +88,7 @@ func (t *transaction) applyLaterTombstone(parent *Entry, removal Revision) error
 		if former.Owner == parent.Owner && former.LinkRevision > removal && former.modePendingFrom == 0 && !t.predatesFormat(4) {
 			parent.Attributes.Mode &= former.Attributes.GetMode() | stickyBit
 			if err == nil && parent.Group != former.Group {
-				parent.Group, err = t.chooseNarrowerGroup(former.Group, parent.Group)
+				parent.Group, err = t.access.chooseNarrowerGroup(former.Group, parent.Group)
 			}
 			break
 		}
