@@ -69,7 +69,6 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		return nil, err
 	}
 	var expected summary
-	var expectedGuarded guardedTotals
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
 		rowCounts[tableMark]++
@@ -98,23 +97,40 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			return nil, err
 		}
 		expected.add(below.summary, 1)
-		if child.IsDirectory() {
-			below.visitGuardedTotals(child.Directory, func(guards string, totals Totals) { expectedGuarded.add(guards, totals, 1) })
-			if (below.guard != "" || child.Directory <= r.lastGuarded) && below.guard != encodeGuard(child) {
-				return nil, fmt.Errorf("%q has guard %q, expected %q", child.Path, below.guard, encodeGuard(child))
-			}
-		}
 		if below.parent != entry.Directory || below.name != child.name || below.version > directory.version || 1+len(child.name)+below.maxPathLength > directory.maxPathLength {
 			return nil, fmt.Errorf("%q has %+v, and its parent %+v", child.Path, below, directory)
 		}
 	}
-	if isTracked := !directory.hasTooManyGuards && entry.Directory != trashDirectory && entry.Directory != purgedDirectory; isTracked && !maps.Equal(expectedGuarded, directory.guarded) {
-		return nil, fmt.Errorf("%q has guarded totals %v, expected %v", entry.Path, directory.guarded, expectedGuarded)
-	}
 	if !proto.Equal(expected.encode(), directory.summary.encode()) {
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
 	}
-	return directory, nil
+	return directory, r.checkGuards(entry, directory)
+}
+
+func (r *reader) checkGuards(entry Entry, directory *Directory) error {
+	isGuardKnown := entry.Directory > lastReservedDirectory && (directory.guard != "" || entry.Directory <= r.lastGuarded)
+	if isGuardKnown && directory.guard != encodeGuard(entry) {
+		return fmt.Errorf("%q has guard %q, expected %q", entry.Path, directory.guard, encodeGuard(entry))
+	} else if directory.hasTooManyGuards || entry.Directory == trashDirectory || entry.Directory == purgedDirectory {
+		return nil
+	}
+	var expected guardedTotals
+	for child, err := range r.scanChildren(entry, "") {
+		if err != nil {
+			return err
+		} else if !child.IsDirectory() {
+			continue
+		}
+		below, err := r.getDirectory(child.Directory)
+		if err != nil {
+			return err
+		}
+		below.visitGuardedTotals(child.Directory, func(guards string, totals Totals) { expected.add(guards, totals, 1) })
+	}
+	if !maps.Equal(expected, directory.guarded) {
+		return fmt.Errorf("%q has guarded totals %v, expected %v", entry.Path, directory.guarded, expected)
+	}
+	return nil
 }
 
 // GetCatalogUsage returns the part of a user's usage that is for records, not for data.
