@@ -4,5 +4,6 @@
 - **Symptom:** The last checkpoint of a failed job read with no error, although `get` exited 6.
 - **Cause:** Only `get` and `cat` looked at a file's own marks.
 - **Fix:** `client.CheckFinished` has the rule of `cat`, and every open and copy applies it unless the reader asked for `partial`. A cached listing has no file marks, so an open in an unfinished directory asks a manager.
+- **Regression:** A tester found that a whole file which Python or S3 had saved over a marked one stayed unreadable. Such a replacement now drops the mark, and an append is refused.
 - **Test:** `TestHalfWrittenFileIsNotServedAsWhole`, `TestMountRefusesAHalfWrittenFile`, `test_half_written_files.py`.
 - **Cost:** One round trip for each open of a file directly in an unfinished directory, in the mount and in Python. Not measured. The mark is a guess, so a complete last checkpoint of a failed job also needs `partial`, or `uploads abort`.

@@ -88,6 +88,20 @@ def test_explicit_close_saves_a_file_whose_opener_has_failed(file_url: str) -> N
     assert DepotFileSystem().cat_file(file_url) == b"new"
 
 
+@pytest.mark.parametrize(("mode", "content"), [("wb", b"new"), ("w", "new")])
+def test_file_that_is_written_after_a_failure_is_saved(file_url: str, mode: str, content: str | bytes) -> None:
+    outputs = []
+
+    def open_and_fail() -> None:
+        outputs.append(open_output(file_url, mode))
+        raise KeyError
+
+    with suppress(KeyError):
+        open_and_fail()
+    outputs.pop().write(content)
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception could be the end of the input")
 def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str) -> None:
     output = open_output(file_url)

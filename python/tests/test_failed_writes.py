@@ -56,6 +56,18 @@ def fail_in_to_csv(url: str) -> None:
     pandas.DataFrame({"mass": [1, FailingCell()]}).to_csv(url, chunksize=1)
 
 
+def fail_in_cached_text_file(url: str) -> None:
+    with fsspec.filesystem("simplecache", target_protocol="depotfs").open(url, "w") as output:
+        output.write("part")
+        raise KeyError
+
+
+def fail_in_cached_files(url: str) -> None:
+    with fsspec.open_files([f"simplecache::{url}"], "wb") as outputs:
+        outputs[0].write(b"part")
+        raise KeyError
+
+
 @pytest.mark.parametrize(
     "write_part",
     [
@@ -66,6 +78,8 @@ def fail_in_to_csv(url: str) -> None:
         fail_in_async_block,
         fail_before_finally,
         fail_in_to_csv,
+        fail_in_cached_text_file,
+        fail_in_cached_files,
         lambda url: fail_in_exit_stack(f"simplecache::{url}"),
         lambda url: fail_in_to_csv(f"simplecache::{url}"),
     ],
@@ -89,6 +103,18 @@ def test_cache_has_only_a_complete_file(file_url: str) -> None:
         finally:
             with fsspec.open(url, "wb") as output:
                 output.write(b"new")
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+def test_cached_report_of_a_failure_is_saved(file_url: str) -> None:
+    def save_report() -> None:
+        output = fsspec.open(f"simplecache::{file_url}", "wb").open()
+        output.write(b"new")
+        output.close()
+
+    with pytest.raises(KeyError), ExitStack() as stack:
+        stack.callback(save_report)
+        raise KeyError
     assert DepotFileSystem().cat_file(file_url) == b"new"
 
 

@@ -24,3 +24,7 @@ def test_half_written_file_is_read_only_with_partial(run_url: str, tmp_path: Pat
     with pytest.raises(OSError, match="partial=True"):
         filesystem.copy(url, f"{run_url}/copy")
     assert DepotFileSystem(partial=True).cat_file(url) == b"1"
+    with pytest.raises(OSError, match="partial=True"), filesystem.open(url, "ab") as output:
+        output.write(b"row")
+    filesystem.pipe_file(url, b"whole")
+    assert filesystem.cat_file(url) == b"whole"

@@ -3,6 +3,7 @@
 import subprocess
 from pathlib import Path
 
+import cloudpickle
 import dask.array
 import fsspec
 import h5py
@@ -75,3 +76,8 @@ def test_pyarrow_dataset_at_an_absolute_or_relative_path(run_url: str, prefix: s
     expected = pyarrow.table({"step": range(100)})
     pyarrow.dataset.write_dataset(expected, f"{path}/table", format="parquet", filesystem=filesystem)
     assert pyarrow.dataset.dataset(f"{path}/table", filesystem=filesystem).to_table() == expected
+
+
+@pytest.mark.parametrize("method", ["cat", "rm", "put"])
+def test_method_can_be_sent_to_a_worker(method: str) -> None:
+    assert cloudpickle.dumps(getattr(fsspec.filesystem("depotfs"), method))

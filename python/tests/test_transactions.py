@@ -116,3 +116,23 @@ def test_forked_child_writes_outside_the_transaction(file_url: str) -> None:
         child.start()
         child.join()
     assert filesystem.cat_file(file_url) == b"new"
+
+
+def test_rollback_does_not_mix_a_removed_tree_with_its_successor(run_url: str) -> None:
+    filesystem = DepotFileSystem()
+    mapper = filesystem.get_mapper(run_url)
+    mapper.setitems({"table/a": b"old", "table/b": b"old", "next/c": b"new"})
+    with pytest.raises(KeyError), filesystem.transaction:
+        del mapper["table/a"]
+        filesystem.rm(f"{run_url}/table", recursive=True)
+        filesystem.mv(f"{run_url}/next", f"{run_url}/table")
+        raise KeyError
+    assert dict(mapper) == {"table/c": b"new"}
+
+
+def test_failed_commit_restores_removals(run_url: str, file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    with pytest.raises(IsADirectoryError), filesystem.transaction:
+        filesystem.rm(file_url)
+        filesystem.pipe(run_url, b"")
+    assert filesystem.cat_file(file_url) == b"old"

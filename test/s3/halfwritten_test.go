@@ -16,6 +16,7 @@ func TestHalfWrittenFileIsNotServedAsWhole(t *testing.T) {
 	cluster, source, untilFile := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1}), t.TempDir(), t.TempDir()+"/status"
 	harness.WriteRandomFile(t, source+"/inputs", 1)
 	harness.WriteRandomFile(t, source+"/chk_1", 1)
+	harness.WriteRandomFile(t, source+"/plt_1", 1)
 	require.NoError(t, os.WriteFile(untilFile, []byte("1"), 0o644))
 	cluster.Run("put", source, "/runs/a", "--watch", "--until-file", untilFile).RequireExitCode(1)
 	cluster.Run("get", "/runs/a/chk_1", t.TempDir()).RequireExitCode(6)
@@ -33,6 +34,11 @@ func TestHalfWrittenFileIsNotServedAsWhole(t *testing.T) {
 	_, err = goClient.OpenPartial(t.Context(), "/runs/a/chk_1")
 	require.NoError(t, err)
 
-	cluster.MustRun("uploads", "abort", "/runs/a")
-	c.mustSend("GET", "a/chk_1", "")
+	c.mustSend("PUT", "a/chk_1", "whole")
+	c.requireContent("a/chk_1", "whole")
+	_, target := c.createUpload("a/plt_1", "X-Amz-Checksum-Algorithm", "CRC32")
+	c.mustSend("PUT", target+"&partNumber=1", "whole")
+	c.send("GET", "a/plt_1", "").requireError(409, "UnfinishedTree")
+	c.completeUpload(target, formatPart(1, "whole")).requireSuccess()
+	c.requireContent("a/plt_1", "whole")
 }

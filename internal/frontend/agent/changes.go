@@ -68,6 +68,9 @@ func (c *call) saveStream(destination string, input io.Reader, getAttributes fun
 		handle := ""
 		if file, err := c.Client.OpenPartial(c.ctx, destination); err == nil {
 			defer file.Close()
+			if err := c.checkFinished(file.Entry()); err != nil { // the result would lose the mark
+				return err
+			}
 			input, options.IfVersion = io.MultiReader(file, input), new(file.Entry().Version)
 			options.SizeHint += file.Entry().Size
 			handle = c.formatHandle(file.Entry())

@@ -30,7 +30,7 @@ func (c *call) findTrashID(removed client.Entry) (id client.TrashID) {
 	return id
 }
 
-// restoreEntry brings back the item "id" of the trash. What has been saved at its path since then stays.
+// restoreEntry brings back the item "id" of the trash. It sends false instead if files have been saved at or below its path since then.
 func (c *call) restoreEntry() error {
 	id, _ := strconv.ParseUint(c.query.Get("id"), 10, 64)
 	if id == 0 {
@@ -38,14 +38,16 @@ func (c *call) restoreEntry() error {
 	}
 	options := client.RestoreOptions{ID: client.TrashID(id)}
 	_, err := c.Client.Restore(c.ctx, c.path, options)
-	if !errors.Is(err, client.ErrPrecondition) {
+	if err == nil {
+		return c.sendJSON(true)
+	} else if !errors.Is(err, client.ErrPrecondition) {
 		return err
 	}
 	current, statErr := c.Client.Stat(c.ctx, c.path)
 	if statErr != nil {
 		return err
-	} else if current.Type != exnode.TypeDirectory {
-		return nil
+	} else if current.Type != exnode.TypeDirectory || current.Tree.Files > 0 {
+		return c.sendJSON(false)
 	}
 	// Only a move merges two directories.
 	options.Destination = path.Join(path.Dir(c.path), ".depotfs-restore-"+rand.Text())
@@ -55,5 +57,5 @@ func (c *call) restoreEntry() error {
 	if _, err := c.Client.Move(c.ctx, options.Destination, c.path); err != nil {
 		return fmt.Errorf("it is at %q: %w", options.Destination, err)
 	}
-	return nil
+	return c.sendJSON(true)
 }

@@ -209,6 +209,12 @@ func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, de
 	if isSameContent || len(commit.GetAttributes().GetSourceFingerprint()) == 0 { // the latter may be a conditional append, which has no source either
 		commit = t.inheritOnlyCopy(commit, destination.existing)
 	}
+	// A tree's upload declares which of its files are half written. Any other writer saves a whole one.
+	if destination.existing != nil && t.saving.upload.Kind == pb.UploadKind_UPLOAD_KIND_UNSPECIFIED {
+		if _, err := t.takeOpenName(*destination.existing); err != nil {
+			return err
+		}
+	}
 	entry := Entry{Attributes: chooseAttributes(commit, replaced), Content: content.ID, Size: content.Size}
 	if isSameContent && destination.existing != nil {
 		entry.LinkRevision = destination.existing.LinkRevision // subscribers have these bytes already

@@ -1,13 +1,13 @@
 """Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
-import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
-from depotfs._unwinding import find_exit_frame, get_propagating_error, list_frames
+from depotfs._unwinding import get_propagating_error, is_library_exit, list_frames
 
 ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
 
@@ -19,13 +19,20 @@ def detect_mapper(method: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(method)
     def call_method(*args: Any, **kwargs: Any) -> Any:
-        token = is_mapper_call.set(sys._getframe(1).f_globals.get("__name__") == "fsspec.mapping")
-        try:
+        with record_caller(sys._getframe(1).f_globals.get("__name__")):
             return method(*args, **kwargs)
-        finally:
-            is_mapper_call.reset(token)
 
     return call_method
+
+
+@contextmanager
+def record_caller(module_name: str | None) -> Iterator[None]:
+    """Set ``is_mapper_call``. A closure that named a context variable could not be pickled for a worker."""
+    token = is_mapper_call.set(module_name == "fsspec.mapping")
+    try:
+        yield
+    finally:
+        is_mapper_call.reset(token)
 
 
 def convert_errors_for_zarr_2(cat: Callable[..., Any]) -> Callable[..., Any]:
@@ -56,13 +63,23 @@ def discard_failed_cache_files(put: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(put)
     def call_put(*args: Any, **kwargs: Any) -> Any:
-        if (error := get_propagating_error()) is not None and find_exit_frame(error) is not None:
-            for frame in list_frames():
-                if frame.f_code.co_qualname == "LocalTempFile.close":
-                    file = frame.f_locals["self"]
-                    os.remove(file.fn)  # the cache would answer reads with it
-                    error.add_note(f"depotfs has not saved {file.path!r}, because of this exception")
-                    raise error
+        error = get_propagating_error()
+        if error is not None and is_library_exit(error) and (files := find_cache_files()):
+            for file in files:
+                file.discard()  # the cache would answer reads with it
+                error.add_note(f"depotfs has not saved {file.path!r}, because of this exception")
+            raise error
         return put(*args, **kwargs)
 
     return call_put
+
+
+def find_cache_files() -> list[Any]:
+    """Return the files of ``simplecache::`` that the caller is closing."""
+    for frame in list_frames():
+        if frame.f_globals.get("__name__") == "fsspec.implementations.cached":
+            if frame.f_code.co_qualname == "LocalTempFile.close":
+                return [frame.f_locals["self"]]
+            if frame.f_code.co_name == "commit_many":
+                return list(frame.f_locals["open_files"])
+    return []

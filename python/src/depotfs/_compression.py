@@ -29,7 +29,11 @@ class CompressedWriter(io.BufferedIOBase):
         return self._codec.tell()
 
     def write(self, data: Any) -> int:
+        self.record_write()
         return self._codec.write(data)
+
+    def record_write(self) -> None:
+        self._writer.record_write()
 
     def flush(self) -> None:
         self._codec.flush()

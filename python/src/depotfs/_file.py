@@ -21,6 +21,7 @@ from depotfs._unwinding import (
     get_propagating_error,
     get_uncaught_error,
     is_implicit_cleanup,
+    list_frames,
 )
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
@@ -73,7 +74,15 @@ class FileWriter(AbstractBufferedFile):
 
     def write(self, data: Any) -> int:
         self._last_writer_pid = os.getpid()
+        self.record_write()
         return int(super().write(data))
+
+    def record_write(self) -> None:
+        """Forget the exceptions after which the program has gone on writing. Closing a wrapper writes too."""
+        if not self._callers.has_failed or self._is_finalizing or is_implicit_cleanup():
+            return
+        if all(frame.f_code.co_name != "close" for frame in list_frames()):
+            self._callers.raising_frames.clear()
 
     def close(self) -> None:
         if self.closed:
@@ -168,6 +177,11 @@ class FileWriter(AbstractBufferedFile):
 
 class TextWriter(io.TextIOWrapper):
     """Has an ``__exit__`` method whose arguments ``FileWriter.close`` can read."""
+
+    def write(self, text: str, /) -> int:
+        buffer: Any = self.buffer
+        buffer.record_write()
+        return super().write(text)
 
     def __exit__(self, *_exception_info: object) -> None:
         self.close()

@@ -5,7 +5,7 @@ from typing import Any
 
 from fsspec.transaction import Transaction
 
-from depotfs._client import decode_name
+from depotfs._client import Client, decode_name
 
 
 class RestoringTransaction(Transaction):
@@ -24,12 +24,26 @@ class RestoringTransaction(Transaction):
 
     def complete(self, commit: bool = True) -> None:
         client, removals, self.removals = self.fs.client, self.removals, []
-        super().complete(commit)
-        failures = []
-        for removal in [] if commit else reversed(removals):
-            try:
-                client.call_once("restore", decode_name(removal["path"]), id=removal["trash_id"])
-            except OSError as error:
-                failures.append(f"{decode_name(removal['path'])!r}: {error}")
-        if failures:
-            raise OSError(errno.EIO, f"The rollback has not restored from the trash {'; '.join(failures)}")
+        try:
+            super().complete(commit)
+        except BaseException:
+            commit = False
+            raise
+        finally:
+            if not commit:
+                restore_removals(client, removals)
+
+
+def restore_removals(client: Client, removals: list[dict[str, Any]]) -> None:
+    """Nothing returns to a path at which other files have been saved, or below it. That would mix two versions."""
+    failures: list[str] = []
+    skipped_prefixes: tuple[str, ...] = ()
+    for removal in reversed(removals):
+        path = decode_name(removal["path"])
+        try:
+            if f"{path}/".startswith(skipped_prefixes) or not client.call_once("restore", path, id=removal["trash_id"]):
+                skipped_prefixes += (f"{path}/",)
+        except OSError as error:
+            failures.append(f"{path!r}: {error}")
+    if failures:
+        raise OSError(errno.EIO, f"The rollback has not restored from the trash {'; '.join(failures)}")

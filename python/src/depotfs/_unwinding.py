@@ -45,6 +45,18 @@ def can_be_suppressed(error: BaseException) -> bool:
     return frame is not None and get_package_name(frame) not in NON_SUPPRESSING_PACKAGES
 
 
+def is_library_exit(error: BaseException) -> bool:
+    """Report whether the caller runs in the ``__exit__`` method of a file, and not in a program's own clean-up."""
+    if find_exit_frame(error) is not None:
+        return not can_be_suppressed(error)
+    return error.__traceback__ is not None and is_calling_exit(error.__traceback__.tb_frame)
+
+
+def is_calling_exit(frame: FrameType) -> bool:
+    """A built-in ``__exit__``, as of ``gzip.GzipFile``, has no frame, so only its caller's instruction shows it."""
+    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+
+
 def get_package_name(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]
 
@@ -70,10 +82,10 @@ def get_uncaught_error() -> BaseException | None:
 
 def can_resume(frame: FrameType) -> bool:
     """Report whether ``frame``, which has caught an exception, has left that clause or can do so without raising."""
+    if is_calling_exit(frame):
+        return False
     instructions = list(dis.get_instructions(frame.f_code))
     preceding = [instruction.opname for instruction in instructions if instruction.offset <= frame.f_lasti]
-    if preceding[-1] == "WITH_EXCEPT_START":  # a built-in __exit__, as of gzip.GzipFile, has no frame
-        return False
     indexes = {instruction.offset: index for index, instruction in enumerate(instructions)}
     pending, unvisited = [len(preceding) - 1], dict(enumerate(instructions))
     while pending:
