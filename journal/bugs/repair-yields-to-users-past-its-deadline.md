@@ -7,3 +7,4 @@
 - **Test:** `TestRepairThatFallsBehindBesideUsersStopsYielding` and `TestUrgentRepairIsStoredAheadOfTheBandwidthQueue`.
 - **Cost:** Users of those sites are slower during a late repair, and during the copy of a last replica. Not measured.
 - **Open:** where the network is the limit, the same change left 24 of 24 below k beside uploads. Nothing slows the users' TCP streams (`TestUploadsYieldToAnUrgentRepairThatReceivesNothing`, expected to fail). A source also gives a late copy no more than a user's share.
+- **Failed attempt:** ending the yielding as soon as a contested link has a lasting queue. In one run, both figures stayed the same.
