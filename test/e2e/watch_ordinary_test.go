@@ -103,3 +103,34 @@ func testWatchKeepsItsResolvedRoot(t *testing.T, user harness.User) {
 	run.endWatch(watch)
 	require.Equal(t, []string{"current", "new/", "old/", "old/plt1/", "old/plt1/data"}, listRemoteNames(user, "/retargeted"))
 }
+
+func testMoveOfEmptiedOutputIsRepeated(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/emptied-and-moved")
+	watch := run.startWatch("--remove-source", "--keep-last", "0")
+	run.renameIntoPlace("plt1", "data")
+	run.waitUntilRemoved("plt1/data")
+	require.NoError(t, os.Mkdir(run.source+"/plots", 0o755))
+	run.renameEntry("plt1", "plots/plt1")
+	run.endWatch(watch)
+	require.Equal(t, map[string]string{"plots/plt1/data": "plt1.temp/data"}, downloadFiles(t, user, run.remotePath))
+}
+
+// Nothing of the slow host's part can be saved before its watch ends.
+func testRenamedPartIsDeclaredAtOnce(t *testing.T, user harness.User) {
+	fast, slow := newWatchedRun(t, user, "/declared-at-once"), newWatchedRun(t, user, "/declared-at-once")
+	fast.writeVersion("plt1", "level/a level/b", "first")
+	runPut(user, fast.source, fast.remotePath)
+	fast.deleteEntries("plt1")
+	fastWatch, slowWatch := fast.startWatch(), slow.startWatch()
+	fast.waitForScan()
+	require.NoError(t, os.MkdirAll(slow.source+"/plt1.temp/level", 0o755))
+	slow.writeUnsavedFile("plt1.temp/level/b")
+	slow.renameEntry("plt1.temp", "plt1")
+	harness.WaitUntil(t, "the first version is replaced", func() bool { return user.Run("stat", fast.remotePath+"/plt1/level/a").ExitCode == 3 })
+	fast.renameIntoPlace("plt1", "level/a")
+	fast.waitForScan()
+	fast.runGet("plt1").RequireExitCode(6)
+	slow.endWatch(slowWatch)
+	fast.endWatch(fastWatch)
+	require.Len(t, downloadFiles(t, user, fast.remotePath+"/plt1"), 2)
+}

@@ -108,10 +108,10 @@ func testOutputWaitsForHostOfSharedSeries(t *testing.T, user harness.User) {
 func testOutputWaitsForEmptyPartOfFailedHost(t *testing.T, user harness.User) {
 	good, failed := newWatchedRun(t, user, "/empty-failed-part"), newWatchedRun(t, user, "/empty-failed-part")
 	goodWatch := good.startWatch()
-	good.writeAndWait("plt1/a")
+	good.waitForScan()
 	require.NoError(t, os.Mkdir(failed.source+"/plt1", 0o755))
 	failed.crashJob(failed.startWatch())
-	good.writeAndWait("plt2/a")
+	good.writeAndWait("plt1/a", "plt2/a")
 	good.waitForScan()
 	good.endWatch(goodWatch)
 	good.runGet("plt1").RequireExitCode(6)

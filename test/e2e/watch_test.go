@@ -137,6 +137,8 @@ func TestWatch(t *testing.T) {
 		"silent host finishes the run":                        testSilentHostFinishesTheRun,
 		"silent watch outlasts another put":                   testSilentWatchOutlastsAnotherPut,
 		"watch keeps its resolved root":                       testWatchKeepsItsResolvedRoot,
+		"move of emptied output is repeated":                  testMoveOfEmptiedOutputIsRepeated,
+		"renamed part is declared at once":                    testRenamedPartIsDeclaredAtOnce,
 		"new names in emptied output":                         testNewNamesInEmptiedOutput,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,

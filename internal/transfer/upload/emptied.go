@@ -36,3 +36,25 @@ func (p *pass) isEmptiedOutput(t task) (bool, error) {
 	p.sendNotice(fmt.Sprintf("skipped %s: its files were deleted, and %s does not exist", t.Path, p.getRemotePath(t.RelativePath)))
 	return true, nil
 }
+
+// repeatMovesOfEmptiedOutputs precedes the last pass. The scans infer a rename from files, of which such an output has none left.
+func (w *watch) repeatMovesOfEmptiedOutputs() error {
+	oldPaths := map[localsource.DirectoryIdentity]string{}
+	for output, identity := range w.goneEmptiedOutputs {
+		if _, err := w.tree.Lookup(output); localsource.IsAbsent(err) && identity.IsUnique() {
+			oldPaths[identity] = output
+		}
+	}
+	if len(oldPaths) == 0 {
+		return nil
+	}
+	for entry, err := range w.tree.Entries() {
+		if err != nil || !entry.IsDir() {
+			continue
+		} else if oldPath, isMoved := oldPaths[entry.ReadDirectoryIdentity()]; isMoved {
+			w.renames = append(w.renames, localsource.Rename{OldPath: oldPath, NewPath: entry.RelativePath})
+		}
+	}
+	clear(w.goneEmptiedOutputs)
+	return w.repeatRenames()
+}

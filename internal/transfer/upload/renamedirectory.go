@@ -35,7 +35,7 @@ func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *locals
 		if err = p.declareUnrenamedFiles(rename, source); err == nil {
 			err = p.session.Rename(p.ctx, source.Path, p.getRemotePath(rename.NewPath), mustMerge)
 		}
-	case mustMerge || !containsPath(existingFiles, func(relativePath string) bool { return !p.hasLocalFile(relativePath) }):
+	case mustMerge || !p.hasEarlierVersion(rename, existingFiles):
 		err = connect.NewError(connect.CodeNotFound, nil)
 	default:
 		err = p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
@@ -47,6 +47,21 @@ func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *locals
 		maps.DeleteFunc(p.unaccounted, func(relativePath string, _ bool) bool { return exnode.IsWithin(relativePath, rename.NewPath) })
 	}
 	return err
+}
+
+// hasEarlierVersion reports whether the renamed directory lacks one of the remote files at its new path. Another watch of the same
+// source may have repeated the rename and removed the files since, so an only copy counts only if this watch has not seen its name.
+func (p *pipeline) hasEarlierVersion(rename localsource.Rename, files map[string]listing.Entry) bool {
+	isEmpty := true
+	for entry, err := range p.tree.EntriesAt(rename.NewPath) {
+		if isEmpty = err != nil || entry.IsDir(); !isEmpty {
+			break
+		}
+	}
+	return containsPath(files, func(relativePath string) bool {
+		mayBeOwn := isEmpty || p.isFormerFile(rename.OldPath+relativePath[len(rename.NewPath):])
+		return !p.hasLocalFile(relativePath) && (!mayBeOwn || !fingerprint.IsMarkedForRemoval(files[relativePath].SourceFingerprint))
+	})
 }
 
 // isRenameOfOutput reports whether the files of a renamed directory belong to one version.

@@ -102,11 +102,42 @@ func hasSameReplicas(renamed, replaced exnode.Policy) bool {
 func (p *pipeline) replaceWithEmptyDirectory(relativePath, temporaryPath string, entry *localsource.Entry) error {
 	attributes, _ := readAttributes(entry) // only a symbolic link can fail
 	empty := &session.Declaration{Path: p.getRemotePath(temporaryPath), Commit: p.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
-	p.session.StartDeclarations([]*session.Declaration{empty})
-	if _, err := empty.Wait(); err != nil {
+	all, directories := []*session.Declaration{empty}, map[string]*session.Declaration{}
+	if p.watch != nil && !p.options.Watch.ByAge && entry.RelativePath == relativePath && outputs.FindDirectoryOutput(relativePath) != "" {
+		directories[relativePath] = empty
+		all = append(all, p.watch.declareLocalPart(directories, relativePath)...)
+	}
+	p.session.StartDeclarations(all)
+	for _, declaration := range all {
+		if _, err := declaration.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := p.session.Rename(p.ctx, empty.Path, p.getRemotePath(relativePath), false); err != nil {
 		return err
 	}
-	return p.session.Rename(p.ctx, empty.Path, p.getRemotePath(relativePath), false)
+	for directory := range directories {
+		p.marked[directory] = true
+	}
+	return nil
+}
+
+// declareLocalPart adds the siblings names of the files below root to directories, which has the declaration of root, and returns
+// the subdirectories that it has added. Another host would take a mark without missing names for a finished part.
+func (w *watch) declareLocalPart(directories map[string]*session.Declaration, root string) (added []*session.Declaration) {
+	for _, entry := range w.listEntriesAt(root) {
+		parent, name := directories[localsource.GetParent(entry.RelativePath)], path.Base(entry.RelativePath)
+		switch {
+		case parent == nil:
+		case entry.IsDir():
+			attributes, _ := readAttributes(entry) // only a symbolic link can fail
+			directory := &session.Declaration{Path: parent.Path + "/" + name, Commit: w.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
+			directories[entry.RelativePath], added = directory, append(added, directory)
+		default:
+			parent.Names = append(parent.Names, getSiblingsName(name))
+		}
+	}
+	return added
 }
 
 // hasForeignFiles reports whether isOwn rejects the relative path of a file below a remote directory.

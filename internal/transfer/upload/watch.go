@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -79,6 +80,8 @@ type watch struct {
 	rotations   *outputs.Rotations
 	// firstIdentities has the directory that each output was at its first comparison.
 	firstIdentities map[string]localsource.DirectoryIdentity
+	// goneEmptiedOutputs has those of emptiedOutputs that have left their path, until that is used again.
+	goneEmptiedOutputs map[string]localsource.DirectoryIdentity
 	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
 	emptiedOutputs   map[string]localsource.DirectoryIdentity
 	emptyParts       emptyParts
@@ -114,6 +117,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
 	w.firstIdentities, w.timelyRenames = map[string]localsource.DirectoryIdentity{}, map[localsource.Rename]bool{}
+	w.goneEmptiedOutputs = map[string]localsource.DirectoryIdentity{}
 	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
@@ -141,7 +145,10 @@ func (w *watch) followRun(p *pipeline) error {
 		return err
 	}
 	// "echo $? > FILE" creates the file before it writes the status.
-	return cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
+	if err := cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree()); err != nil {
+		return err
+	}
+	return w.repeatMovesOfEmptiedOutputs()
 }
 
 func (w *watch) followUntilEnd() error {
@@ -207,6 +214,9 @@ func (w *watch) collectChanges() {
 		if !strings.HasPrefix(rename.NewPath, rename.OldPath+".") { // "plt1.old" may be half written
 			w.outputs.RecordFinished(rename.NewPath)
 		}
+		maps.DeleteFunc(w.goneEmptiedOutputs, func(output string, _ localsource.DirectoryIdentity) bool {
+			return exnode.IsWithin(output, rename.OldPath)
+		})
 		delete(w.openOutputs, rename.OldPath)
 		delete(w.openOutputs, rename.NewPath)
 		w.renames, w.timelyRenames[rename] = append(w.renames, rename), time.Since(w.scannedAt) < maxScanDelay
@@ -246,6 +256,7 @@ func (w *watch) scanTree() error {
 func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 	w.hasChanged = true
 	directoryOutput := outputs.FindDirectoryOutput(localsource.GetParent(entry.RelativePath))
+	delete(w.goneEmptiedOutputs, directoryOutput)
 	if directoryOutput != "" && w.marked[directoryOutput] {
 		w.undeclared[entry.RelativePath] = true
 		w.recordOutputWrite(directoryOutput)
@@ -274,7 +285,11 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	delete(w.removing, relativePath)
 	delete(w.openFiles, relativePath)
 	if isDirectory {
-		delete(w.emptiedOutputs, outputs.FindDirectoryOutput(relativePath))
+		output := outputs.FindDirectoryOutput(relativePath)
+		if identity, isEmptied := w.emptiedOutputs[output]; isEmptied {
+			w.goneEmptiedOutputs[output] = identity
+		}
+		delete(w.emptiedOutputs, output)
 		if w.marked[relativePath] && relativePath != "" {
 			w.vanishedDirectories = append(w.vanishedDirectories, relativePath)
 		}

@@ -19,3 +19,6 @@ type DirectoryIdentity struct {
 func (e *Entry) ReadDirectoryIdentity() DirectoryIdentity {
 	return DirectoryIdentity{e.version.Inode, readBirthTime(e.Path)}
 }
+
+// IsUnique reports whether no later directory can have the identity.
+func (i DirectoryIdentity) IsUnique() bool { return i.birthTime > 0 }
