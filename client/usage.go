@@ -20,6 +20,8 @@ type DirectoryUsage struct {
 	Path, Owner string
 	// Unreadable means that the caller may not list the directory, so nothing below it is named or counted.
 	Unreadable bool
+	// HasUncountedEntries is as in [exnode.Tree].
+	HasUncountedEntries bool
 }
 
 func newDirectoryUsage(entry Entry) DirectoryUsage {
@@ -27,7 +29,7 @@ func newDirectoryUsage(entry Entry) DirectoryUsage {
 	if entry.Type != exnode.TypeDirectory {
 		usage = Usage{Files: 1, Bytes: entry.Size}
 	}
-	return DirectoryUsage{Usage: usage, Path: entry.Path, Owner: entry.Owner, Unreadable: entry.Unreadable}
+	return DirectoryUsage{Usage: usage, Path: entry.Path, Owner: entry.Owner, Unreadable: entry.Unreadable, HasUncountedEntries: entry.Tree.HasUncountedEntries}
 }
 
 // Usage is the size of a tree, before replication. It omits the entries of the directories that the caller may not list.

@@ -11,8 +11,10 @@ import (
 type Tree struct {
 	// Version is a revision after which no name, attribute or content at or below the directory has changed.
 	Version Version
-	// Files includes symlinks. Bytes is the size before replication.
+	// Files includes symlinks. Bytes is the size before replication. They count only the entries that the caller can list.
 	Files, Directories, Bytes int64
+	// HasUncountedEntries means that a subdirectory which the caller may not list has entries.
+	HasUncountedEntries bool
 	// Unfinished names the uploads that have not saved all that they have for the directory or one below it.
 	// A regular file that is listed by itself has those that may have saved only a part of it.
 	Unfinished []UnfinishedMark

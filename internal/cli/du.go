@@ -31,6 +31,9 @@ func (a *app) newUsageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if usages[0].HasUncountedEntries {
+			fmt.Fprintf(a.stderr, "depotfs: the totals omit the entries of the directories below %q that you may not list\n", usages[0].Path)
+		}
 		if total := usages[0].Usage; !command.Flags().Changed("max-depth") {
 			return a.printResult(total, "%s in %s and %s", terminal.FormatSize(total.Bytes),
 				terminal.FormatCount(total.Files, "file"), terminal.FormatCount(total.Directories, "directory"))

@@ -339,6 +339,7 @@ func testUsageByDepth(t *testing.T, f treesFixture) {
 	require.Equal(t, []row{{"/sizes", 20}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 0}}, listSizes("9"))
 	require.EqualValues(t, 40, harness.DecodeLastLine[client.Usage](f.mira.MustRun("du", "--json", "/sizes")).Bytes)
 	require.Contains(t, f.omar.MustRun("du", "-d", "2", "/sizes").Stderr, `may not list "/sizes/private"`)
+	require.Contains(t, f.omar.MustRun("du", "/sizes").Stderr, "the totals omit")
 	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
 }
 

@@ -48,6 +48,6 @@ func DecodeMarks(messages []*pb.UnfinishedMark) (marks []exnode.UnfinishedMark) 
 func decodeTree(message *pb.Tree) exnode.Tree {
 	return exnode.Tree{
 		Version: exnode.Version(message.GetVersion()), Files: message.GetFiles(), Directories: message.GetDirectories(),
-		Bytes: message.GetBytes(), Unfinished: DecodeMarks(message.GetUnfinished()),
+		Bytes: message.GetBytes(), Unfinished: DecodeMarks(message.GetUnfinished()), HasUncountedEntries: message.GetHasUncountedEntries(),
 	}
 }
