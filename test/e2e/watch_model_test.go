@@ -218,17 +218,13 @@ func (m *runModel) closeRunByUnrelatedPut() {
 // removeAbandonedOutput is what the owner does about an output that keeps the run unfinished. A job may be running.
 func (m *runModel) removeAbandonedOutput() {
 	for _, output := range slices.Sorted(maps.Keys(m.abandoned)) {
-		m.removeDeletedOutput(output, nil)
+		m.checkOutput(output, nil)
+		m.waitForScans()
+		m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
+		delete(m.abandoned, output)
+		delete(m.partlySaved, output)
+		m.waitForScans()
 	}
-}
-
-func (m *runModel) removeDeletedOutput(output string, expected map[string]string) {
-	m.checkOutput(output, expected)
-	m.waitForScans()
-	m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
-	delete(m.abandoned, output)
-	delete(m.partlySaved, output)
-	m.waitForScans()
 }
 
 // renameFileAfterKill gives a saved or an unsaved file its final name while no watch is running.
@@ -404,21 +400,22 @@ func (m *runModel) checkOutput(output string, expected map[string]string) {
 	}
 }
 
+// hasUnfinishedDeletedOutput asks the cluster, because timing decides how much of an output was saved before its deletion.
+func (m *runModel) hasUnfinishedDeletedOutput() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(m.deleted)), func(output string) bool {
+		return m.user.Run("stat", m.remotePath+"/"+output).ExitCode == 0 && m.runGet(output).ExitCode == 6
+	})
+}
+
 func (m *runModel) finishRun() {
 	if m.startJob(); len(m.hosts) > 1 {
 		m.hosts[1].waitForScan() // a watch fails for the unfinished part of a host that has not started
-	}
-	// Whether a complete output was saved before its deletion depends on timing. If only that could fail the run, the owner removes them first.
-	for output, expected := range m.deleted {
-		if len(m.partlySaved) == 0 {
-			m.removeDeletedOutput(output, expected)
-		}
 	}
 	m.completeOutput()
 	for index, host := range m.hosts {
 		require.NoError(m.t, os.WriteFile(host.untilFile, nil, 0o644))
 		result, expectedExitCode := m.watches[index].Wait(), 0
-		if index == len(m.hosts)-1 && len(m.partlySaved) > 0 {
+		if index == len(m.hosts)-1 && (len(m.partlySaved) > 0 || m.hasUnfinishedDeletedOutput()) {
 			expectedExitCode = 6
 		}
 		if result.RequireExitCode(expectedExitCode); m.flags != nil {

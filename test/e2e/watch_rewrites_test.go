@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -122,6 +123,7 @@ func testRenameOverHalfOutputOfOwnUpload(t *testing.T, user harness.User) {
 func testPartOfEarlierHostStays(t *testing.T, user harness.User) {
 	early, late := newWatchedRun(t, user, "/earlier-host"), newWatchedRun(t, user, "/earlier-host")
 	early.writeFile("chk1/rank0", "whole")
+	early.writeFile("slice1/rank0", "whole")
 	runPut(user, early.source, early.remotePath)
 	early.writeFile("plt1/rank0", "half")
 	early.crashJob(early.startWatch())
@@ -130,12 +132,19 @@ func testPartOfEarlierHostStays(t *testing.T, user harness.User) {
 		late.writeAndWait(output + ".temp/rank1")
 		late.renameEntry(output+".temp", output)
 	}
+	// Nothing of this output is saved before its rename.
+	require.NoError(t, os.Mkdir(late.source+"/slice1.temp", 0o755))
+	late.writeUnsavedFile("slice1.temp/rank1")
+	late.renameEntry("slice1.temp", "slice1")
 	late.endUnfinishedWatch(watch)
-	late.requireExitCodes(map[string]int{"chk1": 6, "plt1": 6})
+	late.requireExitCodes(map[string]int{"chk1": 6, "plt1": 6, "slice1": 6})
 	early.writeFile("plt1/rank0", "half, rest")
 	early.endWatch(early.startWatch())
 	expected := map[string]string{"chk1/rank0": "whole", "chk1/rank1": "chk1.temp/rank1", "plt1/rank0": "half, rest", "plt1/rank1": "plt1.temp/rank1"}
-	require.Equal(t, expected, downloadFiles(t, user, late.remotePath))
+	expected["slice1/rank0"], expected["slice1/rank1"] = "whole", ""
+	saved := downloadFiles(t, user, late.remotePath)
+	maps.DeleteFunc(saved, func(name, _ string) bool { return strings.HasPrefix(name, "note-") }) // from writeUnsavedFile
+	require.Equal(t, expected, saved)
 }
 
 func testEarlierPartWithCommonNameStays(t *testing.T, user harness.User) {
