@@ -17,6 +17,7 @@ func TestHalfWrittenFileIsNotServedAsWhole(t *testing.T) {
 	harness.WriteRandomFile(t, source+"/inputs", 1)
 	harness.WriteRandomFile(t, source+"/chk_1", 1)
 	harness.WriteRandomFile(t, source+"/plt_1", 1)
+	harness.WriteRandomFile(t, source+"/slice_1", 1)
 	require.NoError(t, os.WriteFile(untilFile, []byte("1"), 0o644))
 	cluster.Run("put", source, "/runs/a", "--watch", "--until-file", untilFile).RequireExitCode(1)
 	cluster.Run("get", "/runs/a/chk_1", t.TempDir()).RequireExitCode(6)
@@ -41,4 +42,8 @@ func TestHalfWrittenFileIsNotServedAsWhole(t *testing.T) {
 	c.send("GET", "a/plt_1", "").requireError(409, "UnfinishedTree")
 	c.completeUpload(target, formatPart(1, "whole")).requireSuccess()
 	c.requireContent("a/plt_1", "whole")
+
+	c.send("GET", "a/slice_1", "").requireError(409, "UnfinishedTree")
+	cluster.MustRun("uploads", "abort", "/runs/a")
+	c.mustSend("GET", "a/slice_1", "")
 }
