@@ -62,6 +62,21 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 			require.Greater(t, readModTime(mount.directory+"/modules"), previous, command)
 		}
 	})
+	t.Run("mtime of an unfinished directory", func(t *testing.T) {
+		tree, sourceTime, modTimes := t.TempDir(), time.Unix(1e9, 0), map[int64]bool{}
+		for index, flag := range []string{"--partial", "--partial", "--partial=false"} {
+			harness.WriteRandomFile(t, tree+"/"+"abc"[index:index+1], 1)
+			require.NoError(t, os.Chtimes(tree, sourceTime, sourceTime))
+			cluster.ForTest(t).MustRun("put", flag, tree, "/run/growing")
+			_, err := os.ReadDir(mount.directory + "/growing")
+			require.NoError(t, err)
+			info, err := os.Stat(mount.directory + "/growing")
+			require.NoError(t, err)
+			modTimes[info.ModTime().UnixNano()] = true
+		}
+		require.Len(t, modTimes, 3)
+		require.Contains(t, modTimes, sourceTime.UnixNano())
+	})
 	t.Run("open directory", func(t *testing.T) {
 		directory, err := os.Open(mount.directory + "/first")
 		require.NoError(t, err)

@@ -169,7 +169,16 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
-	out.SetTimes(&entry.ModTime, new(entry.GetEffectiveModTime()), new(entry.GetArrivalTime()))
+	out.SetTimes(&entry.ModTime, new(getModTime(entry)), new(entry.GetArrivalTime()))
+}
+
+// getModTime adds a microsecond for each entry of an unfinished directory. Its upload has
+// already saved the source's mtime, and a reader that caches a listing until that changes would miss the rest.
+func getModTime(entry *client.Entry) time.Time {
+	if entry.Type != exnode.TypeDirectory || len(entry.Tree.GetDirectMarks()) == 0 {
+		return entry.GetEffectiveModTime()
+	}
+	return entry.GetEffectiveModTime().Add(time.Duration(1+entry.Tree.Files+entry.Tree.Directories) * time.Microsecond)
 }
 
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
