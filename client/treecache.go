@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -38,6 +40,9 @@ type TreeCache struct {
 	root   string
 	cache  *namecache.Cache
 	client *Client
+	// activeMarkers has the time at which all uploads of a marker were found running. No lease covers the state of an upload.
+	activeMarkers sync.Map
+	maxStateAge   time.Duration
 }
 
 // OpenTreeCache returns an empty cache of the tree at root. Close it before the client.
@@ -54,7 +59,7 @@ func (c *Client) OpenTreeCache(ctx context.Context, root string, options TreeCac
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return &TreeCache{root: root, cache: cache, client: c}, nil
+	return &TreeCache{root: root, cache: cache, client: c, maxStateAge: max(time.Second, options.MaxStaleness)}, nil
 }
 
 // Stat is [Client.Stat] for a path at or below the cache's root.
@@ -83,11 +88,24 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 	}
 }
 
-// MayHaveMarks reports whether a file's entry from Stat can lack marks, or have outdated ones, so that [CheckFinished] needs a
-// result of [Client.Stat]. That is so only in an unfinished directory. It requires [TreeCacheOptions.IncludeMarkers].
+// MayHaveMarks reports whether [CheckFinished] needs a result of [Client.Stat] instead of a file's entry from this cache. That is so in a
+// directory that a stopped upload has left unfinished, up to a second after it has stopped. It requires [TreeCacheOptions.IncludeMarkers].
 func (t *TreeCache) MayHaveMarks(ctx context.Context, entry Entry) bool {
-	_, err := t.Stat(ctx, path.Join(path.Dir(entry.Path), exnode.UnfinishedMarkerName))
-	return !errors.Is(err, ErrNotFound) || len(entry.Tree.Unfinished) > 0
+	markerPath := path.Join(path.Dir(entry.Path), exnode.UnfinishedMarkerName)
+	if _, err := t.Stat(ctx, markerPath); len(entry.Tree.Unfinished) > 0 || err != nil {
+		return len(entry.Tree.Unfinished) > 0 || !errors.Is(err, ErrNotFound)
+	}
+	if checkedAt, found := t.activeMarkers.Load(markerPath); found && time.Since(checkedAt.(time.Time)) < t.maxStateAge {
+		return false
+	}
+	checkedAt := time.Now()
+	marker, _, err := t.client.StatMarker(ctx, markerPath)
+	if err != nil || slices.ContainsFunc(marker.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State != exnode.UploadActive }) {
+		return true
+	}
+	t.activeMarkers.Store(markerPath, checkedAt)
+	time.AfterFunc(t.maxStateAge, func() { t.activeMarkers.CompareAndDelete(markerPath, checkedAt) })
+	return false
 }
 
 // GetRevision returns a version of the catalog such that every later Stat and List shows all changes up to it.

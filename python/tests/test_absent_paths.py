@@ -32,6 +32,8 @@ def test_keys_of_a_mapper_are_not_patterns(run_url: str, file_url: str) -> None:
         del mapper["dat?"]
     with pytest.raises(FileNotFoundError):
         mapper.delitems(["d*"])
+    with pytest.raises(KeyError):
+        del mapper.dirfs.get_mapper("")["d*"]
     fsspec.get_mapper(f"{run_url}/d*").clear()
     assert mapper["data"] == b"old"
 

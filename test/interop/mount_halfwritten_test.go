@@ -32,3 +32,19 @@ func TestMountRefusesAHalfWrittenFile(t *testing.T) {
 	require.Contains(t, mount.stop(), "is unfinished")
 	partialMount.stop()
 }
+
+func TestMountReopensAFileOfARunningUploadFromItsCache(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/inputs", 1)
+	finishWatch := cluster.StartWatch(source, "/run", "/run/inputs")
+	mount := startMount(t, cluster.User, "--name-cache", "1h")
+	_, firstErr := os.ReadFile(mount.directory + "/inputs")
+	cluster.Pause(cluster.Managers()...)
+	_, secondErr := os.ReadFile(mount.directory + "/inputs")
+	cluster.Resume(cluster.Managers()...)
+	require.NoError(t, firstErr)
+	require.NoError(t, secondErr)
+	mount.stop()
+	finishWatch()
+}

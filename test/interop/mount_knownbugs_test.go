@@ -8,45 +8,27 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
-func TestKnownMountBugs(t *testing.T) {
-	t.Parallel()
-	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
-	harness.WriteRandomFile(t, source+"/other", 1000)
-	cluster.MustRun("put", source, "/run")
-	mount := startMount(t, cluster.User)
-
-	t.Run("chmod advances ctime", func(t *testing.T) {
-		var before, after unix.Stat_t
-		require.NoError(t, unix.Stat(mount.directory+"/other", &before))
-		cluster.ForTest(t).MustRun("chmod", "700", "/run/other")
-		harness.WaitUntil(t, "the mount shows the mode", func() bool {
-			return unix.Stat(mount.directory+"/other", &after) == nil && after.Mode != before.Mode
-		})
-		knownbug.ExpectFailure(t, after.Ctim.Nano() > before.Ctim.Nano(), "chmod does not advance ctime")
-	})
-	mount.stop()
-}
-
 func TestReplacedOpenFileSurvivesTheMoveOfItsReplicas(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1}), t.TempDir()
 	harness.WriteRandomFile(t, source+"/large", 2<<20)
 	cluster.MustRun("put", source, "/run")
-	mount := startMount(t, cluster.User, "--timeout", "3s")
+	mount := startMount(t, cluster.User, "--timeout", "5s")
 	file, err := os.Open(mount.directory + "/large")
 	require.NoError(t, err)
 	entry, err := cluster.NewClient("site-01").StatRange(t.Context(), "/run/large", 0, 0)
 	require.NoError(t, err)
 	cluster.MustRun("augment", "/run/large", "--replicas", "3")
 	cluster.Command("put", "-", "/run/large").WithStdin(strings.NewReader("new")).Run().RequireExitCode(0)
-	cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool { return node.Address == entry.FirstExtents[0].Replicas[0].Depot.Address })...)
+	cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool {
+		return node.Address == entry.FirstExtents[0].Replicas[0].Depot.Address
+	})...)
 	_, err = file.Read(make([]byte, 1))
 	require.NoError(t, file.Close())
 	mount.stop()

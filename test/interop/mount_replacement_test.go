@@ -44,6 +44,17 @@ func TestMountDistinguishesReplacements(t *testing.T) {
 		require.Less(t, status.Mtim.Nano(), startTime.UnixNano())
 		require.Greater(t, status.Ctim.Nano(), startTime.UnixNano())
 	})
+	t.Run("chmod advances ctime", func(t *testing.T) {
+		for _, name := range []string{"/replacement", "/second"} {
+			var before, after unix.Stat_t
+			require.NoError(t, unix.Stat(mount.directory+name, &before))
+			cluster.ForTest(t).MustRun("chmod", "710", "/run"+name)
+			harness.WaitUntil(t, "the mount shows the mode", func() bool {
+				return unix.Stat(mount.directory+name, &after) == nil && after.Mode != before.Mode
+			})
+			require.Greater(t, after.Ctim.Nano(), before.Ctim.Nano(), name)
+		}
+	})
 	t.Run("directory mtime", func(t *testing.T) {
 		readModTime := func(directory string) time.Time {
 			_, err := os.ReadDir(directory)

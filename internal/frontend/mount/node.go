@@ -169,7 +169,7 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
-	out.SetTimes(&entry.ModTime, new(getModTime(entry)), new(entry.GetArrivalTime()))
+	out.SetTimes(&entry.ModTime, new(getModTime(entry)), new(entry.GetChangeTime()))
 }
 
 // getModTime adds a microsecond for each entry of an unfinished directory. Its upload has

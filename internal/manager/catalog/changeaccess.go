@@ -113,6 +113,7 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 		t.writeContent(&content)
 	}
 	err := t.writeChangedChildTombstone(entry)
+	updated.AccessChangeTimeUnixNanos = max(entry.AccessChangeTimeUnixNanos, t.proposeTime) // a command before format 4 has no proposeTime
 	t.updateEntry(entry, updated)
 	return err
 }

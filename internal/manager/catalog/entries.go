@@ -27,8 +27,8 @@ type Entry struct {
 	LinkRevision Revision
 	// RelativeLinkRevision is as in [pb.File]. It is not stored.
 	RelativeLinkRevision Revision
-	// ArrivalTimeUnixNanos is as in [pb.File].
-	ArrivalTimeUnixNanos int64
+	// ArrivalTimeUnixNanos and AccessChangeTimeUnixNanos are as in [pb.File].
+	ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos int64
 
 	Content   exnode.ContentID // zero unless the entry is a regular file
 	Size      int64
@@ -167,7 +167,7 @@ func newEntry(record *pb.EntryRecord) Entry {
 		Size:         record.GetSize(),
 		Directory:    DirectoryID(record.GetDirectoryId()),
 
-		ArrivalTimeUnixNanos: record.GetArrivalTimeUnixNanos(),
+		ArrivalTimeUnixNanos: record.GetArrivalTimeUnixNanos(), AccessChangeTimeUnixNanos: record.GetAccessChangeTimeUnixNanos(),
 
 		modePendingFrom: UploadID(record.GetModePendingFrom()),
 		modeSentBy:      UploadID(record.GetModeSentBy()),
@@ -193,8 +193,8 @@ func (t *transaction) encodeEntry(entry Entry) *pb.EntryRecord {
 		ModeSentBy:  uint64(entry.modeSentBy),
 		ModeSource:  entry.modeSource,
 
-		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos,
-		HasProvisionalGroup:  entry.hasProvisionalGroup,
+		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos: entry.AccessChangeTimeUnixNanos,
+		HasProvisionalGroup: entry.hasProvisionalGroup,
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)

@@ -78,7 +78,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 		return nil, err
 	}
 	file.Attributes, file.Group, file.Unreadable = entry.Attributes, entry.Group, !isReadable
-	file.ArrivalTimeUnixNanos = entry.ArrivalTimeUnixNanos
+	file.ArrivalTimeUnixNanos, file.AccessChangeTimeUnixNanos = entry.ArrivalTimeUnixNanos, entry.AccessChangeTimeUnixNanos
 	if !p.isBrief {
 		file.LinkRevision, file.HasSourceMode = uint64(entry.LinkRevision), entry.HasSourceMode()
 		file.RelativeLinkRevision = uint64(entry.RelativeLinkRevision)

@@ -2339,22 +2339,23 @@ func (x *DepotRecord) GetForgottenEpoch() uint64 {
 }
 
 type EntryRecord struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Attributes           *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Owner                string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Revision             uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	ContentId            uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	Size                 int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	Group                string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	DirectoryId          uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                  // of the entry itself, if it is a directory
-	LinkRevision         uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`                               // at which the entry got its path; zero for a file or symlink means revision
-	ModePendingFrom      uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"`                    // the upload that has yet to send that directory's mode; all ones stands for any upload
-	ModeSentBy           uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`                                  // the upload whose source has the entry's mode; zero once anything else has chosen the mode
-	ModeSource           uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                                   // CRC-32 of the source of the last upload that saved the entry
-	ArrivalTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"` // as in File, without the directories above
-	HasProvisionalGroup  bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`       // the entry has a temporary name, and gets the group of its final name at the rename
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Attributes                *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Owner                     string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Revision                  uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	ContentId                 uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Size                      int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Group                     string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	DirectoryId               uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`                                                   // of the entry itself, if it is a directory
+	LinkRevision              uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`                                                // at which the entry got its path; zero for a file or symlink means revision
+	ModePendingFrom           uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"`                                     // the upload that has yet to send that directory's mode; all ones stands for any upload
+	ModeSentBy                uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`                                                   // the upload whose source has the entry's mode; zero once anything else has chosen the mode
+	ModeSource                uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                                                    // CRC-32 of the source of the last upload that saved the entry
+	ArrivalTimeUnixNanos      int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`                  // as in File, without the directories above
+	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
+	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *EntryRecord) Reset() {
@@ -2467,6 +2468,13 @@ func (x *EntryRecord) GetModeSource() uint32 {
 func (x *EntryRecord) GetArrivalTimeUnixNanos() int64 {
 	if x != nil {
 		return x.ArrivalTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetAccessChangeTimeUnixNanos() int64 {
+	if x != nil {
+		return x.AccessChangeTimeUnixNanos
 	}
 	return 0
 }
@@ -4159,7 +4167,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
-	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xe2\x03\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xa4\x04\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -4178,7 +4186,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"modeSentBy\x12\x1f\n" +
 	"\vmode_source\x18\v \x01(\aR\n" +
 	"modeSource\x125\n" +
-	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x122\n" +
+	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
+	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\"\xaf\x04\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +

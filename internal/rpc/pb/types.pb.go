@@ -950,6 +950,8 @@ type File struct {
 	// When the entry was last saved at path, or it or a directory above it was moved there, by a
 	// manager's wall clock. It is zero if that was before catalog format 4.
 	ArrivalTimeUnixNanos int64 `protobuf:"fixed64,40,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`
+	// When chmod or chown last changed the entry, by a manager's wall clock. It is zero if neither has in catalog format 4.
+	AccessChangeTimeUnixNanos int64 `protobuf:"fixed64,41,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"`
 	// Set by StatBatch for a symlink at or below the former path of a private directory of the
 	// caller, if that excluded the symlink's owner. A client must not save through it.
 	RedirectsPrivatePath bool `protobuf:"varint,50,opt,name=redirects_private_path,json=redirectsPrivatePath,proto3" json:"redirects_private_path,omitempty"`
@@ -1109,6 +1111,13 @@ func (x *File) GetHasSourceMode() bool {
 func (x *File) GetArrivalTimeUnixNanos() int64 {
 	if x != nil {
 		return x.ArrivalTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *File) GetAccessChangeTimeUnixNanos() int64 {
+	if x != nil {
+		return x.AccessChangeTimeUnixNanos
 	}
 	return 0
 }
@@ -1413,7 +1422,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xcd\x05\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x8f\x06\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1438,7 +1447,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +
 	"\x16relative_link_revision\x18\x1a \x01(\x04R\x14relativeLinkRevision\x12&\n" +
 	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x125\n" +
-	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x124\n" +
+	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
+	"\x1daccess_change_time_unix_nanos\x18) \x01(\x10R\x19accessChangeTimeUnixNanos\x124\n" +
 	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\"\x9c\x02\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +

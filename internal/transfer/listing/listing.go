@@ -22,12 +22,17 @@ type Entry struct {
 	// LinkRevision is as in [pb.File]. It is zero in a brief listing.
 	LinkRevision exnode.Version
 
-	arrivalTimeUnixNanos, nameChangeTimeUnixNanos int64
+	arrivalTimeUnixNanos, accessChangeTimeUnixNanos, nameChangeTimeUnixNanos int64
 }
 
 // GetArrivalTime returns when the entry was last saved at its path or moved there, by a
 // manager's clock. If that was before catalog format 4, it returns ModTime instead.
 func (e Entry) GetArrivalTime() time.Time { return e.decodeTime(e.arrivalTimeUnixNanos) }
+
+// GetChangeTime returns the later of [Entry.GetArrivalTime] and the time of the last chmod or chown.
+func (e Entry) GetChangeTime() time.Time {
+	return e.decodeTime(max(e.arrivalTimeUnixNanos, e.accessChangeTimeUnixNanos))
+}
 
 // GetEffectiveModTime returns ModTime, except for a directory whose children were last changed by anything
 // but an upload of that directory. It then returns the time of that change, by a manager's clock.
@@ -211,7 +216,8 @@ func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Ent
 	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
 	return Entry{
 		File: pbconv.DecodeFile(file), LinkRevision: exnode.Version(file.GetLinkRevision()), FirstExtents: extents,
-		arrivalTimeUnixNanos: file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
+		accessChangeTimeUnixNanos: file.GetAccessChangeTimeUnixNanos(),
+		arrivalTimeUnixNanos:      file.GetArrivalTimeUnixNanos(), nameChangeTimeUnixNanos: file.GetTree().GetNameChangeTimeUnixNanos(),
 	}, err
 }
 

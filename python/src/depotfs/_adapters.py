@@ -1,13 +1,13 @@
 """Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
-import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from itertools import takewhile
 from typing import Any
 
-from depotfs._unwinding import get_propagating_error, is_library_exit, list_frames
+from depotfs._unwinding import get_package_name, get_propagating_error, is_library_exit, list_frames
 
 ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
 
@@ -19,16 +19,17 @@ def detect_mapper(method: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(method)
     def call_method(*args: Any, **kwargs: Any) -> Any:
-        with record_caller(sys._getframe(1).f_globals.get("__name__")):
+        with record_caller():
             return method(*args, **kwargs)
 
     return call_method
 
 
 @contextmanager
-def record_caller(module_name: str | None) -> Iterator[None]:
+def record_caller() -> Iterator[None]:
     """Set ``is_mapper_call``. A closure that named a context variable could not be pickled for a worker."""
-    token = is_mapper_call.set(module_name == "fsspec.mapping")
+    frames = takewhile(lambda frame: get_package_name(frame) in ("contextlib", "depotfs", "fsspec"), list_frames())
+    token = is_mapper_call.set(any(frame.f_globals["__name__"] == "fsspec.mapping" for frame in frames))
     try:
         yield
     finally:

@@ -49,7 +49,7 @@ IGNORED_OPTIONS = frozenset(
 MUTATING_METHODS = (
     "copy cp_file get get_file makedirs mkdir mv pipe pipe_file put put_file rm rm_file rmdir".split()  # noqa: SIM905
 )
-# Each wraps a blocking method. detect_mapper must be the outermost.
+# Each wraps a blocking method.
 ADAPTERS = (
     ("cat", convert_errors_for_zarr_2),
     ("cat", detect_mapper),
