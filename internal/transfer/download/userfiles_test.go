@@ -78,6 +78,28 @@ func TestFollowerReplacesTheFilesOfAnEarlierDownload(t *testing.T) {
 	})
 }
 
+func TestFollowerKeepsTheFilesOfADirectoryThatIsMovedIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		for _, name := range []string{"/old/sub", "/outside/sub"} {
+			require.NoError(t, os.MkdirAll(f.localRoot+name, 0o700))
+		}
+		f.runScript("edit old/sub/a; edit old/sub/b; edit outside/sub/a")
+		waitForLaterChangeTime(t, f.localRoot+"/outside/sub/a")
+		var group errgroup.Group
+		group.Go(func() error {
+			_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{Follow: true, Partial: true, Linger: time.Hour})
+			return err
+		})
+		f.runScript("wait; put /run/old/sub/a")
+		require.NoError(t, os.Rename(f.localRoot+"/outside", f.localRoot+"/moved"))
+		time.Sleep(5 * time.Minute) // the follower forgets its idle directories
+		f.runScript("put /run/moved/sub/a /run/old/sub/b")
+		require.NoError(t, group.Wait())
+		f.requireEntries("old/sub/a old/sub/b moved/sub/a moved/sub/a.~N~=user")
+	})
+}
+
 // observedSyncer calls onSync instead of a sync.
 type observedSyncer struct {
 	destination.DeferredSyncer

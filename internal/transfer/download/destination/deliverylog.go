@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type DeliveryLog struct {
 	unwritten map[deliveryRecord]bool // the records that file has refused
 	// startTime is zero if the log has the records of earlier processes. Otherwise a file with an earlier ctime may be an earlier download's.
 	startTime time.Time
+	// isDirectoryChanged has, by inode, whether an existing directory had changed since startTime when a download first used it.
+	isDirectoryChanged map[uint64]bool
 }
 
 // deliveryRecord is a digest of the state of a file, or of a name in the root directory.
@@ -44,7 +47,7 @@ func newNameRecord(name string) deliveryRecord {
 
 // OpenDeliveryLog continues the log at localPath, and its names at localPath+"-names". An empty localPath selects a nameless temporary file.
 func OpenDeliveryLog(localPath string) *DeliveryLog {
-	log := &DeliveryLog{unwritten: map[deliveryRecord]bool{}}
+	log := &DeliveryLog{unwritten: map[deliveryRecord]bool{}, isDirectoryChanged: map[uint64]bool{}}
 	if localPath == "" {
 		log.file, _ = createNamelessFile()
 		log.rootNames = openRootNames("")
@@ -109,7 +112,33 @@ func (t *Tree) HasEditedFile(name string) bool {
 	startTime := log.startTime
 	log.mutex.Unlock()
 	stat, err := t.statEntry(name)
-	return err == nil && !time.Unix(stat.Ctim.Unix()).Before(startTime) && t.HasUserFile(name)
+	if err != nil {
+		return false
+	}
+	if time.Unix(stat.Ctim.Unix()).Before(startTime) {
+		if parent, err := t.ensureDirectory(path.Dir(name)); err == nil && !parent.mayBeMovedIn.Load() {
+			return false
+		}
+	}
+	return t.HasUserFile(name)
+}
+
+// wasChangedSinceStart must precede the first write in an existing directory. The move of a directory changes only its own ctime.
+func (t *Tree) wasChangedSinceStart(directory entry) bool {
+	log := t.options.DeliveryLog
+	if log == nil {
+		return false
+	}
+	stat, err := directory.stat()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if err != nil || log.startTime.IsZero() {
+		return true
+	}
+	if _, isKnown := log.isDirectoryChanged[stat.Ino]; !isKnown {
+		log.isDirectoryChanged[stat.Ino] = !time.Unix(stat.Ctim.Unix()).Before(log.startTime)
+	}
+	return log.isDirectoryChanged[stat.Ino]
 }
 
 // adjustLogStart takes a file that was just written. It allows for a file system whose times are coarse, or come from a slow clock.
