@@ -248,3 +248,27 @@ func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {
 		require.Equal(t, user == "alice", isRedirect, user)
 	}
 }
+
+func TestOnlySavesOfAFormerUserCloseTheParentsBelowATakenPath(t *testing.T) {
+	for _, mode := range []uint32{0o700, 0o711} {
+		s := startSession(t)
+		s.saveFileWithMode("/run/first", 0o644)
+		s.mustSetMode("/run", mode, "")
+		require.NoError(t, s.purgeTree("/run"))
+		bob, admin := s.switchUser("bob"), s.asAdmin()
+		restored := bob.saveFileWithMode("/run/sub/file", 0o644)
+		bob.mustSetMode("/run", 0o1777, "")
+		bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/run/link"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("sub")}}})
+		require.NoError(t, bob.removeTree("/run/sub"))
+		require.NoError(t, admin.restore("/run/sub/file", ""))
+		require.True(t, s.mayRead("carol", restored))
+		moved := s.saveFileWithMode("/public", 0o644)
+		require.NoError(t, s.moveTree("/public", "/run/results/file"))
+		require.True(t, s.mayRead("carol", moved))
+		link, err := s.GetView().RequireEntry("/run/link")
+		require.NoError(t, err)
+		isRedirect, err := s.GetView().NewAccess(&pb.Caller{Name: "operator", Admin: true}).RedirectsPrivatePath(link)
+		require.NoError(t, err)
+		require.False(t, isRedirect)
+	}
+}

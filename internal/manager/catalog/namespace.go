@@ -72,6 +72,9 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	if existing != nil && existing.IsDirectory() {
 		return t.updateAttributes(*existing, entry.Attributes)
 	}
+	if err := t.restrictMissingParents(destination); err != nil {
+		return Entry{}, err
+	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
 	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
 	former, err := t.takeAccessTombstone(destination.path)

@@ -33,15 +33,19 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		parent.Attributes, parent.Group = newDirectoryAttributes(mode), group
 		parents, start = append(parents, parent), end+1
 	}
-	if len(parents) == 0 || t.predatesFormat(4) {
-		return parents, nil
+	return parents, nil
+}
+
+// restrictMissingParents is called before a save. It keeps a user who has taken a private path from listing the names below it.
+func (t *transaction) restrictMissingParents(destination target) error {
+	if len(destination.missingParents) == 0 || t.predatesFormat(4) {
+		return nil
 	}
-	// The user who has taken a private path must not list the names that are saved below it.
-	superseded, err := t.access.listSupersededProtections(ancestor.self)
+	superseded, err := t.access.withoutAdminRights().listSupersededProtections(destination.ancestor.self)
 	if err == nil {
-		parents[0], err = t.restrictEntry(parents[0], ancestor, superseded)
+		destination.missingParents[0], err = t.restrictEntry(destination.missingParents[0], destination.ancestor, superseded)
 	}
-	return parents, err
+	return err
 }
 
 // chooseModeSender returns the modePendingFrom of a directory that a tree upload creates before its commit.

@@ -18,13 +18,14 @@ func (a *Access) checkDirectoryConditions(root Entry, request *pb.RemoveRequest)
 	return nil
 }
 
-// isRecreatable reports whether a directory has the mode and group of a missing parent, or is the caller's, not shared with
-// a group, and in a parent in which nobody else can create it. findRecreatedDirectory restores a public directory only for its owner.
+// isRecreatable reports whether a directory has the mode of a missing parent, or is the caller's and not shared with a group. If it
+// has not its parent's group, nobody else may be able to create it: findRecreatedDirectory restores a public directory only for its owner.
 func (a *Access) isRecreatable(directory Entry) bool {
-	if directory.Attributes.GetMode() == sharedDirectoryMode && directory.Group == directory.above.Group {
-		return true
+	if directory.Group != directory.above.Group && (directory.Owner != a.user || !a.isOnlyWriter(*directory.above)) {
+		return false
 	}
-	return a.isOnlyWriter(*directory.above) && directory.Owner == a.user && (directory.Group == "" || directory.Attributes.GetMode()&0o020 == 0)
+	mode := directory.Attributes.GetMode()
+	return mode == sharedDirectoryMode || directory.Owner == a.user && (directory.Group == "" || mode&0o020 == 0)
 }
 
 func (a *Access) isOnlyWriter(directory Entry) bool {

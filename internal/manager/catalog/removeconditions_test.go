@@ -8,7 +8,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-func TestDirectoryIsRecreatableOnlyIfNoUserWouldChangeItsProtection(t *testing.T) {
+func TestDirectoryIsRecreatableOnlyIfItWouldKeepItsGroup(t *testing.T) {
 	s := startSession(t)
 	s.addGroup("team", "alice")
 	for _, test := range []struct {
@@ -18,7 +18,7 @@ func TestDirectoryIsRecreatableOnlyIfNoUserWouldChangeItsProtection(t *testing.T
 	}{
 		{0o1777, 0o1777, "", true},
 		{0o1777, 0o1777, "team", false},
-		{0o1777, 0o755, "", false},
+		{0o1777, 0o755, "", true},
 		{0o1777, 0o755, "team", false},
 		{0o755, 0o755, "team", true},
 	} {

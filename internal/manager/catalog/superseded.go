@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // listSupersededProtections returns the protection of each private directory that the
@@ -19,12 +21,20 @@ func (a *Access) listSupersededProtections(directory *Entry) (protections []prot
 			var owner *Access
 			if owner, err = a.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
 				protections = append(protections, listProtections(former.self)...)
-			} else if !owner.MayRead(former) && a.MayRead(former) && !a.reader.predatesFormat(4) { // only unknown names kept the owner out
+			} else if !owner.MayRead(former) && a.withoutAdminRights().MayRead(former) && !a.reader.predatesFormat(4) { // only unknown names kept the owner out
 				protections = append(protections, former.withoutUnlistedSearch().getProtection())
 			}
 		}
 	}
 	return protections, err
+}
+
+// withoutAdminRights returns the access that the caller would have as an ordinary user, who had no part in others' directories.
+func (a *Access) withoutAdminRights() *Access {
+	if !a.isAdmin {
+		return a
+	}
+	return a.reader.NewAccess(&pb.Caller{Name: a.user})
 }
 
 // RedirectsPrivatePath reports whether entry is another user's symlink at or below a path that an excluded user has taken from
@@ -33,7 +43,7 @@ func (a *Access) RedirectsPrivatePath(entry Entry) (bool, error) {
 	if entry.IsFile() || entry.IsDirectory() || entry.Owner == a.user {
 		return false, nil
 	}
-	protections, err := a.listSupersededProtections(&entry)
+	protections, err := a.withoutAdminRights().listSupersededProtections(&entry)
 	return len(protections) > 0, err
 }
 
