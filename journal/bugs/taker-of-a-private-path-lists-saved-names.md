@@ -6,5 +6,5 @@
 - **Fix:** A taker who could not list it counts too, and the first missing parent is closed.
 - **Test:** `TestUserWhoTakesAPrivatePathListsNoSubdirectory`.
 - **Cost:** None known.
-- **Limit:** the taker sees the names that are saved directly in their own directory. No mode hides those from its owner, and refusing the save would let any user fail a running job.
+- **Limit:** the taker sees the names that are saved directly in their own directory. No mode hides those from its owner, and refusing the save would let any user fail a running job. `TestTakerOfAPrivatePathSeesNoSavedName` is expected to fail.
 - **Follow-up:** a tester (a model) found that the first version also closed the parents of moves and restores, and treated every former directory as an admin's. Now only saves close a parent, and an admin counts as an ordinary user there (`TestOnlySavesOfAFormerUserCloseTheParentsBelowATakenPath`).
