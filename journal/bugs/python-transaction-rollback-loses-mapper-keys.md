@@ -6,5 +6,5 @@
 - **Fix:** `rm`, `put` and `copy` drop the deferred writes that they supersede.
 - **Test:** `test_transactions.py`, and an expected failure in `test_known_bugs.py`.
 - **Cost:** None.
-- **Second fix:** A rollback restores each removal from the trash, newest first, and raises if it cannot. So does a failed commit. A tester found that it mixed a tree with its successor, so nothing returns to a path that has files again. Deferring removals was rejected: they would delete what a later `put` or `mv` has saved. A removal in a transaction takes one more request; not measured.
+- **Second fix:** A rollback restores each removal from the trash, newest first, and raises if it cannot. So does a failed commit. A tester found that it mixed a tree with its successor, so nothing returns to a directory in which a write has taken effect. Deferring removals was rejected: they would delete what a later `put` or `mv` has saved. A removal in a transaction takes one more request; not measured.
 - **Still open:** zarr builds its own instance from the options, and writes from its own thread. Those calls equal the writes of an unrelated thread, which a rollback must keep.

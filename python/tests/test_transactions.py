@@ -71,20 +71,18 @@ def test_rollback_keeps_a_removed_key(run_url: str, file_url: str) -> None:
     assert filesystem.exists(file_url)
 
 
-def test_rollback_undoes_nested_removals_but_no_later_put(run_url: str, tmp_path: Path) -> None:
+def test_rollback_undoes_nested_removals(run_url: str) -> None:
     filesystem, files = DepotFileSystem(), {"a/b/c": b"1", "a/d": b"", "e": b"3", "f": b"4"}
     mapper = filesystem.get_mapper(run_url)
     mapper.setitems(files)
     filesystem.mkdir(f"{run_url}/empty")
-    (tmp_path / "f").write_bytes(b"put")
     with pytest.raises(ZeroDivisionError), filesystem.transaction:
         del mapper["a/b/c"]
         filesystem.rm([f"{run_url}/{name}" for name in ("a", "e", "f", "empty")], recursive=True)
         assert not filesystem.ls(run_url)
         mapper["a/b/c"] = b"new"
-        filesystem.put_file(str(tmp_path / "f"), f"{run_url}/f")
         raise ZeroDivisionError
-    assert dict(mapper) == files | {"f": b"put"}
+    assert dict(mapper) == files
     assert filesystem.isdir(f"{run_url}/empty")
     assert len(filesystem.ls(run_url)) == 4
 
@@ -122,7 +120,7 @@ def test_rollback_does_not_mix_a_removed_tree_with_its_successor(run_url: str) -
     filesystem = DepotFileSystem()
     mapper = filesystem.get_mapper(run_url)
     mapper.setitems({"table/a": b"old", "table/b": b"old", "next/c": b"new"})
-    with pytest.raises(KeyError), filesystem.transaction:
+    with pytest.warns(RuntimeWarning, match="table"), pytest.raises(KeyError), filesystem.transaction:
         del mapper["table/a"]
         filesystem.rm(f"{run_url}/table", recursive=True)
         filesystem.mv(f"{run_url}/next", f"{run_url}/table")
@@ -136,3 +134,17 @@ def test_failed_commit_restores_removals(run_url: str, file_url: str) -> None:
         filesystem.rm(file_url)
         filesystem.pipe(run_url, b"")
     assert filesystem.cat_file(file_url) == b"old"
+
+
+@pytest.mark.parametrize("write", ["mv", "copy", "commit"])
+def test_rollback_does_not_mix_removed_files_with_their_successors(run_url: str, write: str) -> None:
+    filesystem = DepotFileSystem()
+    filesystem.get_mapper(run_url).setitems({"table/0": b"old", "table/1": b"old", "new": b"new"})
+    with pytest.warns(RuntimeWarning, match="table/1"), pytest.raises(IsADirectoryError), filesystem.transaction:
+        filesystem.rm(f"{run_url}/table/*")
+        if write == "commit":
+            filesystem.pipe(f"{run_url}/table/0", b"new")
+        else:
+            getattr(filesystem, write)(f"{run_url}/new", f"{run_url}/table/0")
+        filesystem.pipe(run_url, b"")  # the commit fails here
+    assert dict(filesystem.get_mapper(f"{run_url}/table")) == {"0": b"new"}

@@ -59,6 +59,8 @@ def test_dask_does_not_read_an_unfinished_dataset_through_a_pattern(run_url: str
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
     with pytest.raises(OSError):
         len(dask.dataframe.read_parquet(f"{run_url}/*.parquet"))
+    fsspec.filesystem("depotfs").mv(f"{run_url}/*.parquet", f"{run_url}/moved/")
+    fsspec.filesystem("depotfs").mv(f"{run_url}/moved/*", run_url)
     fsspec.filesystem("depotfs").rm(f"{run_url}/*.parquet")
 
 

@@ -127,7 +127,7 @@ func (c *call) copyFile() error {
 // moveEntry renames a file, symlink or tree. With "into", a destination that is a directory receives it under its own name.
 func (c *call) moveEntry() error {
 	source, err := c.findEntry(c.path, false, c.Client.Stat)
-	if err != nil {
+	if err != nil || isRepeatedMarker(source) {
 		return err
 	}
 	destination, err := c.resolveDestination(c.query.Get("destination"), false)
@@ -149,6 +149,11 @@ func (c *call) moveEntry() error {
 	return c.explainTypeConflict(err, destination)
 }
 
+// isRepeatedMarker reports whether entry is a marker that a pattern such as "*.parquet" matches. A move or removal of the matches skips it.
+func isRepeatedMarker(entry client.Entry) bool {
+	return entry.IsUnfinishedMarker() && path.Base(entry.Path) != exnode.UnfinishedMarkerName
+}
+
 // removeEntry moves an entry to the trash. It is unlink(2), or with "directory" rmdir(2), or with "recursive" rm -r.
 // With "restorable" it sends a [removalReply].
 func (c *call) removeEntry() error {
@@ -156,7 +161,7 @@ func (c *call) removeEntry() error {
 	switch isDirectory := entry.Type == exnode.TypeDirectory; {
 	case err != nil:
 		return err
-	case entry.IsUnfinishedMarker() && path.Base(entry.Path) != exnode.UnfinishedMarkerName: // "*.parquet" has matched it
+	case isRepeatedMarker(entry):
 		return nil
 	case !isDirectory && c.query.Has("directory"):
 		return newPathError(c.path, syscall.ENOTDIR)

@@ -68,7 +68,7 @@ class FileWriter(AbstractBufferedFile):
         self._is_finalizing = False
         self._request: Request | None = None
         self._last_chunk = b""
-        self._is_discarded = False
+        self._is_discarded = self.is_saved = False
         super().__init__(filesystem, path, mode, **options)
         _writers[id(self)] = self
 
@@ -143,6 +143,7 @@ class FileWriter(AbstractBufferedFile):
             Context().run(self._client.write_bytes, self.path, self.mode, data, **self._conditions)
         else:
             self._send_chunk(data).read_reply()
+        self.is_saved = True
 
     def _abort_upload(self) -> None:
         self._is_discarded = True

@@ -153,6 +153,10 @@ class DepotFileSystem(AsyncFileSystem):
         for file in self._list_deferred_writes(path, recursive):
             file.discard()
 
+    def _record_immediate_write(self, path: str) -> None:
+        if self._intrans:
+            self.transaction.saved_paths.append(self._strip_protocol(path))
+
     # Names. Only a missing path reads as absent: the inherited methods would also hide an outage or a refusal.
 
     async def _info(self, path: str, **_: Any) -> Entry:
@@ -394,6 +398,7 @@ class DepotFileSystem(AsyncFileSystem):
         path = self._strip_protocol(rpath)
         await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
         self._discard_deferred_writes(path)
+        self._record_immediate_write(path)
 
     async def _copy(
         self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
@@ -404,6 +409,7 @@ class DepotFileSystem(AsyncFileSystem):
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
         self._discard_deferred_writes(path2)
+        self._record_immediate_write(path2)
 
     # Changes to the namespace. Each file or tree is moved or removed by one atomic command.
 
@@ -446,6 +452,7 @@ class DepotFileSystem(AsyncFileSystem):
         files = self._list_deferred_writes(path2, recursive=True)
         previous_handles = await gather_results(get_handle, files)
         await self._call("move", path1, destination=to_absolute_path(self._strip_protocol(path2)), into=into)
+        self._record_immediate_write(path2)
         for file, previous, current in zip(
             files, previous_handles, await gather_results(get_handle, files), strict=True
         ):

@@ -1,29 +1,33 @@
 """Transactions whose rollback also undoes removals."""
 
 import errno
+import posixpath
+import warnings
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec.transaction import Transaction
 
-from depotfs._client import Client, decode_name
+from depotfs._client import Client, decode_name, to_absolute_path
 
 
 class RestoringTransaction(Transaction):
     """A removal takes effect at once, so that later calls see it. The rollback restores it from the trash.
 
-    ``removals`` has the agent's replies, oldest first.
+    ``removals`` has the agent's replies, oldest first. ``saved_paths`` has the writes that no rollback undoes.
     """
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.removals: list[dict[str, Any]] = []
+        self.saved_paths: list[str] = []
 
     def start(self) -> None:
         super().start()
-        self.removals = []  # those of a parent process
+        self.removals, self.saved_paths = [], []  # those of a parent process
 
     def complete(self, commit: bool = True) -> None:
-        client, removals, self.removals = self.fs.client, self.removals, []
+        client, files, removals, self.removals = self.fs.client, list(self.files), self.removals, []
         try:
             super().complete(commit)
         except BaseException:
@@ -31,19 +35,25 @@ class RestoringTransaction(Transaction):
             raise
         finally:
             if not commit:
-                restore_removals(client, removals)
+                restore_removals(client, removals, self.saved_paths + [file.path for file in files if file.is_saved])
 
 
-def restore_removals(client: Client, removals: list[dict[str, Any]]) -> None:
-    """Nothing returns to a path at which other files have been saved, or below it. That would mix two versions."""
-    failures: list[str] = []
-    skipped_prefixes: tuple[str, ...] = ()
+def restore_removals(client: Client, removals: list[dict[str, Any]], saved_paths: list[str]) -> None:
+    """Nothing returns to a directory in which other files have been saved. That would mix two versions."""
+    saved = {PurePosixPath(posixpath.normpath(to_absolute_path(path))) for path in saved_paths}
+    changed_directories = saved.union(*(path.parents for path in saved))
+    failures, skipped = [], []
     for removal in reversed(removals):
-        path = decode_name(removal["path"])
+        path = PurePosixPath(decode_name(removal["path"]))
+        is_superseded = path.parent in changed_directories or not saved.isdisjoint(path.parents)
         try:
-            if f"{path}/".startswith(skipped_prefixes) or not client.call_once("restore", path, id=removal["trash_id"]):
-                skipped_prefixes += (f"{path}/",)
+            if is_superseded or not client.call_once("restore", str(path), id=removal["trash_id"]):
+                saved.add(path)
+                skipped.append(str(path))
         except OSError as error:
-            failures.append(f"{path!r}: {error}")
+            failures.append(f"{str(path)!r}: {error}")
+    if skipped:
+        message = f"depotfs leaves {skipped} in the trash, because other files have been saved there"
+        warnings.warn(message, RuntimeWarning, stacklevel=1)
     if failures:
         raise OSError(errno.EIO, f"The rollback has not restored from the trash {'; '.join(failures)}")
