@@ -80,7 +80,9 @@ func (p *Partial) copyOrRestore(output *os.File, final entry, size int64) error 
 	}
 	syncOutput := func() error { return p.tree.options.Syncer.Sync(output) }
 	err = copyBehindMarker(output, p.file, size, syncOutput)
-	if info, statErr := output.Stat(); isOutOfSpace(err) && statErr == nil && backupErr == nil && !backup.isStaged && info.Size()+oldInfo.Size() >= size {
+	var outputStat, backupStat unix.Stat_t
+	if isOutOfSpace(err) && backup.file != nil && backupErr == nil && cmp.Or(unix.Fstat(int(output.Fd()), &outputStat), unix.Fstat(int(backup.file.Fd()), &backupStat)) == nil &&
+		countReclaimableBytes(backupStat, outputStat, err) >= max(1, size-outputStat.Size) {
 		discardBackup() // the rest fits in its space
 		backupErr, err = err, copyBehindMarker(output, p.file, size, syncOutput)
 	}
@@ -108,6 +110,14 @@ func (p *Partial) copyFrom(source entry, size int64) error {
 		_, err = io.CopyN(p.file, input, size)
 	}
 	return err
+}
+
+// countReclaimableBytes returns the space that the deletion of backup gives output, whose write has failed with writeErr.
+func countReclaimableBytes(backup, output unix.Stat_t, writeErr error) int64 {
+	if backup.Dev != output.Dev || errors.Is(writeErr, unix.EDQUOT) && backup.Uid != output.Uid {
+		return 0
+	}
+	return backup.Size
 }
 
 func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
@@ -78,6 +79,14 @@ func TestCopyInPlaceGivesUpItsBackupOnlyIfThatMakesRoom(t *testing.T) {
 		require.True(t, bytes.Equal(map[bool][]byte{true: newContent, false: oldContent}[fits], content))
 		requireNames(t, root, "file")
 	}
+}
+
+func TestBackupFreesSpaceOnlyOnItsFileSystemAndInItsQuota(t *testing.T) {
+	backup := unix.Stat_t{Dev: 1, Uid: 1, Size: 5}
+	require.EqualValues(t, 5, countReclaimableBytes(backup, unix.Stat_t{Dev: 1, Uid: 2}, unix.ENOSPC))
+	require.EqualValues(t, 5, countReclaimableBytes(backup, unix.Stat_t{Dev: 1, Uid: 1}, unix.EDQUOT))
+	require.Zero(t, countReclaimableBytes(backup, unix.Stat_t{Dev: 2, Uid: 1}, unix.ENOSPC))
+	require.Zero(t, countReclaimableBytes(backup, unix.Stat_t{Dev: 1, Uid: 2}, unix.EDQUOT))
 }
 
 func TestKilledCopyInPlaceLeavesOneWholeVersion(t *testing.T) {
