@@ -54,6 +54,7 @@ func TestAPI(t *testing.T) {
 		"overwrites":         testReadsDuringOverwrites,
 		"response-fields":    testResponseFields,
 		"sizes":              testSizes,
+		"symlinks":           testListingOfATreeWithASymlinkIsComplete,
 		"too-few-sites":      testTooFewSites,
 		"truncated":          testTruncatedBody,
 		"unsupported":        testUnsupported,
