@@ -16,6 +16,12 @@ import (
 // maxDetachedEntries bounds the rows that are visited for one displaced tombstone. Directories without subdirectories are not read.
 const maxDetachedEntries = 1 << 17
 
+// maxDetachedTombstones bounds those that it writes, since they evict other users' tombstones.
+const maxDetachedTombstones = 1 << 8
+
+// detachBudget is what remains of those limits.
+type detachBudget struct{ entryCount, tombstoneCount int }
+
 func encodeDetachedTombstonePrefix(path string) key {
 	return newKey(tableTombstone).withString("d").withString(path).withString("\x00")
 }
@@ -32,13 +38,13 @@ func (r *reader) listDetachedTombstones(path string) ([]Entry, error) {
 }
 
 // detachSubdirectories takes a former directory of path. An unprotected subdirectory deletes the tombstone of its predecessor.
-func (t *transaction) detachSubdirectories(parent Entry, path string, budget *int) error {
-	if *budget <= 0 {
+func (t *transaction) detachSubdirectories(parent Entry, path string, budget *detachBudget) error {
+	if budget.entryCount <= 0 {
 		return nil
 	}
 	names, err := t.listFormerSubdirectoryNames(parent, budget)
 	for _, name := range names {
-		if err != nil || t.budget.exceedsFraction(2) {
+		if err != nil || budget.tombstoneCount == 0 || t.budget.exceedsFraction(2) {
 			break
 		} else if len(path)+len(name) >= exnode.MaxPathLength { // tombstones of moved directories can form a cycle
 			continue
@@ -49,6 +55,7 @@ func (t *transaction) detachSubdirectories(parent Entry, path string, budget *in
 		}
 		childPath := joinPath(path, name)
 		if rowKey := encodeDetachedTombstonePrefix(childPath).withString(child.Owner); child.hidesMoreThanParent() || child.hasOwnGroup() {
+			budget.tombstoneCount--
 			t.setTombstone(rowKey, t.encodeDirectoryTombstone(child, parent.LinkRevision))
 		} else {
 			_, _, err = t.takeTombstone(rowKey)
@@ -59,7 +66,7 @@ func (t *transaction) detachSubdirectories(parent Entry, path string, budget *in
 }
 
 // listFormerSubdirectoryNames returns the names for which findFormerChild may find a directory.
-func (t *transaction) listFormerSubdirectoryNames(parent Entry, budget *int) (names []string, _ error) {
+func (t *transaction) listFormerSubdirectoryNames(parent Entry, budget *detachBudget) (names []string, _ error) {
 	prefixes := []key{encodeChildTombstoneKey(parent.Directory, ""), encodeChangedChildTombstoneKey(parent.Directory, "")}
 	directory, exists, err := rowstore.Get(&t.rows, encodeDirectoryKey(parent.Directory), decodeDirectory)
 	if exists && directory.summary.sumTotals().Directories > 0 {
@@ -71,8 +78,8 @@ func (t *transaction) listFormerSubdirectoryNames(parent Entry, budget *int) (na
 			if name, isDirectory := strings.CutSuffix(name, "/"); isDirectory || prefix[0] == tableTombstone {
 				names = append(names, name)
 			}
-			*budget--
-			return *budget > 0 && !t.budget.exceedsFraction(2)
+			budget.entryCount--
+			return budget.entryCount > 0 && !t.budget.exceedsFraction(2)
 		}))
 	}
 	slices.Sort(names)

@@ -1,12 +1,14 @@
 package catalog_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
@@ -20,4 +22,21 @@ func TestPrivateDirectoryIsRecreatedPrivateAfterItsTombstoneIsEvicted(t *testing
 	}
 	saved := s.mustSaveFile(catalogtest.NewFile("/private/later", 1))
 	knownbug.ExpectFailure(t, !s.mayRead("bob", saved), "a private directory is recreated public once its tombstone is evicted")
+}
+
+func TestOneDisplacedTreeEvictsFewTombstones(t *testing.T) {
+	catalog.SetMaxTombstones(t, 300)
+	s := startSession(t)
+	s.mustSaveFile(catalogtest.NewFile("/private/file", 1))
+	s.mustSetMode("/private", 0o700, "")
+	require.NoError(t, s.purgeTree("/private"))
+	for index := range 310 {
+		request := &pb.MakeDirectoryRequest{Path: fmt.Append(nil, "/run/", index), Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o700}}
+		s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_MakeDirectory{MakeDirectory: request}})
+	}
+	for index := range 9 {
+		require.NoError(t, s.moveTree("/run", fmt.Sprint("/old-", index)))
+		s.mustSaveFile(catalogtest.NewFile("/run/logs/log", 1))
+	}
+	require.False(t, s.mayRead("bob", s.mustSaveFile(catalogtest.NewFile("/private/later", 1))))
 }

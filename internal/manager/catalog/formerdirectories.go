@@ -77,7 +77,7 @@ func (t *transaction) keepEarlierTombstone(successor Entry) error {
 	directories, err := t.listPathTombstones(successor.Path)
 	_, dropped := limitFormerDirectories(slices.Insert(directories, 0, successor))
 	for _, directory := range slices.Backward(dropped) {
-		err = cmp.Or(err, t.detachSubdirectories(directory, successor.Path, new(maxDetachedEntries)))
+		err = cmp.Or(err, t.detachSubdirectories(directory, successor.Path, &detachBudget{maxDetachedEntries, maxDetachedTombstones}))
 		_, _, takeErr := t.takeTombstone(encodeEarlierTombstonePrefix(successor.Path).withUint64(uint64(directory.LinkRevision)))
 		err = cmp.Or(err, takeErr)
 	}

@@ -89,3 +89,14 @@ func TestTakerOfAPrivatePathSeesNoSavedName(t *testing.T) {
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, !isVisible, "the taker of a private path sees the names that are saved directly in it")
 }
+
+func TestNewNamesInATemporaryDirectoryGetTheGroupAtTheRename(t *testing.T) {
+	s := startSession(t)
+	s.addGroup("team", "alice", "bob")
+	s.saveTreeWithModes("/run/out", 0o750, 0o640)
+	s.mustSetMode("/run/out", 0o750, "team")
+	old := s.saveTreeWithModes("/run/out.tmp", 0o750, 0o640)
+	added := []*pb.FileResult{s.saveFileWithMode("/run/out.tmp/new", 0o640), s.saveFileWithMode("/run/out.tmp/sub/new", 0o640)}
+	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/out"), RenamedFrom: []byte("/run/out.tmp")}).GetErrorMessage())
+	require.Equal(t, []bool{false, true, true}, []bool{s.mayRead("bob", old), s.mayRead("bob", added[0]), s.mayRead("bob", added[1])})
+}

@@ -76,7 +76,7 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 		return Entry{}, err
 	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
-	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
+	entry.Owner, entry.Group, entry.hasProvisionalGroup = t.caller.GetName(), parent.Group, parent.hasProvisionalGroup
 	former, err := t.takeAccessTombstone(destination.path)
 	if err != nil {
 		return Entry{}, err

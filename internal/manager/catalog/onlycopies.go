@@ -162,7 +162,7 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 	if err := cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(renamed, destination)); err != nil {
 		return err
 	}
-	return cmp.Or(s.writeAccessTombstones(source), s.applyAccessTombstones(newPath))
+	return cmp.Or(s.writeAccessTombstones(source), s.applyAccessTombstones(newPath), s.settleProvisionalGroups(newPath, destination.existing))
 }
 
 // checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.

@@ -31,6 +31,7 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 			mode, group = former.Attributes.GetMode(), former.Group
 		}
 		parent.Attributes, parent.Group = newDirectoryAttributes(mode), group
+		parent.hasProvisionalGroup = ancestor.hasProvisionalGroup && group == ancestor.Group
 		parents, start = append(parents, parent), end+1
 	}
 	return parents, nil

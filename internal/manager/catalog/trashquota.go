@@ -10,7 +10,7 @@ import (
 )
 
 // fitRestoreToOthersQuotas is called once an entry is back at path. The additions of another user who would exceed
-// their quota are withdrawn. If that user's own entries still exceed it, the restore is rejected.
+// their quota are withdrawn. If that user's own entries still exceed it, only an admin may restore them.
 func (t *transaction) fitRestoreToOthersQuotas(path string) error {
 	if t.predatesFormat(4) {
 		return nil
@@ -34,8 +34,8 @@ func (t *transaction) fitRestoreToOthersQuotas(path string) error {
 		}
 		if err != nil {
 			return err
-		} else if isOverQuota && isOwner {
-			return reject(connect.CodeResourceExhausted, "quota exceeded: %s owns entries of %q and has no room for them; restore the other paths in it, or ask an admin to raise that quota", user, path)
+		} else if isOverQuota && isOwner && !t.access.isAdmin {
+			return reject(connect.CodeResourceExhausted, "quota exceeded: %s owns entries of %q and has no room for them; restore the other paths in it, or ask an admin", user, path)
 		}
 	}
 	return nil

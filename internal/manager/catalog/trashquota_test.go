@@ -46,3 +46,11 @@ func TestRestoreWithdrawsAnAdditionThatExceedsItsUsersQuota(t *testing.T) {
 		require.EqualValues(t, catalogtest.ExtentLength, alice.getUsage("bob"))
 	}
 }
+
+func TestAdminRestoresBeyondAnOwnersQuota(t *testing.T) {
+	alice, bob := startWithQuota(t)
+	bob.saveFileWithMode("/first", 0o644)
+	require.NoError(t, bob.removeTree("/first"))
+	bob.saveFileWithMode("/later", 0o644)
+	require.NoError(t, alice.asAdmin().restore("/first", ""))
+}
