@@ -7,3 +7,4 @@
 - **Test:** `TestTotalsOmitAPrivateDirectory`, `guards_test.go`, and the tree model. `testUsageByDepth` expected the leak, and now expects the sizes that the user can list.
 - **Cost:** A record grows by up to 1 KiB, and 256 bytes per user of its tree. After an upgrade, totals leak as before for about a second per 2,048 directories. Not measured.
 - **Rejected:** a walk for each listed directory. No index separates subdirectories from files, so a `stat` of `/` would read most of the catalog.
+- **Still open:** a record that has overflowed stays so. A tester (a model) measured 0.76 s instead of 0.12 s for a `put` and an `ls` beside such a directory of 300,000 entries.

@@ -100,3 +100,12 @@ func TestNewNamesInATemporaryDirectoryGetTheGroupAtTheRename(t *testing.T) {
 	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/out"), RenamedFrom: []byte("/run/out.tmp")}).GetErrorMessage())
 	require.Equal(t, []bool{false, true, true}, []bool{s.mayRead("bob", old), s.mayRead("bob", added[0]), s.mayRead("bob", added[1])})
 }
+
+func TestTrashHonoursAMoveIntoAPrivateDirectory(t *testing.T) {
+	s := startNestedGroups(t, "project", "team")
+	bob := s.switchUser("bob")
+	require.NoError(t, bob.removeTree("/project/team/first"))
+	s.saveTreeWithModes("/private", 0o700, 0o644)
+	require.NoError(t, s.moveTree("/project", "/private/project"))
+	knownbug.ExpectFailure(t, bob.restore("/project/team/first", "/taken") != nil, "the trash ignores the new ancestors of a moved directory")
+}
