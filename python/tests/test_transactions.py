@@ -136,14 +136,17 @@ def test_failed_commit_restores_removals(run_url: str, file_url: str) -> None:
     assert filesystem.cat_file(file_url) == b"old"
 
 
-@pytest.mark.parametrize("write", ["mv", "copy", "commit"])
-def test_rollback_does_not_mix_removed_files_with_their_successors(run_url: str, write: str) -> None:
+@pytest.mark.parametrize("write", ["mv", "copy", "put_file", "commit"])
+def test_rollback_does_not_mix_removed_files_with_their_successors(run_url: str, tmp_path: Path, write: str) -> None:
     filesystem = DepotFileSystem()
     filesystem.get_mapper(run_url).setitems({"table/0": b"old", "table/1": b"old", "new": b"new"})
     with pytest.warns(RuntimeWarning, match="table/1"), pytest.raises(IsADirectoryError), filesystem.transaction:
         filesystem.rm(f"{run_url}/table/*")
         if write == "commit":
             filesystem.pipe(f"{run_url}/table/0", b"new")
+        elif write == "put_file":
+            (tmp_path / "new").write_bytes(b"new")
+            filesystem.put_file(str(tmp_path / "new"), f"{run_url}/table/0")
         else:
             getattr(filesystem, write)(f"{run_url}/new", f"{run_url}/table/0")
         filesystem.pipe(run_url, b"")  # the commit fails here
