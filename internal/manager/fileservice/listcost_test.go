@@ -3,7 +3,9 @@ package fileservice
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -32,4 +34,28 @@ func TestListingBoundsTheWorkOfItsPatterns(t *testing.T) {
 	request.PatternRoots = make([]string, maxPatternRoots+1)
 	_, err = f.service.List(f.ctx, request)
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+}
+
+// slowContext makes a listing take longer than maxFilterDuration for its first entry.
+type slowContext struct {
+	context.Context
+	delay sync.Once
+}
+
+func (c *slowContext) Err() error {
+	c.delay.Do(func() { time.Sleep(maxFilterDuration + time.Millisecond) })
+	return c.Context.Err()
+}
+
+func TestSlowFilterEndsItsPage(t *testing.T) {
+	f := newFixture(t)
+	f.saveEmptyFiles("/run/a", "/run/b", "/run/c")
+	page, err := f.service.openPage(f.ctx)
+	require.NoError(t, err)
+	defer page.view.Close()
+	listing, err := startListing(page, &pb.ListRequest{Path: []byte("/run"), Recursive: true, Exclude: []string{"z"}})
+	require.NoError(t, err)
+	response, err := listing.readPage(&slowContext{Context: f.ctx}, page, maxPageFiles)
+	require.NoError(t, err)
+	require.Equal(t, "/run/b", string(response.GetNextSortKey()))
 }
