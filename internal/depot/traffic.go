@@ -20,7 +20,8 @@ const (
 
 // trafficShaper makes background work yield to user transfers, and limits the bandwidth of both. The zero value is ready to use.
 type trafficShaper struct {
-	inbound, outbound bandwidthLimit
+	inbound, outbound           bandwidthLimit
+	inboundUsers, outboundUsers userLimit
 
 	mutex         sync.Mutex
 	userCount     int // user transfers in progress

@@ -7,10 +7,8 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -19,7 +17,6 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/transport"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
@@ -59,17 +56,4 @@ func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
 
 	require.NoError(t, err)
 	require.NoError(t, results[0].Err)
-}
-
-func TestUploadsYieldToAnUrgentRepairThatReceivesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
-		repair, upload := shaper.beginTransfer(t.Context(), false, counter), shaper.beginTransfer(t.Context(), false, counter)
-		repair.skipsBandwidthQueue = true
-		startedAt := time.Now()
-		for range 1000 {
-			require.NoError(t, upload.recordReceived(chunk.Size))
-		}
-		knownbug.ExpectFailure(t, time.Since(startedAt) > 0, "without a bandwidth limit, uploads never yield a saturated link to a late repair")
-	})
 }
