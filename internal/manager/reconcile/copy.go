@@ -21,8 +21,13 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// confirmTimeout bounds the requests that confirm a finished batch with its target.
-const confirmTimeout = 15 * time.Second
+const (
+	// confirmTimeout bounds the requests that confirm a finished batch with its target.
+	confirmTimeout    = 15 * time.Second
+	maxCommitAttempts = 3
+	// Copies that wait for their commit are renewed after this part of their lease.
+	renewalDivisor = 8
+)
 
 // errNoCopyProgress ends a batch whose target still answers, but has received and stored nothing for its progressTimeout.
 var errNoCopyProgress = fmt.Errorf("%w: the copy made no progress", depotclient.ErrUnreachable)
@@ -161,16 +166,14 @@ func pushItems(ctx context.Context, depots *depotclient.Client, request depotcli
 // It returns outcome with any failure of the confirmation.
 func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcome copyOutcome) copyOutcome {
 	view := r.config.Catalog.OpenLocalView()
-	depots, minLease, confirmedAt := view.Depots(), view.Settings().MinLease, view.Time()
+	depots := view.Depots()
 	view.Close()
 
 	var commitErr error
 	if len(outcome.copied) > 0 {
-		deadline, err := r.confirmCopies(ctx, batch, outcome.copied, minLease)
-		outcome.targetErr = cmp.Or(err, outcome.targetErr)
-		if err == nil {
-			commitErr = r.commitCopies(ctx, batch.target, outcome.copied, confirmedAt, deadline)
-		}
+		var confirmErr error
+		confirmErr, commitErr = r.listCopies(ctx, batch, outcome.copied)
+		outcome.targetErr = cmp.Or(confirmErr, outcome.targetErr)
 	}
 	r.config.Auditor.VerifyExtents(ctx, depots, outcome.unreadable, false)
 	if sourceErr := errors.Join(slices.Collect(maps.Values(outcome.sourceErrs))...); cmp.Or(sourceErr, outcome.targetErr, commitErr) != nil && ctx.Err() == nil {
@@ -178,6 +181,31 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 			"source_error", sourceErr, "target_error", outcome.targetErr, "commit_error", commitErr)
 	}
 	return outcome
+}
+
+// listCopies confirms and commits items, again if the catalog finds the confirmation too old. It renews their short leases
+// meanwhile. Catalog time stands still behind a slow log, so a command may be accepted after those leases would have ended.
+func (r *Reconciler) listCopies(ctx context.Context, batch *copyBatch, items []copyItem) (confirmErr, commitErr error) {
+	renewalCtx, cancel := context.WithCancel(ctx)
+	defer wait.RunPeriodically(batch.lease/renewalDivisor, func() {
+		requestCtx, cancelRequest := context.WithTimeout(renewalCtx, batch.lease/2)
+		defer cancelRequest()
+		_, _ = r.config.Depots.Refresh(requestCtx, batch.target.Depot, listTargetKeys(items), batch.lease) // the next tick retries
+	})()
+	defer cancel()
+	for range maxCommitAttempts {
+		view := r.config.Catalog.OpenLocalView()
+		minLease, confirmedAt := view.Settings().MinLease, view.Time()
+		view.Close()
+		deadline, err := r.confirmCopies(ctx, batch, items, minLease)
+		if err != nil {
+			return err, commitErr
+		}
+		if commitErr = r.commitCopies(ctx, batch.target, items, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
+			break
+		}
+	}
+	return nil, commitErr
 }
 
 // confirmCopies checks every item with the target, and returns their earliest

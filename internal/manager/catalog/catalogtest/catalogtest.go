@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,9 @@ import (
 
 // Log is a [catalog.Log] without replication. It applies each command at once.
 type Log struct {
+	// BeforeNextProposal, if set, is called once, before a command is applied.
+	BeforeNextProposal atomic.Pointer[func()]
+
 	// SiteCount is the result of LiveSites.
 	SiteCount int
 
@@ -25,6 +29,9 @@ type Log struct {
 
 // Propose applies the command as the next entry.
 func (l *Log) Propose(_ context.Context, command []byte) (consensus.Result, error) {
+	if hook := l.BeforeNextProposal.Swap(nil); hook != nil {
+		(*hook)()
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := l.store.AppliedIndex() + 1
