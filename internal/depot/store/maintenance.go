@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"slices"
@@ -84,20 +86,29 @@ func (s *Store) deleteGarbage() error {
 	s.garbage = nil
 	s.mutex.Unlock()
 
-	if err := s.syncJournal(); err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.garbage = append(s.garbage, paths...)
-		return err
+	err := s.syncJournal()
+	if err == nil {
+		if paths = s.deleteFiles(paths); len(paths) > 0 {
+			err = fmt.Errorf("%d unused files remain", len(paths))
+		}
+		err = cmp.Or(s.shrinkJournal(), err)
 	}
-	s.deleteFiles(paths)
-	return s.shrinkJournal()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.garbage = append(s.garbage, paths...)
+	return err
 }
 
-func (s *Store) deleteFiles(paths []string) {
+// deleteFiles returns the paths that it could not delete.
+func (s *Store) deleteFiles(paths []string) (remaining []string) {
+	var lastErr error
 	for _, path := range paths {
 		if err := s.directory.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			s.config.Logger.Warn("cannot delete unused file", "error", err)
+			remaining, lastErr = append(remaining, path), err
 		}
 	}
+	if lastErr != nil {
+		s.config.Logger.Warn("cannot delete unused file", "file_count", len(remaining), "error", lastErr)
+	}
+	return remaining
 }
