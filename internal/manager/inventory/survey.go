@@ -78,6 +78,12 @@ func (r Recoverer) surveyDepots(ctx context.Context) (survey, error) {
 	}
 	result.report = &pb.TakeInventoryResponse{Revision: uint64(view.Revision()), Held: isHeld}
 	for _, depot := range view.Depots().List() {
+		// A revoked depot never answers again. The catalog forgets it only after a repair, which may need the end of the hold.
+		if principal, _, err := view.GetPrincipal(depot.NodeName); err != nil {
+			return survey{}, err
+		} else if principal.GetRevoked() && result.depots[depot.Number].err != nil {
+			continue
+		}
 		result.report.Depots = append(result.report.Depots, result.depots[depot.Number].encodeReport(view))
 		result.report.AdoptableCount += int64(len(result.adoptions[depot.Number]))
 	}
