@@ -76,8 +76,8 @@ func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
 // heartbeats, but any manager checks a whole depot on which it has itself found corruption.
 func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, depot catalog.Depot, plan cycle, isLeader, mayRunCycle bool) {
 	tasks, entry := a.getTasks(depot.Number), a.config.Resolver.Directory.Get(depot.ID)
-	// A new leader repeats the current period, which the previous one may not have finished.
-	if !isLeader || tasks.firstPeriod.Load() == 0 {
+	// A new leader repeats the current period, which the previous one may not have finished, and those of a depot's outage.
+	if !isLeader && !entry.IsOffline() || tasks.firstPeriod.Load() == 0 {
 		tasks.firstPeriod.Store(plan.periodNumber)
 	}
 	start := func(name string, task *task, pauseFactor time.Duration, run func() error) {
