@@ -1,8 +1,8 @@
-# A removed file with a high k blocks an admitted drain (open)
+# A removed file with a high k blocked an admitted drain
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** With a file of k = 5 in the trash of five sites, `drain` is admitted and exits 1, until the trash expires.
+- **Symptom:** With a file of k = 5 in the trash of five sites, `drain` was admitted and exited 1, until the trash expired.
 - **Cause:** Admission counts live files only, but repair holds the trash to its k.
-- **Fix:** None. The error now names the trash. Purging the item would destroy it on a lender's request, and dropping its replica needs an exception to the health rule. Neither was tried.
-- **Test:** `TestTrashWithAHighKBlocksNoAdmittedDrain`, expected to fail.
-- **Cost:** None.
+- **Fix:** The leader purges an item that has a replica on a draining depot, and whose k exceeds the number of sites that remain. It keeps the item while a saved file blocks the drain in the same way.
+- **Test:** `TestTrashWithAHighKBlocksNoAdmittedDrain` and `TestOnlyTrashThatAloneBlocksADrainIsPurged`.
+- **Cost:** The whole item is purged, as it is for lack of space, also by a lender's `depot retire`.

@@ -60,6 +60,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 	slices.SortFunc(shortages, compareShortages)
 	// The trash gives way first. Replicas are displaced only for what its space will not cover.
 	purgeErr := m.purger.purgeForSpace(ctx, current, append(selectShortages(results, true), m.unresolved...))
+	purgeErr = cmp.Or(purgeErr, m.purger.purgeForDrain(ctx, current, &m.shortages))
 	m.unresolved = nil // only a new plan proves that they remain
 	isShort := isRepairShort(shortages)
 	tasks, err := m.updateEntries(current, isShort)

@@ -14,7 +14,7 @@ const (
 	maxQueuedTasks = 1 << 17
 	// maxDeferredTasks is how many tasks of one priority a pass defers at the head of the queue, and again at its [taskCursor].
 	maxDeferredTasks = 512
-	// trashSizeClass exceeds every size class, and so puts the trash after the other files of its priority.
+	// trashSizeClass exceeds every size class, and so puts the trash and uncommitted uploads after the saved files of its priority.
 	trashSizeClass = 64
 	priorityCount  = int(priorityRemoval) + 1
 )
@@ -30,7 +30,7 @@ type task struct {
 
 func newTask(extent *extentState, level priority) task {
 	sizeClass := bits.Len64(uint64(extent.content.Size) >> 20)
-	if extent.isRemoved {
+	if extent.isRemoved || extent.content.IsPending() {
 		sizeClass += trashSizeClass
 	}
 	return task{extent.ExtentID, level, sizeClass}

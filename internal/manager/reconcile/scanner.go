@@ -47,6 +47,7 @@ type scanResult struct {
 	// hasSavedExtentBelowK leaves out pending files, whose uploads replace missing replicas themselves.
 	hasSavedExtentBelowK bool
 	shortages            []shortage
+	drainBlockers        drainBlockers
 	backlog              siteBacklog
 	overloadedSites      []exnode.Site
 	repairBytes          int64
@@ -84,6 +85,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	d.scans.Inc()
 	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
 	result.backlog = newSiteBacklog()
+	undrainedSiteCount := len(view.Depots().CountUndrainedBySite())
 	var tasks []task
 	var settled []*pb.ExtentReference
 	shortages, budget := shortageSet{}, newLinkBudget(d.pacer.getSamples(), view.Settings().RepairWindow)
@@ -91,6 +93,9 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
 		result.recordPlan(work, extent.Length)
 		result.hasSavedExtentBelowK = result.hasSavedExtentBelowK || work.isBelowK() && !extent.content.IsPending()
+		if work.isEssential {
+			result.drainBlockers.addExtent(extent, undrainedSiteCount)
+		}
 		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
 			if work.isBelowK() {
 				result.backlog.addRepair(current.space, work, extent)

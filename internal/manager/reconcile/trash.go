@@ -30,10 +30,11 @@ type spaceNeed struct {
 // trashPurger purges the oldest items of the trash that have replicas where uploads and copies lack space.
 type trashPurger struct {
 	*Reconciler
-	releases     releaseLedger
-	purgedAt     time.Time
-	nextSearchAt time.Time // after a search of the whole trash
-	yields       map[exnode.Site]purgeYield
+	releases          releaseLedger
+	purgedAt          time.Time
+	nextSearchAt      time.Time // after a search of the whole trash
+	nextDrainSearchAt time.Time
+	yields            map[exnode.Site]purgeYield
 }
 
 // purgeForSpace purges what the shortages of results and the open uploads need beyond the earlier purges.
