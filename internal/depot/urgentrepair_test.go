@@ -45,9 +45,11 @@ func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
 	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: exnode.BlockSize, Body: bytes.NewReader(block)}
 	_, err = client.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
 	require.NoError(t, err)
-	require.True(t, server.traffic.inbound.waiters.TryAcquire(1)) // so the queue never advances
-	for range 4 {
-		server.traffic.inbound.limiter.ReserveN(time.Now(), chunk.Size)
+	for _, limit := range []bandwidthLimit{server.traffic.inbound, server.traffic.outbound} { // the depot is also the source
+		require.True(t, limit.waiters.TryAcquire(1)) // so the queue never advances
+		for range 4 {
+			limit.limiter.ReserveN(time.Now(), chunk.Size)
+		}
 	}
 
 	results, err := client.Fill(ctx, depotclient.FillRequest{Target: depot, IdleTimeout: time.Minute, CallOptions: depotclient.CallOptions{StallTimeout: time.Minute}, Items: []depotclient.FillItem{{

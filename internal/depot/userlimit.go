@@ -12,11 +12,12 @@ const (
 	// rateInterval is the time over which the rates are measured. The first interval of a measurement
 	// is discarded, because it includes what the sockets buffered under the previous limit.
 	rateInterval = 2 * time.Second
-	// linkRateLifetime is how long users stay limited before the link's rate is measured again.
-	linkRateLifetime = 30 * time.Second
+	// linkRateLifetime is how long users stay limited before the link's rate is measured again. Each measurement
+	// empties their socket buffers, which may hold ten seconds of a slow link, and which they refill despite the limit.
+	linkRateLifetime = 5 * time.Minute
 	// Users get maxUserFraction of the link less what urgent copies take, and at least minUserFraction and minUserRate.
-	// So a copy that is slow for another reason costs them half of their rate, and one that the link limits takes most of it.
-	maxUserFraction, minUserFraction = 0.5, 0.125
+	// So a copy that is slow for another reason leaves them a quarter of their rate, and one that the link limits takes most of it.
+	maxUserFraction, minUserFraction = 0.25, 0.125
 	minUserRate                      = 256 << 10
 )
 

@@ -13,7 +13,7 @@ import (
 )
 
 func TestUsersYieldASaturatedLinkToAnUrgentCopy(t *testing.T) {
-	const linkRate, userCount, duration = 8 << 20, 15, 2 * time.Minute
+	const linkRate, userCount, duration = 4 << 20, 15, linkRateLifetime + time.Minute
 	for name, test := range map[string]struct {
 		isUrgent, isOutbound, isOppositeDirection bool
 		copyDelay                                 time.Duration // for each block, as from a slow source
@@ -21,7 +21,7 @@ func TestUsersYieldASaturatedLinkToAnUrgentCopy(t *testing.T) {
 	}{
 		"uploads":             {isUrgent: true, minCopyShare: 0.65, minUserShare: 0.125},
 		"reads":               {isUrgent: true, isOutbound: true, minCopyShare: 0.65, minUserShare: 0.125},
-		"a slow source":       {isUrgent: true, copyDelay: time.Second, minUserShare: 0.5},
+		"a slow source":       {isUrgent: true, copyDelay: time.Second, minUserShare: 0.23},
 		"the other direction": {isUrgent: true, isOppositeDirection: true, minUserShare: 0.9},
 		"no urgent copy":      {minUserShare: 0.9},
 	} {
