@@ -6,4 +6,3 @@
 - **Fix:** An item records their IDs, and their latest protection applies wherever they are. A private directory leaves a tombstone under its ID when it is deleted. Users keep the right to restore their own data.
 - **Test:** `TestTrashHonoursAChmodThatPrecededAMove`, `TestMoveAloneKeepsTheRightToRestore`.
 - **Cost:** Two lookups per departed ancestor of an item, and a second tombstone per deleted private directory. Not measured. Items that an earlier release removed have no IDs.
-- **Still open:** a tester (a model) moved the directory, unchanged, into a private one. Its new ancestors do not count, so the remover can still restore the item. No fix was tried. `TestTrashHonoursAMoveIntoAPrivateDirectory` is expected to fail.

@@ -59,7 +59,7 @@ type Access struct {
 	directories map[string]Entry // by path; those that a lookup has passed through
 	// formerDirectories caches listFormerDirectories.
 	formerDirectories map[string][]Entry
-	// listableTotals caches sumListableChildren.
+	// listableTotals caches sumReferencedTotals.
 	listableTotals map[DirectoryID]Totals
 	// narrowerGroups caches chooseNarrowerGroup.
 	narrowerGroups map[[2]string]string

@@ -207,7 +207,7 @@ func (t *transaction) readDirectory(id DirectoryID) (*Directory, error) {
 func (t *transaction) propagateChanges() error {
 	var order []DirectoryID // each after its parent
 	isOrdered := map[DirectoryID]bool{0: true}
-	for id := range t.treeChanges { // the sums and maxima do not depend on the order of siblings
+	for _, id := range slices.Sorted(maps.Keys(t.treeChanges)) { // the order decides the work debt of a command that exhausts its budget
 		start := len(order)
 		for !isOrdered[id] {
 			directory, err := t.getDirectory(id)
@@ -240,7 +240,9 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 	delete(t.treeChanges, id)
 	t.countGuardedTotals(id, directory, -1)
 	directory.applyChange(change, t.revision)
-	directory.applyGuardedChange(change.guarded)
+	if err := t.applyGuardedChange(id, directory, change.guarded); err != nil {
+		return err
+	}
 	t.countGuardedTotals(id, directory, 1)
 	if id > lastReservedDirectory {
 		t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)

@@ -111,7 +111,7 @@ func (r *reader) checkGuards(entry Entry, directory *Directory) error {
 	isGuardKnown := entry.Directory > lastReservedDirectory && (directory.guard != "" || entry.Directory <= r.lastGuarded)
 	if isGuardKnown && directory.guard != encodeGuard(entry) {
 		return fmt.Errorf("%q has guard %q, expected %q", entry.Path, directory.guard, encodeGuard(entry))
-	} else if directory.hasTooManyGuards || entry.Directory == trashDirectory || entry.Directory == purgedDirectory {
+	} else if entry.Directory == trashDirectory || entry.Directory == purgedDirectory {
 		return nil
 	}
 	var expected guardedTotals
@@ -127,10 +127,28 @@ func (r *reader) checkGuards(entry Entry, directory *Directory) error {
 		}
 		below.visitGuardedTotals(child.Directory, func(guards string, totals Totals) { expected.add(guards, totals, 1) })
 	}
-	if !maps.Equal(expected, directory.guarded) {
-		return fmt.Errorf("%q has guarded totals %v, expected %v", entry.Path, directory.guarded, expected)
+	guarded, err := r.readGuardedTotals(entry.Directory, directory)
+	if err == nil && !maps.Equal(expected, guarded) {
+		return fmt.Errorf("%q has guarded totals %v, expected %v", entry.Path, guarded, expected)
 	}
-	return nil
+	return err
+}
+
+// CountGuardRows counts the rows of all directories that have too many guards.
+func (v *View) CountGuardRows() (rowCount int, err error) {
+	err = v.rows.VisitRows(rowstore.WithPrefix(newKey(tableGuarded)), func(_, _ []byte) bool {
+		rowCount++
+		return true
+	})
+	return rowCount, err
+}
+
+// CountRowReads counts the rows that read makes the view read.
+func (v *View) CountRowReads(read func()) (rowCount int) {
+	v.rows.OnRead = func(int) { rowCount++ }
+	defer func() { v.rows.OnRead = nil }()
+	read()
+	return rowCount
 }
 
 // GetCatalogUsage returns the part of a user's usage that is for records, not for data.

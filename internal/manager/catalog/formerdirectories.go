@@ -108,8 +108,10 @@ func (r *reader) findChangedChildTombstone(parent DirectoryID, name string, afte
 func (r *reader) findFormerChild(parent Entry, name string) (Entry, error) {
 	record, isChanged, err := r.findChangedChildTombstone(parent.Directory, name, parent.LinkRevision)
 	if err == nil && !isChanged {
-		if child, _, err := r.getChild(parent, name, true); err != nil || child.IsDirectory() {
-			return child, err
+		child, _, childErr := r.getChild(parent, name, true)
+		hasArrivedLater := child.LinkRevision > parent.LinkRevision && !r.predatesFormat(4)
+		if childErr != nil || child.IsDirectory() && !hasArrivedLater {
+			return child, childErr
 		}
 		record, _, err = r.getTombstone(encodeChildTombstoneKey(parent.Directory, name))
 	}

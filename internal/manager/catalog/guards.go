@@ -18,7 +18,7 @@ import (
 //
 // A guard is "OWNER:GROUP:CLASS", where CLASS says who besides the owner may list: nobody if it is empty, only the
 // members of GROUP if it is "g", and only the others if it is "o". The guard "#ID" stands for those below a
-// directory that has too many to store. They are read from its subdirectories.
+// directory that has too many for its record. They are in rows of their own; see guardrows.go.
 
 const (
 	// A record's guarded totals may take minGuardedBytes, and guardedBytesPerUser more for each user in its summary.
@@ -121,20 +121,30 @@ func (t *transaction) countGuardedTotals(id DirectoryID, directory *Directory, s
 }
 
 // applyGuardedChange is called after the summary has been updated.
-func (d *Directory) applyGuardedChange(change guardedTotals) {
-	if d.hasTooManyGuards || len(change) == 0 {
-		return
+func (t *transaction) applyGuardedChange(id DirectoryID, directory *Directory, change guardedTotals) error {
+	if len(change) == 0 {
+		return nil
+	}
+	maxBytes := minGuardedBytes + guardedBytesPerUser*len(directory.summary.users)
+	if directory.hasTooManyGuards {
+		if hasDeletedRow, err := t.addToGuardRows(id, change); err != nil || !hasDeletedRow {
+			return err
+		}
+		return t.inlineGuardRows(id, directory, maxBytes/2)
 	}
 	for guards, totals := range change {
-		d.guarded.add(guards, totals, 1)
+		directory.guarded.add(guards, totals, 1)
 	}
 	byteCount := 0
-	for guards := range d.guarded {
+	for guards := range directory.guarded {
 		byteCount += len(guards) + encodedTotalsBytes
 	}
-	if byteCount > minGuardedBytes+guardedBytesPerUser*len(d.summary.users) {
-		d.guarded, d.hasTooManyGuards = nil, true
+	if byteCount <= maxBytes {
+		return nil
 	}
+	_, err := t.addToGuardRows(id, directory.guarded)
+	directory.guarded, directory.hasTooManyGuards = nil, true
+	return err
 }
 
 // updateGuard makes a directory's record agree with its entry.
@@ -192,12 +202,13 @@ func (a *Access) SumListableTotals(tree Tree) (Totals, error) {
 	if a.isAdmin || tree.Totals == tree.directory.summary.users[a.user].totals {
 		return tree.Totals, nil
 	}
-	if tree.directory.hasTooManyGuards {
-		return a.sumListableChildren(tree.id)
+	guarded, err := a.reader.readGuardedTotals(tree.id, tree.directory)
+	if err != nil {
+		return Totals{}, err
 	}
 	listable := tree.Totals
-	for _, guards := range slices.Sorted(maps.Keys(tree.directory.guarded)) { // the order decides a command's count of rows
-		hidden := tree.directory.guarded[guards]
+	for _, guards := range slices.Sorted(maps.Keys(guarded)) { // the order decides a command's count of rows
+		hidden := guarded[guards]
 		if list := strings.Fields(guards); !slices.ContainsFunc(list, a.isExcludedByGuard) {
 			encodedID, isReference := strings.CutPrefix(list[0], "#") // it sorts before every name
 			if !isReference {
@@ -207,7 +218,7 @@ func (a *Access) SumListableTotals(tree Tree) (Totals, error) {
 			if err != nil {
 				return Totals{}, rowstore.WrapError(err)
 			}
-			below, err := a.sumListableChildren(DirectoryID(id))
+			below, err := a.sumReferencedTotals(DirectoryID(id))
 			if err != nil {
 				return Totals{}, err
 			}
@@ -224,21 +235,18 @@ func (a *Access) isExcludedByGuard(guard string) bool {
 	return hasOwner && owner != a.user && (class == "" || a.isMember(group) != (class == "g"))
 }
 
-// sumListableChildren is SumListableTotals for a directory that has too many guards. It reads each of its children.
-func (a *Access) sumListableChildren(id DirectoryID) (Totals, error) {
+// sumReferencedTotals is SumListableTotals for the directory of a guard "#ID".
+func (a *Access) sumReferencedTotals(id DirectoryID) (Totals, error) {
 	listable, isCached := a.listableTotals[id]
 	if isCached {
 		return listable, nil
 	}
-	for child, err := range a.reader.scanChildren(Entry{Directory: id}, "") {
-		if err != nil {
-			return Totals{}, err
-		}
-		totals, err := a.countListableEntry(child)
-		if err != nil {
-			return Totals{}, err
-		}
-		listable = listable.add(totals, 1)
+	tree, err := a.reader.GetTree(Entry{Directory: id})
+	if err == nil {
+		listable, err = a.SumListableTotals(tree)
+	}
+	if err != nil {
+		return Totals{}, err
 	}
 	if a.listableTotals == nil {
 		a.listableTotals = map[DirectoryID]Totals{}

@@ -47,6 +47,43 @@ func TestTotalsAreExactBelowMoreGuardsThanARecordStores(t *testing.T) {
 	require.Zero(t, countFiles("bob"))
 	require.NoError(t, s.purgeTree("/other"))
 	collectAllGarbage(t, s.Fixture)
+	rowCount, err := s.GetView().CountGuardRows()
+	require.NoError(t, err)
+	require.Zero(t, rowCount)
+}
+
+func TestTotalsBelowTooManyGuardsReadNoChildren(t *testing.T) {
+	const groupCount, fileCount = 24, 100
+	s := startSession(t)
+	s.addGroup("all", "alice", "bob")
+	for index := range fileCount {
+		s.saveFileWithMode(fmt.Sprint("/runs/file-", index), 0o644)
+	}
+	for index := range groupCount {
+		group, directory := fmt.Sprint(strings.Repeat("g", 50), index), fmt.Sprint("/runs/", index)
+		s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: group, Users: []string{"alice"}}}})
+		s.saveFileWithMode(directory+"/file", 0o644)
+		s.mustSetMode(directory, 0o750, group)
+	}
+	view := s.GetView()
+	entry, err := view.RequireEntry("/")
+	require.NoError(t, err)
+	tree, err := view.GetTree(entry)
+	require.NoError(t, err)
+	require.Less(t, view.CountRowReads(func() {
+		totals, err := view.NewAccess(&pb.Caller{Name: "bob"}).SumListableTotals(tree)
+		require.NoError(t, err)
+		require.EqualValues(t, fileCount, totals.Files)
+	}), fileCount)
+
+	for index := range groupCount - 1 {
+		require.NoError(t, s.purgeTree(fmt.Sprint("/runs/", index)))
+		checkInvariants(t, s.GetView())
+	}
+	rowCount, err := s.GetView().CountGuardRows()
+	require.NoError(t, err)
+	require.Zero(t, rowCount)
+	require.EqualValues(t, fileCount, s.sumListableTotals("bob", "/").Files)
 }
 
 func TestTotalsOmitAPrivateDirectoryOfFormat3(t *testing.T) {

@@ -14,6 +14,7 @@ const (
 	tableTombstone    = 'F' // see tombstones.go -> TombstoneRecord
 	tableTombstoneAge = 'G' // sequence -> key of a tombstone; and without a sequence -> the last one
 	tableDirectory    = 'I' // directory -> DirectoryRecord
+	tableGuarded      = 'J' // directory, guards -> GuardedTotals
 	tableMark         = 'M' // upload, directory -> MarkRecord
 	tableMarkCount    = 'K' // directory, upload -> number of marks in the directory's tree
 	tableMissing      = 'O' // upload, directory, declared name

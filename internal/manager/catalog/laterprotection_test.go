@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -107,5 +108,36 @@ func TestTrashHonoursAMoveIntoAPrivateDirectory(t *testing.T) {
 	require.NoError(t, bob.removeTree("/project/team/first"))
 	s.saveTreeWithModes("/private", 0o700, 0o644)
 	require.NoError(t, s.moveTree("/project", "/private/project"))
-	knownbug.ExpectFailure(t, bob.restore("/project/team/first", "/taken") != nil, "the trash ignores the new ancestors of a moved directory")
+	requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/team/first", "/taken"))
+	require.NoError(t, s.removeTree("/private/project"))
+	requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/team/first", "/taken"))
+	require.NoError(t, s.restore("/private/project", ""))
+	s.mustSetMode("/private", 0o755, "")
+	require.NoError(t, bob.restore("/project/team/first", "/taken"))
+}
+
+func TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	s.saveFileWithMode("/project/table", 0o644)
+	s.mustSetMode("/project", 0o777, "")
+	require.NoError(t, bob.removeTree("/project/table"))
+	s.saveTreeWithModes("/private", 0o700, 0o644)
+	require.NoError(t, s.moveTree("/project", "/private/project"))
+	require.NoError(t, s.purgeTree("/private/project"))
+	knownbug.ExpectFailure(t, bob.restore("/project/table", "/taken") != nil, "a purged directory has no record of its last ancestors")
+}
+
+func TestLaterSubdirectoryOfAMovedTreeIsNoFormerDirectory(t *testing.T) {
+	s := startSession(t)
+	s.saveFileWithMode("/run/private/file", 0o644)
+	s.mustSetMode("/run/private", 0o700, "")
+	require.NoError(t, s.moveTree("/run", "/old"))
+	require.NoError(t, s.purgeTree("/old/private"))
+	s.saveTreeWithModes("/next", 0o755, 0o644)
+	require.NoError(t, s.moveTree("/next", "/old/private"))
+	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/private/later", 0o644)))
+
+	s.saveTreeWithModes("/old/notes", 0o700, 0o644)
+	require.True(t, s.mayRead("bob", s.saveFileWithMode("/run/notes/file", 0o644)))
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -63,6 +64,43 @@ func (a *Access) withCurrentAncestors(entry Entry, includesMoved bool) (Entry, e
 	return entry, nil
 }
 
+// isExcludedByNewAncestor reports whether one of an item's ancestors has been moved below a directory that the caller may not search.
+func (a *Access) isExcludedByNewAncestor(entry Entry) (bool, error) {
+	isVisited := map[DirectoryID]bool{}
+	for former := entry.above; former.above != nil && former.Directory != 0; former = former.above {
+		current, _, err := a.GetEntry(former.Path)
+		if err := ignoreRefusal(err); err != nil {
+			return false, err
+		} else if current.Directory == former.Directory {
+			continue
+		}
+		if isExcluded, err := a.isExcludedAtOrAbove(former.Directory, isVisited); err != nil || isExcluded {
+			return isExcluded, err
+		}
+	}
+	return false, nil
+}
+
+// isExcludedAtOrAbove checks a directory and its present ancestors, or in the trash those that it had. It is false for one
+// that has been purged. It stops at an ID in isVisited, to which it adds the others.
+func (a *Access) isExcludedAtOrAbove(id DirectoryID, isVisited map[DirectoryID]bool) (bool, error) {
+	for id > lastReservedDirectory && !isVisited[id] {
+		directory, found, err := a.reader.findDirectoryEntry(id)
+		switch {
+		case !found:
+			return false, err
+		case !a.hasPermission(&directory, permitSearch):
+			top, _, err := a.reader.getDirectoryPath(id)
+			return top != purgedDirectory, cmp.Or(err, a.groupsErr)
+		case directory.parent == trashDirectory:
+			item, err := a.reader.requireTrashItem(directory.name)
+			return err == nil && !a.Permits(RightReach, item.Entry), err
+		}
+		isVisited[id], id = true, directory.parent
+	}
+	return false, nil
+}
+
 // MayRestore reports whether the caller may see and restore an item.
 func (a *Access) MayRestore(item TrashItem) (bool, error) {
 	if !a.IsOwner(item.Entry.Owner) && a.user != item.RemovedBy {
@@ -76,6 +114,11 @@ func (a *Access) MayRestore(item TrashItem) (bool, error) {
 			return false, err
 		}
 		hasOthersData = directory.summary.hasOtherOwner(a.user)
+	}
+	if hasOthersData && !a.isAdmin {
+		if isExcluded, err := a.isExcludedByNewAncestor(item.Entry); err != nil || isExcluded {
+			return false, err
+		}
 	}
 	entry, err := a.withCurrentAncestors(item.Entry, hasOthersData && !a.isAdmin)
 	return err == nil && (a.Permits(RightReach, entry) || a.reader.predatesFormat(3)), err

@@ -273,11 +273,26 @@ func (m *namespaceModel) mayStillReach(item modelTrashItem, former *namespaceMod
 		if hasOtherOwner && !withTree(m.user, modelTree{parent: m.lastStates[item.directoryIDs[parent]]}).hasBits(parent, 1) {
 			return false
 		}
+		if hasOtherOwner && !m.mayReachDirectoryID(item.directoryIDs[parent]) {
+			return false
+		}
 		if m.isDirectory(parent) && m.tree[parent].owner == former.tree[parent].owner && m.mayReach(parent) && !m.hasBits(parent, 1) {
 			return false
 		}
 	}
 	return former.mayReach(entryPath)
+}
+
+// mayReachDirectoryID looks for a directory in the tree and in the trash. It is true for one that has been purged.
+func (m *namespaceModel) mayReachDirectoryID(id catalog.DirectoryID) bool {
+	for _, holder := range append(slices.Clip(m.trash), modelTrashItem{entries: m.tree, directoryIDs: m.directoryIDs}) {
+		for directory := range holder.entries {
+			if holder.directoryIDs[directory] == id {
+				return withTree(m.user, holder.ancestors, holder.entries).mayReach(directory)
+			}
+		}
+	}
+	return true
 }
 
 func (m *namespaceModel) emptyTrash(root string) {

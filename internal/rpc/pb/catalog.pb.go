@@ -2501,7 +2501,7 @@ type DirectoryRecord struct {
 	NameChangeTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"` // as in Tree
 	Guard                   string                 `protobuf:"bytes,50,opt,name=guard,proto3" json:"guard,omitempty"`                                                                            // "OWNER:GROUP:CLASS" if the directory's mode lets some users not list it; see guards.go
 	GuardedTotals           []*GuardedTotals       `protobuf:"bytes,51,rep,name=guarded_totals,json=guardedTotals,proto3" json:"guarded_totals,omitempty"`
-	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"` // guarded_totals is empty, and follows from the subdirectories
+	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"` // guarded_totals is empty, and its elements are rows instead
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
