@@ -79,16 +79,25 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	catalogIndex := max(best.GetLast().GetIndex(), own.GetAppliedIndex())
 	depotEpoch := records.findHighestEpoch(max(catalogIndex, backup.Membership.GetIndex()) / consensus.EpochLength)
 	highestIndex := max(best.GetLast().GetIndex(), depotEpoch*consensus.EpochLength)
-	if o.Backup == nil {
-		return consensus.ForceNewGroup(node, highestIndex)
-	}
-	if catalogIndex > 0 {
+	if o.Backup != nil && catalogIndex > 0 {
 		if err := backup.checkSharesDepot(ownDepots); err != nil {
 			return err
 		}
 	}
-	return consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
-		backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
+	if o.Backup == nil {
+		err = consensus.ForceNewGroup(node, highestIndex)
+	} else {
+		err = consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
+			backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
+	}
+	switch {
+	case err != nil:
+		return err
+	case o.Force:
+		return config.removePendingRebuild()
+	default:
+		return config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, replies)
+	}
 }
 
 func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {

@@ -31,7 +31,11 @@ const (
 	revokedEpoch = math.MaxUint64
 )
 
-func (m *manager) getEpoch() uint64 { return m.node.Status().AppliedIndex / consensus.EpochLength }
+// getEpoch returns the epoch that this manager names to the depots.
+func (m *manager) getEpoch() uint64 {
+	status := m.node.Status()
+	return max(status.AppliedIndex/consensus.EpochLength, status.AbandonedEpoch)
+}
 
 // runEpochCheck records the epoch of the managers that the depots hear from, until ctx ends.
 func (m *manager) runEpochCheck(ctx context.Context) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -42,6 +43,13 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 	dialer, err := d.loadDialer(config)
 	if err != nil {
 		return err
+	}
+	if config.Role == identity.RoleManager {
+		if err := manager.CheckFirstStart(ctx, d.buildManagerConfig(config, dialer)); ctx.Err() != nil {
+			return nil //nolint:nilerr // An interrupt is the normal way to stop.
+		} else if err != nil {
+			return err
+		}
 	}
 	listener, err := listenOn(config.getListenAddress())
 	if err != nil {

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,20 +18,20 @@ import (
 
 func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"restore with a higher epoch", "recovery with the same epoch"} {
+	for _, name := range []string{"restore with a higher epoch", "recovery with the same epoch", "forced restore", "forced recovery"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
 			waitForManagers(t, c, 3)
 			working, abandoned, arguments := c.Managers()[:2], c.Managers()[2], []string{"manager", "recover"}
-			if name == "restore with a higher epoch" {
+			if strings.Contains(name, "restore") {
 				arguments = []string{"catalog", "restore", writeBackup(t, c)}
 				c.Wipe(c.Managers()...)
 			} else {
 				c.Stop(c.Managers()...)
 			}
 			c.Kill(c.Depots()...)
-			c.MustRun(append(arguments, "--dir", string(abandoned.Directory))...)
+			c.MustRun(append(arguments, "--dir", string(abandoned.Directory), fmt.Sprint("--force=", strings.Contains(name, "forced")))...)
 			c.Start(c.Depots()...)
 			c.MustRun(append(arguments, "--dir", string(working[0].Directory))...)
 			c.Start(working...)
@@ -39,6 +43,60 @@ func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 			harness.WaitUntil(t, "the working catalog serves", func() bool { return c.Run("cat", "/later").ExitCode == 0 })
 		})
 	}
+}
+
+func TestUnstartedRecoveryReplacesNoCatalogThatWorksAgain(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
+	waitForManagers(t, c, 3)
+	working, abandoned := c.Managers()[:2], c.Managers()[2]
+	c.Stop(abandoned)
+	putMarkerFile(c, "/file")
+	c.Pause(working...)
+	c.MustRun("manager", "recover", "--timeout", "1s", "--dir", string(abandoned.Directory))
+	c.Resume(working...)
+	harness.WaitUntil(t, "the group has a leader", func() bool { return c.Run("stat", "/file").ExitCode == 0 })
+
+	requireManagerExpelled(t, c, abandoned)
+
+	require.Len(t, c.MustRun("cat", "/file").Stdout, markerFileSize)
+}
+
+func TestDepotsThatHeardOfAnAbandonedRestoreFreeForTheWorkingGroup(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1, MaxLease: time.Hour})
+	waitForManagers(t, c, 3)
+	working, abandoned, backupPath := c.Managers()[:2], c.Managers()[2], writeBackup(t, c)
+	c.Wipe(c.Managers()...)
+	c.Kill(c.Depots()...)
+	c.MustRun("catalog", "restore", backupPath, "--dir", string(abandoned.Directory))
+	c.Start(c.Depots()...)
+	c.MustRun("catalog", "restore", backupPath, "--dir", string(working[0].Directory))
+	c.Start(working...)
+	waitForVoters(t, c, working)
+	harness.WaitUntil(t, "the hold is released", func() bool { return c.Run("catalog", "release").ExitCode == 0 })
+	c.Stop(working...)
+	c.Start(abandoned)
+	for _, depot := range c.Depots() {
+		harness.WaitUntil(t, "the depot has heard of the abandoned epoch", func() bool {
+			var record struct{ Epoch uint64 }
+			data, _ := os.ReadFile(filepath.Join(string(depot.Directory), "epoch.json"))
+			return json.Unmarshal(data, &record) == nil && record.Epoch > 1
+		})
+	}
+	c.Stop(abandoned)
+	c.Start(working...)
+	requireManagerExpelled(t, c, abandoned)
+	putMarkerFile(c, "/file")
+	c.Stop(working...)
+	c.Start(working...)
+
+	c.MustRun("rm", "--purge", "/file")
+
+	harness.WaitUntil(t, "the depots have freed the file", func() bool {
+		depots := harness.DecodeLines[map[string]any](c.MustRun("depots", "--json"))
+		return !slices.ContainsFunc(depots, func(depot map[string]any) bool { return depot["online"] != true || depot["used_bytes"] != 0.0 })
+	})
 }
 
 func TestRestoreAtANewAddressRepeatsNoCancelledRetirement(t *testing.T) {

@@ -40,6 +40,7 @@ type eventLoop struct {
 	// newestMembership is the newest committed membership heard of, which selects the
 	// peers. It is ahead of Raft's own configuration while this node catches up.
 	newestMembership *pb.RaftMembership
+	abandonedEpoch   uint64 // see recordAbandonedEpoch
 	peers            map[uint64]*peer
 	sessions         *sessionTable
 	floor            *recoveryFloor // nil until enough peers have reported
@@ -88,7 +89,7 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 	if loop.recentProposals, err = simplelru.NewLRU[requestID, proposalAttempt](recentProposalCount, nil); err != nil {
 		return nil, err
 	}
-	if loop.newestMembership, err = loadNewestMembership(node.config.MembershipPath, applied.GetMembership()); err != nil {
+	if loop.newestMembership, loop.abandonedEpoch, err = loadNewestMembership(node.config.MembershipPath, applied.GetMembership()); err != nil {
 		return nil, err
 	}
 	loop.raft, err = raft.NewRawNode(&raft.Config{

@@ -119,28 +119,28 @@ func buildConfState(membership *pb.RaftMembership) *raftpb.ConfState {
 }
 
 // loadNewestMembership returns the newer of logged and the membership in the file at path, which may be absent.
-func loadNewestMembership(path string, logged *pb.RaftMembership) (*pb.RaftMembership, error) {
+func loadNewestMembership(path string, logged *pb.RaftMembership) (_ *pb.RaftMembership, abandonedEpoch uint64, _ error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return logged, nil
+		return logged, 0, nil
 	} else if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := jsonfile.CheckVersion(path, "format_version", membershipFileVersion); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	file := &pb.RaftMembershipFile{}
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, file); err != nil {
-		return nil, fmt.Errorf("parse membership file %s: %w", path, err)
+		return nil, 0, fmt.Errorf("parse membership file %s: %w", path, err)
 	}
 	if logged.GetIndex() >= file.GetMembership().GetIndex() {
-		return logged, nil
+		return logged, file.GetAbandonedEpoch(), nil
 	}
-	return file.GetMembership(), nil
+	return file.GetMembership(), file.GetAbandonedEpoch(), nil
 }
 
-func saveMembership(path string, membership *pb.RaftMembership) error {
-	file := &pb.RaftMembershipFile{FormatVersion: membershipFileVersion, Membership: membership}
+func saveMembership(path string, membership *pb.RaftMembership, abandonedEpoch uint64) error {
+	file := &pb.RaftMembershipFile{FormatVersion: membershipFileVersion, Membership: membership, AbandonedEpoch: abandonedEpoch}
 	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(file)
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ type stoppedNode struct {
 	config     Config
 	log        *raftlog.Log
 	membership *pb.RaftMembership // the newest known, or nil
+
+	abandonedEpoch uint64
 }
 
 func withStoppedNode(config Config, operation func(stoppedNode) error) error {
@@ -28,9 +30,9 @@ func withStoppedNode(config Config, operation func(stoppedNode) error) error {
 	if err != nil {
 		return err
 	}
-	membership, err := loadNewestMembership(config.MembershipPath, applied.GetMembership())
+	membership, abandonedEpoch, err := loadNewestMembership(config.MembershipPath, applied.GetMembership())
 	if err == nil {
-		err = operation(stoppedNode{config: config, log: log, membership: membership})
+		err = operation(stoppedNode{config: config, log: log, membership: membership, abandonedEpoch: abandonedEpoch})
 	}
 	return errors.Join(err, log.Close())
 }
@@ -92,7 +94,7 @@ func ReadStatus(config Config) (*pb.GetGroupStatusResponse, error) {
 
 func (n stoppedNode) startNextEpoch(highestPeerIndex, skippedEpochCount uint64) error {
 	ownEpoch, peerEpoch := getEpoch(max(n.membership.GetIndex(), n.config.StateMachine.AppliedIndex())), getEpoch(highestPeerIndex)
-	return n.startEpoch(max(ownEpoch, peerEpoch+skippedEpochCount)+1, peerEpoch)
+	return n.startEpoch(max(ownEpoch, n.abandonedEpoch, peerEpoch+skippedEpochCount)+1, peerEpoch)
 }
 
 func (n stoppedNode) applyWholeLog() error {
@@ -135,5 +137,5 @@ func (n stoppedNode) startEpoch(epoch, replacedEpoch uint64) error {
 	}); err != nil {
 		return err
 	}
-	return saveMembership(n.config.MembershipPath, membership)
+	return saveMembership(n.config.MembershipPath, membership, 0)
 }

@@ -72,10 +72,17 @@ func (l *eventLoop) adoptMembership(membership *pb.RaftMembership) {
 		}
 	}
 	l.newestMembership = membership
-	l.node.logTasks.push(logTask{write: func(context.Context) error { return saveMembership(l.config.MembershipPath, membership) }})
+	l.queueMembershipWrite()
 	l.node.members.store(decodeMembers(membership))
 	l.updatePeers()
 	l.publishStatus()
+}
+
+func (l *eventLoop) queueMembershipWrite() {
+	membership, abandonedEpoch := l.newestMembership, l.abandonedEpoch
+	l.node.logTasks.push(logTask{write: func(context.Context) error {
+		return saveMembership(l.config.MembershipPath, membership, abandonedEpoch)
+	}})
 }
 
 // updatePeers connects to the newest membership's members and disconnects from all others.

@@ -91,6 +91,7 @@ func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, envelope *pb.Raf
 		peer.failedTickCount = 0
 	}
 	peer.status, peer.isInboundBlocked = status, envelope.GetIsBulkBlocked()
+	l.recordAbandonedEpoch(status.GetAbandonedEpoch())
 	peer.detector.recordMissedTicks(int(status.GetMissedTickCount()))
 	peer.lag.recordSyncedIndex(l.tick, status.GetSynced().GetIndex(), l.applied.GetIndex())
 	if isSiteCountStale {

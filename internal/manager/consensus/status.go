@@ -16,6 +16,8 @@ type Status struct {
 	// Leader is the leader's name, or empty if this node knows of none.
 	Leader                          string
 	Term, CommitIndex, AppliedIndex uint64
+	// AbandonedEpoch is the highest epoch of a rebuilt group that a member has stopped although its own was lower, or zero.
+	AbandonedEpoch uint64
 	// Recovering is true until the log holds everything that this member may have acknowledged before it started.
 	Recovering bool
 	// Delay is the recent peak of what load adds to a round trip to the median peer. It is zero on an idle host and link.
@@ -137,6 +139,7 @@ func (l *eventLoop) publishStatus() {
 		Delay:        l.measureDelay(),
 		Members:      l.describeMembers(),
 
+		AbandonedEpoch:  l.abandonedEpoch,
 		isLeaderBlocked: l.isLeaderBlocked(),
 	}
 	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live && !member.hasFailed })
@@ -208,6 +211,7 @@ func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 		IsLeader:        l.isLeader(),
 		IsReadyToVote:   l.isReadyToVote(),
 		IsImpaired:      l.isImpaired,
+		AbandonedEpoch:  l.abandonedEpoch,
 		DiskState:       l.config.GetDiskState(),
 	}
 	if status.GetIsLeader() {

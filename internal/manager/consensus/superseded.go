@@ -49,11 +49,25 @@ func (l *eventLoop) isSuperseded(envelope *pb.RaftEnvelope) bool {
 	return otherEpoch < ownEpoch || isRival && ownEpoch > 0 && len(listVoterSets(own)[0]) > 1
 }
 
+// recordAbandonedEpoch takes the epoch of a group that a member has stopped. Depots that have heard
+// of it refuse the frees of every lower epoch, so this group uses that number toward them.
+func (l *eventLoop) recordAbandonedEpoch(epoch uint64) {
+	if epoch > max(l.abandonedEpoch, getEpoch(l.newestMembership.GetIndex())) {
+		l.abandonedEpoch = epoch
+		l.queueMembershipWrite()
+		l.publishStatus()
+	}
+}
+
 // checkSender returns peerstream.ErrExpelled if the sender of envelope must stop.
 func (n *Node) checkSender(envelope *pb.RaftEnvelope) error {
 	isSuperseded := make(chan bool, 1)
 	if err := n.enqueueEvent(n.controlEvents, func(loop *eventLoop) {
-		isSuperseded <- loop.isSuperseded(envelope) || loop.isAbandonedRebuild(envelope.GetMembership())
+		mustStop := loop.isSuperseded(envelope) || loop.isAbandonedRebuild(envelope.GetMembership())
+		if mustStop {
+			loop.recordAbandonedEpoch(getEpoch(envelope.GetMembership().GetIndex()))
+		}
+		isSuperseded <- mustStop
 	}); err != nil {
 		return err
 	}

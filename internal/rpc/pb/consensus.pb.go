@@ -238,11 +238,12 @@ func (x *RaftMembership) GetReplacedEpoch() uint64 {
 
 // RaftMembershipFile is stored, as JSON, outside a manager's data directory.
 type RaftMembershipFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Membership    *RaftMembership        `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Membership     *RaftMembership        `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	AbandonedEpoch uint64                 `protobuf:"varint,3,opt,name=abandoned_epoch,json=abandonedEpoch,proto3" json:"abandoned_epoch,omitempty"` // see RaftPeerStatus
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMembershipFile) Reset() {
@@ -287,6 +288,13 @@ func (x *RaftMembershipFile) GetMembership() *RaftMembership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *RaftMembershipFile) GetAbandonedEpoch() uint64 {
+	if x != nil {
+		return x.AbandonedEpoch
+	}
+	return 0
 }
 
 type RaftPosition struct {
@@ -478,6 +486,7 @@ type RaftPeerStatus struct {
 	IsReadyToVote   bool      `protobuf:"varint,9,opt,name=is_ready_to_vote,json=isReadyToVote,proto3" json:"is_ready_to_vote,omitempty"`      // the sender has no leader, and is not waiting for its floor or its disk
 	MissedTickCount uint32    `protobuf:"varint,10,opt,name=missed_tick_count,json=missedTickCount,proto3" json:"missed_tick_count,omitempty"` // just before the sender's last tick, for lack of a core
 	IsImpaired      bool      `protobuf:"varint,11,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`                  // a read of its disk is blocked, or its entries do not pass both ways between it and a quorum
+	AbandonedEpoch  uint64    `protobuf:"varint,12,opt,name=abandoned_epoch,json=abandonedEpoch,proto3" json:"abandoned_epoch,omitempty"`      // the highest epoch of a rebuilt group that a member has stopped, if that was above its own
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -587,6 +596,13 @@ func (x *RaftPeerStatus) GetIsImpaired() bool {
 		return x.IsImpaired
 	}
 	return false
+}
+
+func (x *RaftPeerStatus) GetAbandonedEpoch() uint64 {
+	if x != nil {
+		return x.AbandonedEpoch
+	}
+	return 0
 }
 
 // RaftMemberRequest asks the leader to add, update or remove a member.
@@ -849,12 +865,13 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x05 \x03(\tR\x0eoutgoingVoters\x12#\n" +
 	"\rremoved_names\x18\x06 \x03(\tR\fremovedNames\x12,\n" +
 	"\x12replaced_group_ids\x18\a \x03(\x06R\x10replacedGroupIds\x12%\n" +
-	"\x0ereplaced_epoch\x18\b \x01(\x04R\rreplacedEpochJ\x04\b\x04\x10\x05\"w\n" +
+	"\x0ereplaced_epoch\x18\b \x01(\x04R\rreplacedEpochJ\x04\b\x04\x10\x05\"\xa0\x01\n" +
 	"\x12RaftMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1a.depotfs.v1.RaftMembershipR\n" +
-	"membership\"8\n" +
+	"membership\x12'\n" +
+	"\x0fabandoned_epoch\x18\x03 \x01(\x04R\x0eabandonedEpoch\"8\n" +
 	"\fRaftPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x82\x01\n" +
@@ -870,7 +887,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc7\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf0\x03\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x06synced\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x06synced\x122\n" +
@@ -885,7 +902,8 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x11missed_tick_count\x18\n" +
 	" \x01(\rR\x0fmissedTickCount\x12\x1f\n" +
 	"\vis_impaired\x18\v \x01(\bR\n" +
-	"isImpaired\"[\n" +
+	"isImpaired\x12'\n" +
+	"\x0fabandoned_epoch\x18\f \x01(\x04R\x0eabandonedEpoch\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xdf\x03\n" +

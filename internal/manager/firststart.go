@@ -1,0 +1,76 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/survey"
+)
+
+// A restore or recovery takes effect when its manager starts, which may be days later. So that start repeats the check for a leader.
+const (
+	// pendingRebuildFile is beside the membership file, from a rebuild without Force until the manager's first start.
+	pendingRebuildFile    = "rebuild.json"
+	pendingRebuildVersion = 1
+	firstStartTimeout     = 5 * time.Second
+)
+
+type pendingRebuild struct {
+	Version  int      `json:"version"`
+	Epoch    uint64   `json:"epoch"`
+	Managers []string `json:"managers"`
+}
+
+func (c Config) getPendingRebuildPath() string {
+	return filepath.Join(filepath.Dir(c.MembershipPath), pendingRebuildFile)
+}
+
+func (c Config) removePendingRebuild() error {
+	if err := os.Remove(c.getPendingRebuildPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return platform.SyncDirectory(filepath.Dir(c.MembershipPath))
+}
+
+// savePendingRebuild takes the replies of the rebuild's own survey.
+func (c Config) savePendingRebuild(epoch uint64, replies []survey.Reply) error {
+	rebuild := pendingRebuild{Version: pendingRebuildVersion, Epoch: epoch}
+	for _, reply := range replies {
+		rebuild.Managers = append(rebuild.Managers, reply.Address)
+	}
+	return jsonfile.Write(c.getPendingRebuildPath(), rebuild)
+}
+
+// CheckFirstStart fails if starting the manager would replace a working catalog, which the operator has not forced.
+// Call it before listening, because the survey waits for this manager's address too.
+func CheckFirstStart(ctx context.Context, config Config) error {
+	var rebuild pendingRebuild
+	if err := jsonfile.ReadVersioned(config.getPendingRebuildPath(), pendingRebuildVersion, &rebuild); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	client := config.Dialer.NewClient(identity.RoleManager)
+	defer client.CloseIdleConnections()
+	leader, hasLeader := groupclient.FindLeader(survey.QueryManagers(ctx, client, rebuild.Managers, firstStartTimeout))
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if hasLeader && leader.Status.GetLast().GetIndex()/consensus.EpochLength <= rebuild.Epoch {
+		return fmt.Errorf(`a restore or recovery was prepared here, but the catalog is working, with %s as its leader; `+
+			`to keep that catalog, this manager must be removed from the group and joined again; to replace it, run "depotfs manager recover --force" here`, leader.Status.GetName())
+	}
+	return config.removePendingRebuild()
+}
