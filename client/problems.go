@@ -162,7 +162,7 @@ func listDepotProblems(depots []DepotStatus) (problems problemList) {
 func (s ClusterStatus) ListProblems() []Problem {
 	var problems problemList
 	if s.LostExtents > 0 {
-		problems.addProblem(CheckFiles, `If their depots are offline, bring them back before the leases end. Otherwise save the files again, or remove them, and run "depotfs trash empty" on their paths. "depotfs status" names the files.`,
+		problems.addProblem(CheckFiles, `If their depots are offline, bring them back before the leases end. Otherwise save the files again, or remove them; while those depots are offline, also run "depotfs trash empty" on their paths. "depotfs status" names the files.`,
 			"extents with no reachable replica: %d", s.LostExtents)
 	}
 	if count := s.UnderReplicatedExtents - s.LostExtents; count > 0 {

@@ -140,7 +140,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.referrer = &reachability.Referrer{ListBlockedSites: m.watcher.ListBlockedSites, SurveyManagers: m.surveyManagers, GetGroupStatus: m.node.Status}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
-		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) },
+		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) }, QueryRevokedDevices: m.queryRevokedDevices,
 	}
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,

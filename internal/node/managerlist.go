@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"strings"
 
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/depot"
@@ -48,8 +49,14 @@ func (s managerListService) AnnounceManagers(ctx context.Context, request *pb.An
 	}
 }
 
-func (s managerListService) ListKnownManagers(context.Context, *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
+func (s managerListService) ListKnownManagers(_ context.Context, request *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
 	known, err := s.directory.loadPeers()
 	epoch, epochErr := s.directory.loadEpoch()
-	return &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}, errors.Join(err, epochErr)
+	response := &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}
+	for _, name := range known.Revoked {
+		if device, isOfUser := strings.CutPrefix(name, request.GetUserName()+"/"); isOfUser {
+			response.RevokedDevices = append(response.RevokedDevices, device)
+		}
+	}
+	return response, errors.Join(err, epochErr)
 }

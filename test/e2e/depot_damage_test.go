@@ -73,6 +73,24 @@ func TestPurgedAndTruncatedFilesAreReplacedWithoutARead(t *testing.T) {
 	require.Contains(t, c.MustRun("depots").Stdout, "2, last ")
 }
 
+func TestRemovalEndsTheReportOfLostFiles(t *testing.T) {
+	t.Parallel()
+	c := startDamageCluster(t, time.Hour)
+	for _, depot := range c.Depots() {
+		for _, path := range listDataFiles(t, depot) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	c.Run("refresh", "/run").RequireExitCode(5)
+	c.Run("status", "--check").RequireExitCode(5)
+
+	c.MustRun("rm", "-r", "/run")
+
+	require.Zero(t, harness.DecodeLastLine[maintenanceReport](c.MustRun("status", "--json")).LostExtents)
+	c.MustRun("trash", "restore", "/run")
+	c.Run("status", "--check").RequireExitCode(5)
+}
+
 func TestRefreshReportsPurgedFilesAndVerifyFindsThemRestored(t *testing.T) {
 	t.Parallel()
 	c := startDamageCluster(t, time.Hour)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -54,6 +55,27 @@ func TestRestoreInAnOldNodeDirectory(t *testing.T) {
 	harness.NewUser(t, report["client_config"]).LogInNewUser("deputy", "--admin").MustRun("user", "list")
 	lateAdmin.Run("user", "list").RequireExitCode(1)
 	c.MustRun("user", "revoke", "deputy", "--device", "lost-laptop")
+}
+
+func TestLoginAfterARestoreAvoidsTheNameOfALostRevocation(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 1, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	putMarkerFile(c, "/file")
+	backupPath, manager := writeBackup(t, c), c.Managers()[0]
+	device := harness.DecodeLastLine[map[string]any](c.LogInNewUser("mira").MustRun("user", "devices", "--json"))["device"].(string)
+	c.MustRun("user", "revoke", "mira", "--device", device)
+	harness.WaitUntil(t, "the depot has stored the revocation", func() bool {
+		data, _ := os.ReadFile(filepath.Join(string(c.Depots()[0].Directory), "peers.json"))
+		return strings.Contains(string(data), "mira/"+device)
+	})
+	c.Wipe(manager)
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
+	c.Start(manager)
+	c.WaitUntilReady()
+
+	mira := c.LogInNewUser("mira")
+
+	require.Len(t, mira.MustRun("cat", "/file").Stdout, markerFileSize)
 }
 
 func TestRepeatedRestoreReusesNoEpoch(t *testing.T) {

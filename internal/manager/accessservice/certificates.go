@@ -55,14 +55,17 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	// The state machine checks again. This check keeps callers without a token from writing to the log.
 	secretHash := identity.HashSecret(request.GetSecret())
 	now := clock.Wall().Unix()
-	if _, err := view.RequireToken(secretHash, now); err != nil {
+	token, err := view.RequireToken(secretHash, now)
+	if err != nil {
 		return identity.Identity{}, err
+	}
+	command := &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: now}
+	if grant := token.GetGrant(); s.QueryRevokedDevices != nil && !identity.Role(grant.GetRole()).IsNode() {
+		command.RevokedDevices = s.QueryRevokedDevices(ctx, grant.GetName())
 	}
 	// Anonymous callers share one space of request IDs, so a result is replayed only for the same token and key.
 	requestID := sha256.Sum256(slices.Concat(secretHash, request.GetCertificate().GetPublicKey(), request.GetRequestId()))
-	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: requestID[:], Operation: &pb.Command_Enroll{
-		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: now},
-	}})
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: requestID[:], Operation: &pb.Command_Enroll{Enroll: command}})
 	principal := result.GetEnroll()
 	subject := identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}
 	if devices := principal.GetDevices(); len(devices) > 0 {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -39,7 +40,7 @@ func (t *transaction) addDevice(user *pb.Principal, command *pb.EnrollCommand) {
 		baseName = defaultDeviceName
 	}
 	name := baseName
-	for number := 2; findDevice(user, name) != nil; number++ {
+	for number := 2; findDevice(user, name) != nil || !t.predatesFormat(4) && slices.Contains(command.GetRevokedDevices(), name); number++ {
 		name = fmt.Sprintf("%s-%d", baseName, number)
 	}
 	device := &pb.Device{Name: name, Site: user.GetSite(), LoginTimeSeconds: command.GetLoginTimeSeconds()}

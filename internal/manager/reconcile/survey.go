@@ -95,7 +95,9 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 			return errSurveyLimit
 		}
 		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
-		if extent.content.IsPending() || health.Satisfies(minReplicas) {
+		// Removal is the remedy for a file that is lost for good, and must end its report.
+		isDiscarded := extent.isRemoved && health.IsLost() && health.Uncertain == 0
+		if extent.content.IsPending() || isDiscarded || health.Satisfies(minReplicas) {
 			return ctx.Err()
 		}
 		survey.addExtent(extent.Length, health, minReplicas)

@@ -1358,6 +1358,7 @@ type EnrollCommand struct {
 	ExpectedRoles    []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"`
 	Name             string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	LoginTimeSeconds int64                  `protobuf:"varint,4,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"`
+	RevokedDevices   []string               `protobuf:"bytes,5,rep,name=revoked_devices,json=revokedDevices,proto3" json:"revoked_devices,omitempty"` // of the token's user, according to the depots
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1418,6 +1419,13 @@ func (x *EnrollCommand) GetLoginTimeSeconds() int64 {
 		return x.LoginTimeSeconds
 	}
 	return 0
+}
+
+func (x *EnrollCommand) GetRevokedDevices() []string {
+	if x != nil {
+		return x.RevokedDevices
+	}
+	return nil
 }
 
 type ListPrincipalsResponse_Entry struct {
@@ -1629,13 +1637,14 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\acreator\x18\x03 \x01(\tR\acreator\x12%\n" +
 	"\x0ecreator_device\x18\x04 \x01(\tR\rcreatorDevice\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12.\n" +
-	"\x13expiry_time_seconds\x18\x06 \x01(\x03R\x11expiryTimeSeconds\"\x99\x01\n" +
+	"\x13expiry_time_seconds\x18\x06 \x01(\x03R\x11expiryTimeSeconds\"\xc2\x01\n" +
 	"\rEnrollCommand\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12,\n" +
-	"\x12login_time_seconds\x18\x04 \x01(\x03R\x10loginTimeSeconds2W\n" +
+	"\x12login_time_seconds\x18\x04 \x01(\x03R\x10loginTimeSeconds\x12'\n" +
+	"\x0frevoked_devices\x18\x05 \x03(\tR\x0erevokedDevices2W\n" +
 	"\x11EnrollmentService\x12B\n" +
 	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xb8\x05\n" +
 	"\rAccessService\x12Q\n" +
