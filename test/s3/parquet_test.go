@@ -17,7 +17,10 @@ func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
 	bucket := newBucketClient(t, cluster.StartGateway(), "runs")
-	for table, names := range map[string][]string{"flat": {"part.0.parquet"}, "mixed": {"a.csv", "a.parquet"}, "partitioned": {"year=1/part.0.parquet"}} {
+	for table, names := range map[string][]string{
+		"flat": {"part.0.parquet"}, "mixed": {"a.csv", "a.parquet"},
+		"partitioned": {"year=1/part.0.parquet"}, "annotated": {"year.txt", "year=1/part.0.parquet"},
+	} {
 		source := t.TempDir()
 		for _, name := range names {
 			harness.WriteRandomFile(t, source+"/"+name, 1)
@@ -28,6 +31,7 @@ func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 			require.True(t, slices.IsSorted(keys), keys)
 			keys = slices.DeleteFunc(keys, func(key string) bool { return path.Ext(key) != ".parquet" })
 			require.Len(t, keys, 2)
+			require.NotContains(t, keys[0], "=", "a pattern for finished outputs, such as year=1*, must not match the marker")
 			bucket.send("GET", escapeKey(keys[0]), "").requireError(409, "UnfinishedTree")
 			bucket.mustSend("GET", escapeKey(keys[1]), "")
 		}

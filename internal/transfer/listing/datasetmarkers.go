@@ -71,7 +71,10 @@ func (d *datasetMarkers) takeMarkerBefore(ctx context.Context, entry Entry) (_ E
 func listMarkerPaths(entry Entry) []string {
 	switch extension := path.Ext(entry.Path); {
 	case entry.Type == exnode.TypeDirectory && strings.Contains(path.Base(entry.Path), "="):
-		return []string{entry.Path + exnode.UnfinishedMarkerName + ".parquet"}
+		// The name omits "=VALUE", so that a pattern for finished outputs such as step=1* does not match it. "<" sorts just before "=".
+		key, _, _ := strings.Cut(path.Base(entry.Path), "=")
+		prefix, suffix := exnode.DirectoryPrefix(path.Dir(entry.Path))+key, exnode.UnfinishedMarkerName+".parquet"
+		return []string{prefix + suffix, prefix + "<" + suffix}
 	case entry.Type != exnode.TypeDirectory && exnode.HasParquetExtension(entry.Path):
 		suffix := exnode.UnfinishedMarkerName + extension
 		return []string{strings.TrimSuffix(entry.Path, extension) + suffix, entry.Path[:len(entry.Path)-1] + suffix}
