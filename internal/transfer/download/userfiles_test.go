@@ -100,6 +100,28 @@ func TestFollowerKeepsTheFilesOfADirectoryThatIsMovedIn(t *testing.T) {
 	})
 }
 
+func TestFollowerKeepsTheFilesOfADirectoryThatReplacesOneInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		for _, name := range []string{"/plots", "/outside/sub"} {
+			require.NoError(t, os.MkdirAll(f.localRoot+name, 0o700))
+		}
+		f.runScript("edit outside/b; edit outside/sub/c")
+		waitForLaterChangeTime(t, f.localRoot+"/outside/sub/c")
+		var group errgroup.Group
+		group.Go(func() error {
+			_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{Follow: true, Partial: true, Linger: time.Hour})
+			return err
+		})
+		f.runScript("wait; put /run/plots/a; wait")
+		require.NoError(t, os.Rename(f.localRoot+"/plots", f.localRoot+"/previous"))
+		require.NoError(t, os.Rename(f.localRoot+"/outside", f.localRoot+"/plots"))
+		f.runScript("put /run/plots/b /run/plots/sub/c")
+		require.NoError(t, group.Wait())
+		f.requireEntries("previous/a plots/b plots/b.~N~=user plots/sub/c plots/sub/c.~N~=user")
+	})
+}
+
 // observedSyncer calls onSync instead of a sync.
 type observedSyncer struct {
 	destination.DeferredSyncer

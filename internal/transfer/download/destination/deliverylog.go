@@ -116,11 +116,24 @@ func (t *Tree) HasEditedFile(name string) bool {
 		return false
 	}
 	if time.Unix(stat.Ctim.Unix()).Before(startTime) {
-		if parent, err := t.ensureDirectory(path.Dir(name)); err == nil && !parent.mayBeMovedIn.Load() {
+		if parent, err := t.ensureDirectory(path.Dir(name)); err == nil && !parent.mayBeMovedIn.Load() && !t.wasReplaced(path.Dir(name)) {
 			return false
 		}
 	}
 	return t.HasUserFile(name)
+}
+
+// wasReplaced reports whether a directory that is in use, or one above it, has given its name to another since the log began.
+func (t *Tree) wasReplaced(name string) (isReplaced bool) {
+	for ; name != RootName && !isReplaced; name = path.Dir(name) {
+		if err := t.withEntry(name, func(directory entry) error {
+			isReplaced = t.wasChangedSinceStart(directory)
+			return nil
+		}); err != nil {
+			return true
+		}
+	}
+	return isReplaced
 }
 
 // wasChangedSinceStart must precede the first write in an existing directory. The move of a directory changes only its own ctime.
