@@ -6,3 +6,4 @@
 - **Fix:** That last component is treated like any remote name: a symlink is replaced, with a notice. Symlinks in LOCAL as it was typed are followed, because `get /u/out U/out` looks the same whether the user or a download made the link. A link's times do not tell the two apart on a file system with times in whole seconds.
 - **Test:** `TestGetReplacesADownloadedSymlinkAtTheNameOfItsRoot`, `TestDryRunDoesNotFollowASymlinkAtTheNameOfItsRoot`, `TestGetOfAStateDirectoryDoesNotCreateOne`, and the control `TestGetFollowsASymlinkInLocalPath`.
 - **Cost:** A user's own symlink at `LOCAL/DIR` is replaced too, as by rsync. `get DIR LOCAL/DIR` follows it.
+- **Still open:** The symlink that is typed as LOCAL. `TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath` is expected to fail.

@@ -1,11 +1,15 @@
 """A file that only a finalizer closes is saved, unless an exception has abandoned it."""
 
 import gc
+import gzip
+import lzma
+import pickle
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
 import fsspec
+import pyarrow
 import pytest
 from support import needs_monitoring
 
@@ -31,6 +35,12 @@ def fail_before_close(url: str, mode: str = "w") -> None:
     raise KeyError
 
 
+def fail_below_wrapper(url: str, wrap: Callable[[Any], Any], content: str | bytes) -> None:
+    output = wrap(open_output(url, "wb"))
+    output.write(content)
+    raise KeyError
+
+
 def fail_in_loop_over_generator(url: str) -> None:
     for _ in write_rows(url):
         raise KeyError
@@ -53,6 +63,9 @@ def fail_in_chained_archive(url: str) -> None:
     [
         fail_before_close,
         lambda url: fail_before_close(url, "wb"),
+        lambda url: fail_below_wrapper(url, lambda file: gzip.open(file, "wt"), "new"),  # noqa: SIM115
+        lambda url: fail_below_wrapper(url, lambda file: lzma.open(file, "wt"), "new"),  # noqa: SIM115
+        lambda url: fail_below_wrapper(url, lambda file: pyarrow.output_stream(file, buffer_size=4096), b"new"),
         fail_in_loop_over_generator,
         fail_with_suspended_generator,
         fail_in_chained_archive,
@@ -109,4 +122,14 @@ def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str
         output.write("part")
         raise KeyError
     del output
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finalizer runs before the exception is visible")
+def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url: str) -> None:
+    def dump_values() -> None:
+        pickle.dump([bytes(1 << 20), (row for row in ())], open_output(file_url, "wb"))
+
+    with suppress(TypeError):
+        dump_values()
     assert DepotFileSystem().cat_file(file_url) == b"old"

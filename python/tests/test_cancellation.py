@@ -43,6 +43,7 @@ def test_cancelled_transfer_keeps_its_destination(
                 getattr(filesystem, method)(*paths, callback=ProgressHook(pause_transfer), timeout=60)
             else:
                 asyncio.run(cancel_transfer())
+        assert list(tmp_path.iterdir()) == [local_path]
     finally:
         has_raised.set()
         signal.signal(signal.SIGINT, previous_handler)

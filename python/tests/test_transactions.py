@@ -151,3 +151,15 @@ def test_rollback_does_not_mix_removed_files_with_their_successors(run_url: str,
             getattr(filesystem, write)(f"{run_url}/new", f"{run_url}/table/0")
         filesystem.pipe(run_url, b"")  # the commit fails here
     assert dict(filesystem.get_mapper(f"{run_url}/table")) == {"0": b"new"}
+
+
+@pytest.mark.filterwarnings("ignore:depotfs leaves")
+@pytest.mark.parametrize(("directory", "is_restored"), [("logs/2027", True), ("year=1", False), ("year=3", False)])
+def test_rollback_ignores_a_write_into_an_existing_sibling(run_url: str, directory: str, is_restored: bool) -> None:
+    filesystem = DepotFileSystem()
+    filesystem.get_mapper(run_url).setitems({"year=1/old": b"", "year=2/old": b"", "logs/old": b""})
+    with pytest.raises(KeyError), filesystem.transaction:
+        filesystem.rm(f"{run_url}/year=*", recursive=True)
+        filesystem.put_file(__file__, f"{run_url}/{directory}/new")
+        raise KeyError
+    assert [filesystem.exists(f"{run_url}/year={year}/old") for year in (1, 2)] == [is_restored] * 2

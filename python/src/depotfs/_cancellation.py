@@ -4,8 +4,9 @@ import errno
 import functools
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any
 
 
@@ -16,6 +17,7 @@ class CancelScope:
         self._condition = threading.Condition()
         self._is_cancelled = False
         self._change_count = 0
+        self.temporary_paths: set[Path] = set()
 
     @contextmanager
     def track_change(self) -> Iterator[None]:
@@ -35,8 +37,12 @@ class CancelScope:
             self._is_cancelled = True
 
     def wait_for_changes(self) -> None:
+        """Also remove the temporary files, because the process may end before the threads that write them."""
         with self._condition:
             self._condition.wait_for(lambda: self._change_count == 0)
+        for path in self.temporary_paths.copy():
+            with suppress(OSError):
+                path.unlink()
 
 
 _scopes: ContextVar[tuple[CancelScope, ...]] = ContextVar("depotfs_cancel_scopes", default=())
@@ -60,6 +66,20 @@ def defer_cancellation() -> Iterator[None]:
         for scope in _scopes.get():
             stack.enter_context(scope.track_change())
         yield
+
+
+@contextmanager
+def track_temporary_file(path: Path) -> Iterator[None]:
+    """Remove ``path`` at the end of the block, or before that if the call is cancelled."""
+    scopes = _scopes.get()
+    for scope in scopes:
+        scope.temporary_paths.add(path)
+    try:
+        yield
+    finally:
+        path.unlink(missing_ok=True)
+        for scope in scopes:
+            scope.temporary_paths.discard(path)
 
 
 def check_not_cancelled() -> None:

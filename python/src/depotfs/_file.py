@@ -20,8 +20,8 @@ from depotfs._unwinding import (
     can_be_suppressed,
     get_propagating_error,
     get_uncaught_error,
+    is_explicit_write,
     is_implicit_cleanup,
-    list_frames,
 )
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
@@ -79,9 +79,7 @@ class FileWriter(AbstractBufferedFile):
 
     def record_write(self) -> None:
         """Forget the exceptions after which the program has gone on writing. Closing a wrapper writes too."""
-        if not self._callers.has_failed or self._is_finalizing or is_implicit_cleanup():
-            return
-        if all(frame.f_code.co_name != "close" for frame in list_frames()):
+        if self._callers.has_failed and not self._is_finalizing and is_explicit_write():
             self._callers.raising_frames.clear()
 
     def close(self) -> None:

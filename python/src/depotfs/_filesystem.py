@@ -431,6 +431,17 @@ class DepotFileSystem(AsyncFileSystem):
         if removal := await self._call("remove", path, recursive=recursive, restorable=self._intrans):
             self.transaction.removals.append(removal)
         self._discard_deferred_writes(path, recursive)
+        if removal:
+            await self._record_siblings(posixpath.dirname(decode_name(removal["path"])))
+
+    async def _record_siblings(self, directory: str) -> None:
+        """Let a rollback tell a write into an existing sibling of a removed entry from one that succeeds that entry."""
+        sibling_names = self.transaction.sibling_names
+        if directory not in sibling_names:
+            sibling_names[directory] = []
+            with suppress(OSError):  # the removal has succeeded
+                _, *replies = await self._call("list", directory)
+                sibling_names[directory] = [decode_name(reply["relative_path"]) for reply in replies]
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Remove exactly the given paths. zarr passes names that need not exist, and that are never patterns."""

@@ -10,7 +10,7 @@ from typing import Any, BinaryIO
 from fsspec.callbacks import Callback
 from fsspec.utils import isfilelike
 
-from depotfs._cancellation import defer_cancellation
+from depotfs._cancellation import defer_cancellation, track_temporary_file
 from depotfs._client import TRANSFER_BLOCK_SIZE, Client, retry_call
 
 
@@ -40,15 +40,15 @@ def open_destination(destination: Any) -> Iterator[BinaryIO]:
         path = Path(destination).resolve()
         path.parent.mkdir(parents=True, exist_ok=True)
         temporary_path = path.with_name(f".depotfs-{secrets.token_hex(8)}")
-        try:
-            with temporary_path.open("xb") as output:
+        with track_temporary_file(temporary_path):
+            with defer_cancellation():
+                output = temporary_path.open("xb")
+            with output:
                 if path.exists():
                     temporary_path.chmod(path.stat().st_mode & 0o777)
                 yield output
             with defer_cancellation():
                 temporary_path.replace(path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
 
 
 def upload_file(client: Client, source: str, path: str, mode: str, callback: Callback) -> None:

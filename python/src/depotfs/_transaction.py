@@ -15,16 +15,18 @@ class RestoringTransaction(Transaction):
     """A removal takes effect at once, so that later calls see it. The rollback restores it from the trash.
 
     ``removals`` has the agent's replies, oldest first. ``saved_paths`` has the writes that no rollback undoes.
+    ``sibling_names`` has the names in each directory after the first removal from it.
     """
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.removals: list[dict[str, Any]] = []
         self.saved_paths: list[str] = []
+        self.sibling_names: dict[str, list[str]] = {}
 
     def start(self) -> None:
         super().start()
-        self.removals, self.saved_paths = [], []  # those of a parent process
+        self.removals, self.saved_paths, self.sibling_names = [], [], {}  # those of a parent process
 
     def complete(self, commit: bool = True) -> None:
         client, files, removals, self.removals = self.fs.client, list(self.files), self.removals, []
@@ -35,13 +37,19 @@ class RestoringTransaction(Transaction):
             raise
         finally:
             if not commit:
-                restore_removals(client, removals, self.saved_paths + [file.path for file in files if file.is_saved])
+                saved_paths = self.saved_paths + [file.path for file in files if file.is_saved]
+                restore_removals(client, removals, saved_paths, self.sibling_names)
 
 
-def restore_removals(client: Client, removals: list[dict[str, Any]], saved_paths: list[str]) -> None:
-    """Nothing returns to a directory in which other files have been saved. That would mix two versions."""
+def restore_removals(
+    client: Client, removals: list[dict[str, Any]], saved_paths: list[str], sibling_names: dict[str, list[str]]
+) -> None:
+    """Nothing returns to a directory in which a write has added or replaced an entry. That would mix two versions."""
     saved = {PurePosixPath(posixpath.normpath(to_absolute_path(path))) for path in saved_paths}
-    changed_directories = saved.union(*(path.parents for path in saved))
+    siblings = {PurePosixPath(directory, name) for directory, names in sibling_names.items() for name in names}
+    siblings -= {PurePosixPath(decode_name(removal["path"])) for removal in removals}
+    changed_entries = saved | ({parent for path in saved for parent in path.parents[:-1]} - siblings)
+    changed_directories = {path.parent for path in changed_entries}
     failures, skipped = [], []
     for removal in reversed(removals):
         path = PurePosixPath(decode_name(removal["path"]))

@@ -12,8 +12,11 @@ from types import FrameType
 
 # Names of instructions.
 NO_FALLTHROUGH_PREFIXES = ("RERAISE", "RAISE_VARARGS", "JUMP_FORWARD", "JUMP_BACKWARD")
+RELEASING_PREFIXES = ("DELETE_", "POP_", "RETURN_", "STORE_")
 # The context managers of these packages never suppress an exception.
 NON_SUPPRESSING_PACKAGES = ("depotfs", "fsspec", "pandas")
+# The finalizer of an io.TextIOWrapper, which has no frame, flushes through the files of these packages.
+CODEC_PACKAGES = ("bz2", "codecs", "compression", "gzip", "lzma")
 # These packages run tasks, and catch the exceptions that end them.
 WORKER_PACKAGES = ("concurrent", "multiprocessing", "threading")
 
@@ -34,9 +37,29 @@ def is_failure(error: BaseException) -> bool:
 
 
 def is_implicit_cleanup() -> bool:
-    """Report whether the caller runs in a ``__del__`` method, or in a generator that is being closed."""
+    """Report whether the caller runs in a finalizer, or in a generator that is being closed."""
     is_finalizer = any(frame.f_code.co_name == "__del__" for frame in list_frames())
-    return is_finalizer or isinstance(sys.exception(), GeneratorExit)
+    return is_finalizer or isinstance(sys.exception(), GeneratorExit) or is_builtin_finalizer()
+
+
+def is_builtin_finalizer() -> bool:
+    """Such a finalizer has no frame. It runs in the instruction that drops the last reference, which calls nothing."""
+    if (frame := find_calling_frame()) is None:
+        return False
+    preceding = [entry.opname for entry in dis.get_instructions(frame.f_code) if entry.offset <= frame.f_lasti]
+    return preceding[-1].startswith(RELEASING_PREFIXES)
+
+
+def is_explicit_write() -> bool:
+    """Report whether the program has called this write, and not a wrapper that is being closed or finalized."""
+    frame = find_calling_frame()
+    if is_implicit_cleanup() or (frame is not None and get_package_name(frame) in CODEC_PACKAGES):
+        return False
+    return all(frame.f_code.co_name != "close" for frame in list_frames())
+
+
+def find_calling_frame() -> FrameType | None:
+    return next((frame for frame in list_frames() if get_package_name(frame) != "depotfs"), None)
 
 
 def can_be_suppressed(error: BaseException) -> bool:
