@@ -9,6 +9,7 @@ In each pair the uploads see the same local and remote files. Leaving the output
 | After `--watch --partial` saved `plt1/pid4711`, the next job writes `plt1/pid815` as another version | After it saved `diag1/data_1.h5`, the next job adds `diag1/data_2.h5` | Both have a new scratch directory, and names that differ only in digits. `--partial` is the user's statement that the last output goes on |
 | A plain `put` of `plt1/rank0` is a version with fewer files than the saved `{rank0, rank1}` | It corrects one file, or is one of two hosts that each `put` their part again | If each host declared the other's file as stale, the second would undo the first one's confirmation, and no order of the two would finish the output |
 | A host ends before the upload of a second one starts | The job has one host | The catalog has had no request from the second. Any wait has an end, and the second may start after it |
+| A `put` completes the root of a watch that is suspended, and will go on | That watch was killed, and the `put` is the next job's | The catalog sees the same silence. Once the watch continues, the run is unfinished again |
 
 **One host's rename moves another's part.** Host A renames `plt1` to `north1`. If host B is going to choose the same name, moving only A's files lets `north1` read
 as whole with one part once B's upload has ended, and leaves `plt1` whole with the other. If B is going to choose another name, moving all is wrong. A cannot know which,

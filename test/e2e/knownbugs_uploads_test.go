@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"os"
 	"slices"
+	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
@@ -40,6 +44,35 @@ func TestKnownUploadBugs(t *testing.T) {
 			second.writeVersion("plt1", "pid815", "second")
 			second.endWatch(second.startWatch())
 			return !hasRemoteFile(first, "plt1/pid4711") || first.runGet("plt1").ExitCode == 6
+		},
+		"run-is-whole-while-superseded-watch-is-suspended": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("plt_1")
+			first.suspendUntilInterrupted(watch)
+			second.writeFile("notes", "notes")
+			runPut(second.user, second.source, second.remotePath)
+			exitCode := first.runGet("").ExitCode
+			first.writeFile("notes", "notes") // the same content is no conflict
+			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
+			first.endWatch(watch)
+			return exitCode == 6
+		},
+		"deletion-and-overwrite-leave-output-unfinished": func(first, _ watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("plt1/intermediate", "plt1/status")
+			first.deleteEntries("plt1/intermediate")
+			first.waitForScan()
+			first.writeFile("plt1/status", "done")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			return watch.Wait().ExitCode == 0
+		},
+		"overwritten-half-written-file-is-restored-without-mark": func(first, second watchedRun) bool {
+			first.writeFile("chk_1", "half")
+			first.crashJob(first.startWatch())
+			second.writeFile("chk_1", "whole")
+			runPut(second.user, second.source, second.remotePath)
+			first.user.MustRun("trash", "restore", first.remotePath+"/chk_1", first.remotePath+"/restored")
+			return first.runGet("restored").ExitCode == 6
 		},
 		"output-is-whole-before-last-host-starts": func(first, second watchedRun) bool {
 			first.writeFile("plt1/rank0", "first")

@@ -21,6 +21,7 @@ func testDeletedAuxiliaryFilesFinishTheRun(t *testing.T, user harness.User) {
 	run.writeAndWait("marker1/RUNNING", "lock1.tmp/lock", "lock1.tmp/data", "run1/status", "run1/chk1/data", "rewritten1/pid4711")
 	run.writeAndWait("run1/chk2/data")
 	run.deleteEntries("marker1/RUNNING", "lock1.tmp/lock", "run1/chk1", "rewritten1/pid4711")
+	run.waitForScan()
 	run.renameEntry("lock1.tmp", "lock1")
 	run.waitForScan()
 	run.writeFile("run1/status", "overwritten")

@@ -2,6 +2,8 @@ package upload
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
@@ -41,20 +43,47 @@ func (p *pass) isEmptiedOutput(t task) (bool, error) {
 func (w *watch) repeatMovesOfEmptiedOutputs() error {
 	oldPaths := map[localsource.DirectoryIdentity]string{}
 	for output, identity := range w.goneEmptiedOutputs {
-		if _, err := w.tree.Lookup(output); localsource.IsAbsent(err) && identity.IsUnique() {
+		if identity.IsUnique() && !w.hasDirectoryIdentity(output, identity) {
 			oldPaths[identity] = output
 		}
 	}
 	if len(oldPaths) == 0 {
 		return nil
 	}
+	newPaths := map[string]string{} // by old path
 	for entry, err := range w.tree.Entries() {
 		if err != nil || !entry.IsDir() {
 			continue
 		} else if oldPath, isMoved := oldPaths[entry.ReadDirectoryIdentity()]; isMoved {
-			w.renames = append(w.renames, localsource.Rename{OldPath: oldPath, NewPath: entry.RelativePath})
+			newPaths[oldPath] = entry.RelativePath
+		}
+	}
+	for len(newPaths) > 0 {
+		if err := w.repeatLateMove(slices.Min(slices.Collect(maps.Keys(newPaths))), newPaths); err != nil {
+			return err
 		}
 	}
 	clear(w.goneEmptiedOutputs)
-	return w.repeatRenames()
+	return nil
+}
+
+// repeatLateMove takes oldPath out of newPaths, and first repeats the move that has vacated its new path.
+// It skips a move onto remote files, which may have been saved after the local move.
+func (w *watch) repeatLateMove(oldPath string, newPaths map[string]string) error {
+	newPath, isPending := newPaths[oldPath]
+	if !isPending {
+		return nil
+	}
+	delete(newPaths, oldPath)
+	if err := w.repeatLateMove(newPath, newPaths); err != nil {
+		return err
+	}
+	if files, err := w.listRemoteFiles(newPath); err != nil {
+		return ignoreInaccessible(err)
+	} else if len(files) > 0 {
+		w.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: %s has other files", w.getRemotePath(oldPath), w.getRemotePath(newPath)))
+		return nil
+	}
+	w.emptiedOutputs[newPath] = w.goneEmptiedOutputs[oldPath]
+	return w.repeatRename(localsource.Rename{OldPath: oldPath, NewPath: newPath}, false)
 }

@@ -50,6 +50,8 @@ type put struct {
 	startTime    time.Time
 	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
 	isCatalogRebuilt bool
+	// supersededVersion, if set, is the last revision that a superseded session saw; see superseded.go.
+	supersededVersion exnode.Version
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -91,6 +93,9 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 			return result, errors.Join(err, state.removals.getError())
 		}
 		state.isCatalogRebuilt = state.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
+		if p.session != nil && errorkind.IsUploadSuperseded(err) {
+			state.supersededVersion = p.session.GetObservedVersion()
+		}
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)
 		}
@@ -229,6 +234,8 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	if p.setRoot(root); err != nil || p.options.DryRun {
 		return err
 	} else if err := p.checkEarlierSessions(); err != nil {
+		return err
+	} else if err := p.checkSupersedingUpload(); err != nil {
 		return err
 	}
 	return p.openSession(upload)

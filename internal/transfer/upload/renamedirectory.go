@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -81,7 +82,7 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 	}
 	return cmp.Or(err, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
 		return p.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):]) || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
-			isShared && p.isFromOtherHost(relativePath, remote, p.startVersion)
+			p.isDeletedMarker(relativePath) || isShared && p.isFromOtherHost(relativePath, remote, p.startVersion)
 	}))
 }
 
@@ -89,7 +90,7 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 // before, such as a lock, never had the final name. They go to the trash and leave files, unless they are declared as stale.
 func (p *pipeline) discardDeletedFiles(rename localsource.Rename, files map[string]listing.Entry) error {
 	for relativePath, remote := range files {
-		if p.watch == nil || p.options.Watch.ByAge || !p.watch.wasDeletedBeforeRename(relativePath, rename) || p.unaccounted[relativePath] ||
+		if p.watch == nil || p.options.Watch.ByAge || !p.watch.wasDeletedBeforeRename(relativePath, remote, rename) || p.unaccounted[relativePath] ||
 			fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
 			continue
 		}
@@ -102,15 +103,26 @@ func (p *pipeline) discardDeletedFiles(rename localsource.Rename, files map[stri
 	return nil
 }
 
-// wasDeletedBeforeRename reports whether a file has left a renamed directory, and is not about to be renamed itself.
-func (w *watch) wasDeletedBeforeRename(relativePath string, rename localsource.Rename) bool {
-	newPath := rename.NewPath + relativePath[len(rename.OldPath):]
-	_, err := w.tree.Lookup(newPath)
-	_, directoryErr := w.tree.Lookup(rename.NewPath)
-	return w.timelyRenames[rename] && w.formerFiles[relativePath] && !w.formerFiles[newPath] && localsource.IsAbsent(err) && directoryErr == nil &&
-		!slices.ContainsFunc(w.renames[min(1, len(w.renames)):], func(other localsource.Rename) bool {
-			return exnode.IsWithin(relativePath, other.OldPath) || exnode.IsWithin(newPath, other.OldPath)
-		})
+// temporaryDeletion is a version of a file that has left a directory with a temporary name.
+type temporaryDeletion struct {
+	identity  fingerprint.Identity
+	scanIndex int
+}
+
+// recordTemporaryDeletion takes each file that has left its path.
+func (w *watch) recordTemporaryDeletion(relativePath string, identity fingerprint.Identity) {
+	if slices.ContainsFunc(strings.Split(localsource.GetParent(relativePath), "/"), temporarySuffixPattern.MatchString) {
+		w.temporaryDeletions[relativePath] = temporaryDeletion{identity, w.scanIndex}
+	}
+}
+
+// wasDeletedBeforeRename reports whether a scan has seen the directory under its old name without the source of remote.
+// The order of the changes within one scan is unknown, and another host may have saved a file of the same name.
+func (w *watch) wasDeletedBeforeRename(relativePath string, remote listing.Entry, rename localsource.Rename) bool {
+	deletion, isDeleted := w.temporaryDeletions[relativePath]
+	saved, hasIdentity := fingerprint.GetIdentity(remote.SourceFingerprint)
+	return isDeleted && deletion.scanIndex < w.renameScanIndexes[rename] && hasIdentity && saved == deletion.identity &&
+		!w.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):])
 }
 
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's

@@ -26,6 +26,9 @@ const maxReportedUnaccounted = 10
 // numberedNamePattern matches the names under which the catalog keeps the earlier versions of only copies.
 var numberedNamePattern = regexp.MustCompile(`\.~[0-9]+~$`)
 
+// markerNamePattern matches the names by which a file says that it exists only while a job writes its directory.
+var markerNamePattern = regexp.MustCompile(`(?i)^(.*\.|_*)(lock(file)?|lck|pid|running|started|busy|in.?progress|incomplete|writing|scratch)$`)
+
 // rewriteState says which write to an output may begin another version of it.
 type rewriteState struct {
 	// wasFinished means that the catalog had the output without a mark at its last comparison, so any write may.
@@ -81,9 +84,6 @@ func (w *watch) recordComparedDirectory(t task) {
 		state := w.rewrites[t.RelativePath]
 		state.wasFinished = t.saved != nil && (state.wasFinished || !t.isMarked)
 		w.rewrites[t.RelativePath] = state
-		if _, isKnown := w.firstIdentities[t.RelativePath]; !isKnown {
-			w.firstIdentities[t.RelativePath] = t.ReadDirectoryIdentity()
-		}
 	}
 }
 
@@ -91,6 +91,9 @@ func (w *watch) recordComparedDirectory(t task) {
 func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error {
 	output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath))
 	state := w.rewrites[output]
+	if isOverwrite && w.rotations.RecordOverwrite(relativePath) {
+		state.isChecked = false
+	}
 	isRewrite := state.wasFinished || isOverwrite && !state.isChecked
 	if output == "" || w.options.Watch.ByAge || !isRewrite && !state.hasDeletion {
 		return nil
@@ -101,9 +104,10 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	} else if state.wasFinished {
 		w.recordReopening(output, files)
 	}
-	if isRewrite = (isRewrite || !containsPath(files, w.hasSource) && !w.hasOnlyLostAuxiliaryFiles(output, files)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
+	if isRewrite = (isRewrite || !containsPath(files, w.hasSource)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
 		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
-			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) || !state.wasFinished && w.rotations.IsRotated(relativePath)
+			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) || w.isDeletedMarker(relativePath) ||
+				!state.wasFinished && w.rotations.IsRotated(relativePath)
 		})
 	}
 	if err == nil {
@@ -117,13 +121,6 @@ func (w *watch) isAdditionAfterRemoval(output string, files map[string]listing.E
 	return w.hasDirectoryIdentity(output, w.emptiedOutputs[output]) && !w.mayHaveLaterVersion(output, files, func(relativePath string) bool {
 		return fingerprint.IsMarkedForRemoval(files[relativePath].SourceFingerprint)
 	})
-}
-
-// hasOnlyLostAuxiliaryFiles takes an unfinished output with no saved file left. It reports whether the job has deleted them
-// all from the same directory, as it does with a marker or a scratch file, and no file may be a later version of those.
-func (w *watch) hasOnlyLostAuxiliaryFiles(output string, files map[string]listing.Entry) bool {
-	return w.hasDirectoryIdentity(output, w.firstIdentities[output]) && !w.mayHaveLaterVersion(output, files, w.isFormerFile) &&
-		!containsPath(files, func(relativePath string) bool { return files[relativePath].LinkRevision <= w.startVersion })
 }
 
 func (w *watch) hasDirectoryIdentity(relativePath string, expected localsource.DirectoryIdentity) bool {
@@ -171,6 +168,11 @@ func (w *watch) confirmRemovedFiles(d *declarations) {
 // isFormerFile reports whether a watch has seen a local file leave relativePath.
 func (p *put) isFormerFile(relativePath string) bool {
 	return p.watch != nil && p.watch.formerFiles[relativePath]
+}
+
+// isDeletedMarker reports whether a watch has seen a marker or lock leave relativePath. That begins no other version of its output.
+func (p *put) isDeletedMarker(relativePath string) bool {
+	return p.isFormerFile(relativePath) && markerNamePattern.MatchString(path.Base(relativePath))
 }
 
 // isFromOtherHost reports whether another source has saved or renamed a remote file, which has no local one, after version.

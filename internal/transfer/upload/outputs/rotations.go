@@ -67,6 +67,17 @@ func (r *Rotations) RecordRemoval(relativePath string, modTime time.Time) {
 	}
 }
 
+// RecordOverwrite takes a saved file with other content. Numbered subdirectories that are written again, as the levels
+// of a mesh are, belong to one version. It reports whether files of that series have stopped counting as rotated.
+func (r *Rotations) RecordOverwrite(relativePath string) bool {
+	s, directory := r.byPattern[GetFilePattern(relativePath)], path.Dir(relativePath)
+	if s == nil || len(s.rotatedPaths) == 0 || !hasNumber(strings.TrimPrefix(directory, FindDirectoryOutput(directory))) {
+		return false
+	}
+	clear(s.rotatedPaths)
+	return true
+}
+
 // IsRotated reports whether the file at relativePath was deleted in favour of a later one.
 func (r *Rotations) IsRotated(relativePath string) bool {
 	s := r.byPattern[GetFilePattern(relativePath)]

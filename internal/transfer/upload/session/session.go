@@ -160,6 +160,11 @@ func (s *Session) GetUploadID() exnode.UploadID { return exnode.UploadID(s.token
 // GetOpenVersion returns the catalog's revision when the session was opened.
 func (s *Session) GetOpenVersion() exnode.Version { return exnode.Version(s.token.GetEpoch()) }
 
+// GetObservedVersion returns the latest revision of the catalog that the session has seen.
+func (s *Session) GetObservedVersion() exnode.Version {
+	return exnode.Version(s.saver.getObservedRevision())
+}
+
 // GetInheritedPolicy returns the policy that the catalog gives a file that replaces one with policy replaced.
 func (s *Session) GetInheritedPolicy(replaced exnode.Policy) exnode.Policy {
 	return s.Policy.Inherit(replaced, s.options.Policy.MinReplicas != 0)
