@@ -82,7 +82,9 @@ func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval,
 		return whole, nil
 	}
 	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it
-		if current, err := c.Stat(ctx, root); err != nil && !errors.Is(err, ErrNotFound) || current.Tree.Bytes+current.Size > 0 {
+		current, err := c.Stat(ctx, root)
+		mayHaveData := current.Tree.Bytes+current.Size > 0 || current.Tree.HasUncountedEntries || current.Type == exnode.TypeDirectory && current.Unreadable
+		if err != nil && !errors.Is(err, ErrNotFound) || mayHaveData {
 			return whole, err
 		}
 	}

@@ -33,6 +33,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
 		"a trim after a loss of access":     testTrimAfterLossOfAccess,
 		"a symlink at a taken private path": testSymlinkAtTakenPrivatePath,
+		"a restore beside private data":     testRestoreBesidePrivateData,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,
 	})

@@ -30,3 +30,15 @@ func testSymlinkAtTakenPrivatePath(t *testing.T, f treesFixture) {
 	f.mira.MustRun("get", "/taken", t.TempDir())
 	f.omar.MustRun("put", source+"/0/0", "/taken/new/file")
 }
+
+func testRestoreBesidePrivateData(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 1)
+	f.mira.MustRun("put", source, "/reused")
+	f.mira.MustRun("rm", "-r", "/reused")
+	f.mira.MustRun("put", source, "/reused")
+	f.mira.MustRun("chmod", "777", "/reused")
+	f.omar.MustRun("put", source, "/reused/private")
+	f.omar.MustRun("chmod", "700", "/reused/private")
+	f.mira.MustRun("rm", "/reused/0/0")
+	require.Contains(t, f.mira.Run("trash", "restore", "/reused").Stderr, "exists; move it away")
+}

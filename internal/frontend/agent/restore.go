@@ -46,7 +46,7 @@ func (c *call) restoreEntry() error {
 	current, statErr := c.Client.Stat(c.ctx, c.path)
 	if statErr != nil {
 		return err
-	} else if current.Type != exnode.TypeDirectory || current.Tree.Files > 0 {
+	} else if current.Type != exnode.TypeDirectory || current.Tree.Files > 0 || current.Tree.HasUncountedEntries || current.Unreadable {
 		return c.sendJSON(false)
 	}
 	// Only a move merges two directories.
