@@ -55,6 +55,8 @@ func TestMountFailsReadersThatSelectEntriesOfAnUnfinishedDirectory(t *testing.T)
 		})
 	}
 	require.True(t, hasUnfinishedMatch("*", "/zarr.json"))
+	_, err := os.Readlink(mount.directory + "/!UNFINISHED.zarr")
+	require.ErrorIs(t, err, syscall.ENODATA, "cp -a must not copy the symlink")
 	require.True(t, hasUnfinishedMatch("part.*.parquet", ""))
 	cluster.MustRun("put", source, "/run")
 	require.False(t, hasUnfinishedMatch("*", "/zarr.json") || hasUnfinishedMatch("*", ""))

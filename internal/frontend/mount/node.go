@@ -182,7 +182,11 @@ func getModTime(entry *client.Entry) time.Time {
 }
 
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
-	return []byte(n.entry.Load().LinkTarget), fs.OK
+	entry := n.entry.Load()
+	if isGroupLink(*entry) {
+		return nil, n.fileSystem.convertError("readlink", entry.Path, &client.UnfinishedError{Path: path.Dir(entry.Path), Marks: entry.Tree.Unfinished})
+	}
+	return []byte(entry.LinkTarget), fs.OK
 }
 
 // Fsync succeeds, as on any read-only file system: nothing is waiting to be written.

@@ -11,11 +11,12 @@ import (
 )
 
 // zarr finds the arrays of a group by reading NAME/zarr.json for each of its entries. For the unfinished marker, a file, the
-// kernel answers ENOTDIR, which zarr ignores. So an unfinished group also has a symlink to a name whose lookup fails.
-const (
-	groupLinkName   = exnode.UnfinishedMarkerName + ".zarr"
-	groupLinkTarget = exnode.UnfinishedMarkerName + ".arrays"
-)
+// kernel answers ENOTDIR, which zarr ignores. So an unfinished group also has a symlink that cannot be read, or copied.
+const groupLinkName = exnode.UnfinishedMarkerName + ".zarr"
+
+func isGroupLink(entry client.Entry) bool {
+	return path.Base(entry.Path) == groupLinkName && entry.LinkTarget == ""
+}
 
 // findGroupLink returns the symlink of a directory that is unfinished and has zarr's metadata, or [client.ErrNotFound].
 func (f *fileSystem) findGroupLink(directory string) (client.Entry, error) {
@@ -29,7 +30,7 @@ func (f *fileSystem) findGroupLink(directory string) (client.Entry, error) {
 	}) {
 		return client.Entry{}, client.ErrNotFound
 	}
-	link.Path, link.Type, link.LinkTarget, link.Size = path.Join(directory, groupLinkName), exnode.TypeSymlink, groupLinkTarget, 0
+	link.Path, link.Type, link.Size = path.Join(directory, groupLinkName), exnode.TypeSymlink, 0
 	return link, nil
 }
 
@@ -51,19 +52,14 @@ func (f *fileSystem) listDirectory(directory string) iter.Seq2[client.Entry, err
 
 // lookUpAbsentName takes a path whose lookup has failed with notFoundErr.
 func (f *fileSystem) lookUpAbsentName(remotePath string, notFoundErr error) (client.Entry, error) {
-	name := path.Base(remotePath)
-	if name != groupLinkName && name != groupLinkTarget {
-		entry, err := f.chunkResults.ConfirmAbsence(f.ctx, f.Client, f.names, remotePath, notFoundErr)
-		if unfinished, ok := errors.AsType[*client.UnfinishedError](err); ok {
-			if chunk, found := f.describeUnsavedChunk(remotePath, unfinished.Marks); found {
-				return chunk, nil
-			}
+	if path.Base(remotePath) == groupLinkName {
+		return f.findGroupLink(path.Dir(remotePath))
+	}
+	entry, err := f.chunkResults.ConfirmAbsence(f.ctx, f.Client, f.names, remotePath, notFoundErr)
+	if unfinished, ok := errors.AsType[*client.UnfinishedError](err); ok {
+		if chunk, found := f.describeUnsavedChunk(remotePath, unfinished.Marks); found {
+			return chunk, nil
 		}
-		return entry, err
 	}
-	link, err := f.findGroupLink(path.Dir(remotePath))
-	if err == nil && name == groupLinkTarget {
-		return client.Entry{}, &client.UnfinishedError{Path: path.Dir(remotePath), Marks: link.Tree.Unfinished}
-	}
-	return link, err
+	return entry, err
 }
