@@ -74,6 +74,14 @@ func TestKnownUploadBugs(t *testing.T) {
 			first.user.MustRun("trash", "restore", first.remotePath+"/chk_1", first.remotePath+"/restored")
 			return first.runGet("restored").ExitCode == 6
 		},
+		"next-step-in-emptied-output-leaves-it-unfinished": func(first, _ watchedRun) bool {
+			watch := first.startWatch("--remove-source", "--keep-last", "0")
+			first.renameIntoPlace("case1", "out_1.h5")
+			first.waitUntilRemoved("case1/out_1.h5")
+			first.writeAndWait("case1/out_2.h5")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			return watch.Wait().ExitCode == 0
+		},
 		"output-is-whole-before-last-host-starts": func(first, second watchedRun) bool {
 			first.writeFile("plt1/rank0", "first")
 			second.writeFile("plt1/rank1", "second")

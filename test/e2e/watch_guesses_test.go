@@ -94,3 +94,16 @@ func testSupersededWatchKeepsTheLaterJob(t *testing.T, user harness.User) {
 	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /superseded-job/plt1/data")
 	require.Equal(t, expected, downloadFiles(t, user, later.remotePath+"/plt1"))
 }
+
+func testRemovedSourcesConfirmNoRewrite(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/removed-and-rewritten"), newWatchedRun(t, user, "/removed-and-rewritten")
+	firstWatch := first.startWatch("--remove-source", "--keep-last", "0")
+	first.writeAndWait("plt1.temp/rank0", "plt1.temp/rank1")
+	first.renameEntry("plt1.temp", "plt1")
+	first.waitUntilRemoved("plt1/rank0")
+	first.waitUntilRemoved("plt1/rank1")
+	second.writeFile("plt1/rank0", "second")
+	second.endWatch(second.startWatch())
+	first.endUnfinishedWatch(firstWatch)
+	first.runGet("plt1").RequireExitCode(6)
+}

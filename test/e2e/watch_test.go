@@ -144,6 +144,7 @@ func TestWatch(t *testing.T) {
 		"deletion keeps the file of another host":             testDeletionKeepsTheFileOfAnotherHost,
 		"late move keeps newer files":                         testLateMoveKeepsNewerFiles,
 		"superseded watch keeps the later job":                testSupersededWatchKeepsTheLaterJob,
+		"removed sources confirm no rewrite":                  testRemovedSourcesConfirmNoRewrite,
 		"new names in emptied output":                         testNewNamesInEmptiedOutput,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,

@@ -212,7 +212,7 @@ func (p *pass) planTask(t task) error {
 func (p *pass) setExpectations() (err error) {
 	if p.watch != nil {
 		p.otherHosts, err = p.watch.listOtherHosts()
-		p.watch.confirmRemovedFiles(p.declarations)
+		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations))
 		p.watch.keepUnknownNames(p.declarations, p.otherHosts)
 		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
 	}

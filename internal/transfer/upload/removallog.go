@@ -62,13 +62,15 @@ func (l *removalLog) hasFileBelow(directory string) bool {
 	return false
 }
 
-func (l *removalLog) listPaths() (relativePaths []string) {
+// getLastContents returns the content of the last removed file at each relative path.
+func (l *removalLog) getLastContents() map[string]exnode.ContentID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	contents := map[string]exnode.ContentID{}
 	for _, file := range l.files {
-		relativePaths = append(relativePaths, file.relativePath)
+		contents[file.relativePath] = file.content
 	}
-	return relativePaths
+	return contents
 }
 
 // getTotals counts the removed files, which no later walk finds.

@@ -156,13 +156,37 @@ func (w *watch) hasSource(relativePath string) bool {
 	return w.hasLocalFile(relativePath) || slices.ContainsFunc(w.renames, func(rename localsource.Rename) bool { return exnode.IsWithin(relativePath, rename.OldPath) })
 }
 
-// confirmRemovedFiles follows a walk, and confirms the outputs that are unchanged since the removal of their sources. Another host may have declared those.
-func (w *watch) confirmRemovedFiles(d *declarations) {
-	for _, relativePath := range w.removals.listPaths() {
-		if parentPath := localsource.GetParent(relativePath); d.byPath[parentPath] != nil && w.removing[outputs.FindDirectoryOutput(parentPath)] && !w.unaccounted[relativePath] {
+// confirmRemovedFiles follows a walk, and confirms the outputs that are unchanged since the removal of their sources. Another host may have
+// declared those. If the catalog has other content for one of the files, another job has rewritten the output, and the rest may be stale.
+func (w *watch) confirmRemovedFiles(d *declarations) error {
+	contents, pathsByOutput := w.removals.getLastContents(), map[string][]string{}
+	for relativePath := range contents {
+		if output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath)); w.removing[output] {
+			pathsByOutput[output] = append(pathsByOutput[output], relativePath)
+		}
+	}
+	for output, relativePaths := range pathsByOutput {
+		confirmable := slices.DeleteFunc(slices.Clone(relativePaths), func(relativePath string) bool {
+			parentPath := localsource.GetParent(relativePath)
+			return d.byPath[parentPath] == nil || !d.marked[parentPath] || w.unaccounted[relativePath]
+		})
+		if len(confirmable) == 0 {
+			continue
+		}
+		files, err := w.listRemoteFiles(output)
+		if ignoreInaccessible(err) != nil {
+			return err
+		} else if slices.ContainsFunc(relativePaths, func(relativePath string) bool {
+			remote, exists := files[relativePath]
+			return exists && remote.Content != contents[relativePath]
+		}) {
+			continue
+		}
+		for _, relativePath := range confirmable {
 			d.confirmSiblings(relativePath)
 		}
 	}
+	return nil
 }
 
 // isFormerFile reports whether a watch has seen a local file leave relativePath.
