@@ -106,7 +106,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 	return err
 }
 
-// pollUntilCancelled outlasts any failure of the managers, and reports each new one.
+// pollUntilCancelled outlasts any failure of the managers, and reports each new one. A revoked login ends it.
 func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
 		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
@@ -122,6 +122,9 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		if err == nil || ctx.Err() != nil {
 			lastCode = 0
 			continue
+		}
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			return err
 		}
 		if connect.CodeOf(err) != lastCode {
 			f.results.reportNotice(fmt.Sprintf("Cannot follow %q at present: %v", f.remoteRoot, errorkind.Classify(err)))

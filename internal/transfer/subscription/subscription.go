@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/base/pattern"
@@ -96,6 +97,9 @@ func (s *subscription) retryUntilCancelled(ctx context.Context, label string, ru
 		err := run(ctx)
 		if ctx.Err() != nil {
 			return nil
+		}
+		if connect.CodeOf(err) == connect.CodeUnauthenticated { // a revocation is permanent
+			return err
 		}
 		s.OnNotice(fmt.Sprintf("%s: %v", label, errorkind.Classify(err)))
 		_ = wait.Sleep(ctx, wait.ComputeBackoff(time.Second, failureCount, maxRetryDelay)) // run sees the cancellation
