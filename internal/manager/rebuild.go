@@ -25,8 +25,8 @@ type RebuildOptions struct {
 	Force bool
 	// Timeout limits the wait for each other manager's status.
 	Timeout time.Duration
-	// HasNewName means that the manager's name cannot be revoked, whatever a depot claims.
-	HasNewName bool
+	// FormerName is set if the manager takes a new name, which cannot be revoked, whatever a depot claims.
+	FormerName string
 }
 
 // ErrNameRevoked means that RebuildGroup has changed nothing, because other nodes would refuse this manager.
@@ -36,6 +36,7 @@ var ErrNameRevoked = errors.New("this manager's name is revoked")
 // that replaces every other manager's. It returns an admin's login that this catalog knows.
 func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) (admin identity.Identity, err error) {
 	err = withStoppedManager(config, options.Force, func(node consensus.Config, store *catalog.Store) error {
+		node.FormerName = options.FormerName
 		if err := options.startEpoch(ctx, config, node, store); err != nil {
 			return err
 		}
@@ -69,7 +70,7 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	}
 	replies := peers.SurveyManagers(ctx)
 	isRevoked = isRevoked || slices.Contains(backup.revokedNames, own.GetName()) || slices.ContainsFunc(replies, func(reply survey.Reply) bool { return isRevocationError(reply.Err) })
-	if isRevoked && !o.HasNewName {
+	if isRevoked && o.FormerName == "" {
 		return ErrNameRevoked
 	}
 	if err := cmp.Or(ctx.Err(), o.checkNoBetterCopy(own, replies)); err != nil {

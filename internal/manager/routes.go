@@ -39,6 +39,9 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	}
 	small, batched := transport.NewHandlerOptions(maxRequestBytes), transport.NewHandlerOptions(maxBatchRequestBytes)
 
+	guardCatalog := func(pattern string, handler http.Handler) (string, http.Handler) {
+		return pattern, m.refuseIfSuperseded(handler)
+	}
 	mountForUsers := func(pattern string, handler http.Handler) {
 		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseIfSuperseded(m.referrer.ReferClients(handler)))
 	}
@@ -62,21 +65,21 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 		},
 		GetEpoch: m.getEpoch,
 	}, small))
-	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))
+	mountFor(identity.RoleDepot)(guardCatalog(pbconnect.NewRetirementServiceHandler(m.maintenance, small)))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
 	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))
 	mountFor(identity.RoleManager)(m.node.Handler())
 
 	// The methods of these two services narrow the roles further.
-	mountFor(identity.AllRoles...)(pbconnect.NewAccessServiceHandler(m.access, small))
-	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(pbconnect.NewGroupServiceHandler(groupservice.Service{
+	mountFor(identity.AllRoles...)(guardCatalog(pbconnect.NewAccessServiceHandler(m.access, small)))
+	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(guardCatalog(pbconnect.NewGroupServiceHandler(groupservice.Service{
 		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.recoverer, DescribeHealth: m.describeHealth,
-	}, small))
+	}, small)))
 
 	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
-	mountForAnyone(pbconnect.NewEnrollmentServiceHandler(m.access, transport.NewHandlerOptions(transport.MaxAnonymousRPCBytes)))
+	mountForAnyone(guardCatalog(pbconnect.NewEnrollmentServiceHandler(m.access, transport.NewHandlerOptions(transport.MaxAnonymousRPCBytes))))
 	mountForAnyone("GET /readyz", m.referrer.ReferClients(http.HandlerFunc(m.serveReadiness)))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux

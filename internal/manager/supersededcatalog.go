@@ -19,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -107,9 +108,10 @@ func (m *manager) checkNotSuperseded() error {
 }
 
 // refuseIfSuperseded answers "unavailable" in place of handler, so that clients try the other managers.
+// The manager still reports its own status.
 func (m *manager) refuseIfSuperseded(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := m.checkNotSuperseded(); err != nil {
+		if err := m.checkNotSuperseded(); err != nil && request.URL.Path != pbconnect.GroupServiceGetGroupStatusProcedure {
 			transport.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, err))
 			return
 		}

@@ -20,7 +20,8 @@ import (
 func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options manager.RebuildOptions) (adminConfigPath string, _ error) {
 	adminConfigPath = d.resolvePath(adminConfigFile)
 	return adminConfigPath, d.WithStoppedManager(func(config manager.Config) error {
-		if newAddress != "" && newAddress != config.Address {
+		isMoved := newAddress != "" && newAddress != config.Address
+		if isMoved {
 			if _, err := identity.ParseHost(newAddress); err != nil {
 				return err
 			}
@@ -34,8 +35,12 @@ func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options 
 		if err != nil {
 			return err
 		}
-		admin, err := manager.RebuildGroup(ctx, config, options)
-		if errors.Is(err, manager.ErrNameRevoked) {
+		var admin identity.Identity
+		if !isMoved {
+			admin, err = manager.RebuildGroup(ctx, config, options)
+		}
+		// The former host may return with its credentials, and two managers with one name would cast one vote twice.
+		if isMoved || errors.Is(err, manager.ErrNameRevoked) {
 			admin, err = d.rebuildUnderNewName(ctx, config, options)
 		}
 		if err == nil && newAddress != "" {
@@ -76,12 +81,12 @@ func (d Directory) saveNewAddress(address string) error {
 // rebuildUnderNewName replaces the manager's credentials only if the group is rebuilt.
 func (d Directory) rebuildUnderNewName(ctx context.Context, config manager.Config, options manager.RebuildOptions) (admin identity.Identity, _ error) {
 	self := config.Dialer.Credentials.Identity
-	self.Name = "restored-" + strings.ToLower(rand.Text()[:8])
+	options.FormerName, self.Name = self.Name, "restored-"+strings.ToLower(rand.Text()[:8])
 	renamed, err := d.issueManagerCredentials(self, config.Address)
 	if err != nil {
 		return admin, err
 	}
-	config.Dialer.Credentials, options.HasNewName = renamed.Credentials, true
+	config.Dialer.Credentials = renamed.Credentials
 	if admin, err = manager.RebuildGroup(ctx, config, options); err != nil {
 		return admin, err
 	}

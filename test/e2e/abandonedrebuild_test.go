@@ -99,6 +99,22 @@ func TestDepotsThatHeardOfAnAbandonedRestoreFreeForTheWorkingGroup(t *testing.T)
 	})
 }
 
+func TestFormerHostOfAManagerThatWasRestoredElsewhereIsExpelled(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 2, Replicas: 1})
+	waitForManagers(t, c, 2)
+	former, other, backupPath, copyPath := c.Managers()[0], c.Managers()[1], writeBackup(t, c), filepath.Join(t.TempDir(), "copy")
+	c.Wipe(former, other)
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(string(former.Directory))))
+	c.MustRun("catalog", "restore", "--dir", copyPath, "--address", harness.NewAddressAllocator(t)(), backupPath)
+	c.Command("manager", "run", "--dir", copyPath).Start()
+	c.Start(other)
+	harness.WaitUntil(t, "the restored catalog serves", func() bool { return c.Run("ls", "/").ExitCode == 0 })
+
+	require.NotContains(t, c.MustRun("manager", "list").Stdout, former.Name)
+	requireManagerExpelled(t, c, former)
+}
+
 func TestRestoreAtANewAddressRepeatsNoCancelledRetirement(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 1, Replicas: 1})

@@ -63,5 +63,8 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 	time.Sleep(time.Until(unblockedAt.Add(5 * time.Second))) // the frees of this period must be refused
 
 	admin.Run("stat", "--timeout", "1s", "/file").RequireExitCode(7)
+	for _, arguments := range [][]string{{"user", "add", "late", "--site", "site-1"}, {"catalog", "backup", filepath.Join(t.TempDir(), "backup")}, {"manager", "remove", survivor.Name}} {
+		admin.Run(append(arguments, "--timeout", "1s")...).RequireExitCode(7)
+	}
 	require.Len(t, c.AdminAt("site-0").MustRun("cat", "/file").Stdout, markerFileSize)
 }

@@ -53,6 +53,8 @@ type Policy struct {
 type Config struct {
 	// Self is this manager. Its Voter field is ignored.
 	Self Member
+	// FormerName, if set, is the name that Self had before. A rebuild of the group removes that member.
+	FormerName string
 	// Directory holds the log and snapshots in transit.
 	Directory string
 	// MembershipPath names a file, outside the data directory, in which the node

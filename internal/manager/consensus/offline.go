@@ -123,9 +123,12 @@ func (n stoppedNode) startEpoch(epoch, replacedEpoch uint64) error {
 	if epoch > 0 {
 		membership.ReplacedGroupIds, membership.ReplacedEpoch = listReplacedGroupIDs(n.membership), replacedEpoch
 	}
+	if n.config.FormerName != "" {
+		membership.RemovedNames = []string{n.config.FormerName}
+	}
 	for _, member := range decodeMembers(n.membership) {
 		member.Voter = false
-		if member.Name != self.Name {
+		if member.Name != self.Name && member.Name != n.config.FormerName {
 			membership.Members = append(membership.Members, encodeMember(member))
 		}
 	}
