@@ -115,6 +115,28 @@ func TestFormerHostOfAManagerThatWasRestoredElsewhereIsExpelled(t *testing.T) {
 	requireManagerExpelled(t, c, former)
 }
 
+func TestRetirementThatIsCancelledInTheHoldIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	manager, depot := c.Managers()[0], c.Depots()[0]
+	readRevision := func() string {
+		revision, _ := os.ReadFile(filepath.Join(string(depot.Directory), "retiring"))
+		return string(revision)
+	}
+	c.MustRun("depot", "retire", "--dir", string(depot.Directory))
+	backupPath := writeBackup(t, c)
+	c.MustRun("depot", "retire", "--dir", string(depot.Directory))
+	discardedRevision := readRevision()
+	c.Wipe(manager)
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
+	c.Start(manager)
+	harness.WaitUntil(t, "the depot has repeated its request", func() bool { return readRevision() != discardedRevision })
+
+	c.MustRun("drain", "--cancel", depot.Name)
+
+	harness.WaitUntil(t, "the depot has forgotten its retirement", func() bool { return readRevision() == "" })
+}
+
 func TestRestoreAtANewAddressRepeatsNoCancelledRetirement(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 1, Replicas: 1})

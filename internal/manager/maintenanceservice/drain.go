@@ -81,7 +81,7 @@ func (s *Service) GetRetirement(ctx context.Context, request *pb.GetRetirementRe
 	response.Replicas, response.Bytes = sumUsage(view, depots)
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
 	response.Shortage = describeError(pool.CheckPlacement())
-	if !response.GetRetiring() {
+	if !response.GetRetiring() || response.GetIsDiscarded() { // the depot must repeat a discarded request before an admin can cancel it
 		return response, err
 	}
 	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
