@@ -27,3 +27,22 @@ func TestRepairThatFallsBehindBesideUsersStopsYielding(t *testing.T) {
 	require.Len(t, copies, 1)
 	require.False(t, copies[0].isBackground)
 }
+
+func TestOnlyCopyToAPenalizedBusySiteDoesNotYield(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 2, 1, 2, 3)
+	f.StopDepot(3)
+	for _, isBusy := range []bool{false, true} {
+		d := newDispatcher(f.reconciler)
+		d.targetPenalties.addPenalty("site-04", time.Now())
+		if isBusy {
+			d.pacer.getLink("site-04").busyUntil = time.Now().Add(time.Hour)
+		}
+
+		copies := f.planRound(d).copies
+
+		require.Len(t, copies, 1)
+		require.Len(t, copies[0].items, 1)
+		require.Equal(t, !isBusy, copies[0].isBackground)
+	}
+}

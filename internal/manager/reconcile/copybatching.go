@@ -23,6 +23,8 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if sites = r.selectLeastPenalized(sites, extent.Length); len(sites) == 0 {
 		return "", attemptImpossible
 	}
+	// Users' traffic may have caused the penalty. The site's one copy must not yield to it while all others wait.
+	pace.isBehind = pace.priority.isRepair() && slices.Contains(r.snapshot.space.penalizedSites, sites[0]) && r.pacer.isBusy(sites[0])
 	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
 		return "", attemptDeferred
 	}
