@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"hash/fnv"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -35,9 +36,12 @@ type diskReserve struct {
 }
 
 // readUsableBytes returns the free space beyond the reserve, which is negative
-// if other programs have used the reserve. A disk that cannot be queried has none.
+// if other programs have used the reserve. A disk that cannot be queried has none, whatever is freed.
 func (r *diskReserve) readUsableBytes() int64 {
-	freeBytes, totalBytes, _ := r.directory.GetSpace(r.directory.path)
+	freeBytes, totalBytes, err := r.directory.GetSpace(r.directory.path)
+	if err != nil {
+		return math.MinInt64 / 2 // leaves room for sums
+	}
 	return freeBytes - int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve)))
 }
 

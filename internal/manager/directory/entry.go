@@ -48,6 +48,11 @@ func (s Status) CanStoreNothing(listedBytes int64) bool {
 	return s.CapacityBytes > 0 && s.FreeBytes == 0 && s.DeficitBytes >= cmp.Or(s.UsedBytes, listedBytes)
 }
 
+// IsOverQuota reports whether the depot takes no data although it and its file system have space, as at a quota or without inodes.
+func (s Status) IsOverQuota() bool {
+	return s.FreeBytes == 0 && s.FileSystemFreeBytes > 0 && s.UsedBytes < s.CapacityBytes
+}
+
 // Entry is what one manager knows about a depot. For one silence timeout after
 // the manager starts, a depot without a heartbeat is neither online nor offline.
 type Entry struct {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 func TestSiteWhoseOnlyDiskHasFailedIsLeftOutOfTheSpaceEstimate(t *testing.T) {
@@ -17,4 +19,15 @@ func TestSiteWhoseOnlyDiskHasFailedIsLeftOutOfTheSpaceEstimate(t *testing.T) {
 	f.SendHeartbeat(2)
 
 	require.Len(t, f.Resolver.EstimateSpace(f.Catalog.GetView()).GetSites(), 4)
+}
+
+func TestDepotOverQuotaIsLeftOutOfTheSpaceEstimateWhileKSitesHaveSpace(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	for index, expectedSiteCount := range []int{4, 3, 5} {
+		f.OverQuotaDepots = append(f.OverQuotaDepots, catalog.DepotNumber(index+1))
+		f.SendHeartbeat(f.OverQuotaDepots[index])
+
+		require.Len(t, f.Resolver.EstimateSpace(f.Catalog.GetView()).GetSites(), expectedSiteCount)
+	}
 }

@@ -16,10 +16,7 @@ import (
 func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.Depot) *pb.ClusterSpace {
 	space, sites, siteBytes := &pb.ClusterSpace{}, map[exnode.Site]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
 	depotCounts := view.Depots().CountUndrainedBySite(omittedDepots...)
-	for _, depot := range view.Depots().List() {
-		if !r.AddsSpace(view, depot) || slices.Contains(omittedDepots, depot) {
-			continue
-		}
+	for _, depot := range r.listCountedDepots(view, omittedDepots) {
 		// A depot that a new manager has not heard from adds its site, but no
 		// space. Without the site, the rule would keep room for too few losses.
 		site := sites[depot.Site]
@@ -40,6 +37,29 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 	return space
 }
 
+// listCountedDepots treats a depot that is over a quota like an offline one while k sites have free space, because it
+// would be a tiny site that limits all others. Otherwise it counts, since purging its trash returns quota and inodes.
+func (r *Resolver) listCountedDepots(view *catalog.View, omittedDepots []catalog.Depot) []catalog.Depot {
+	var depots, withinQuota []catalog.Depot
+	openSites := map[exnode.Site]bool{}
+	for _, depot := range view.Depots().List() {
+		if !r.AddsSpace(view, depot) || slices.Contains(omittedDepots, depot) {
+			continue
+		}
+		entry := r.Directory.Get(depot.ID)
+		if depots = append(depots, depot); !entry.IsOverQuota() {
+			withinQuota = append(withinQuota, depot)
+		}
+		if entry.FreeBytes > 0 {
+			openSites[depot.Site] = true
+		}
+	}
+	if len(openSites) >= view.Settings().DefaultReplicas {
+		return withinQuota
+	}
+	return depots
+}
+
 // CheckDirectoryKnown fails while a depot is neither online nor offline, so that the client retries.
 // EstimateSpace understates the space until then.
 func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
@@ -51,7 +71,7 @@ func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
 	return nil
 }
 
-// AddsSpace reports whether EstimateSpace counts a depot.
+// AddsSpace reports whether EstimateSpace may count a depot.
 func (r *Resolver) AddsSpace(view *catalog.View, depot catalog.Depot) bool {
 	// A depot that could store nothing even if it were emptied, as with a failing disk, would be a site of size zero.
 	entry := r.Directory.Get(depot.ID)

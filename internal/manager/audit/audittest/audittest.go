@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -45,6 +46,8 @@ type Cluster struct {
 	OutboundBytes int64
 	// FailedDepot, if set, is reported with no free space and a deficit of all its bytes.
 	FailedDepot catalog.DepotNumber
+	// OverQuotaDepots are reported with no free space on a file system that has some.
+	OverQuotaDepots []catalog.DepotNumber
 	// DeficitBytes, if set, has the deficit that each depot's heartbeats report.
 	DeficitBytes map[catalog.DepotNumber]int64
 
@@ -83,10 +86,14 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	if number == c.FailedDepot {
 		status.FreeBytes, deficitBytes = 0, status.UsedBytes
 	}
+	var fileSystemFreeBytes int64
+	if slices.Contains(c.OverQuotaDepots, number) {
+		status.FreeBytes, fileSystemFreeBytes = 0, status.CapacityBytes
+	}
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
-		DamagedAllocations: status.Damage.Count, DeficitBytes: deficitBytes, OutboundBytes: c.OutboundBytes,
+		DamagedAllocations: status.Damage.Count, DeficitBytes: deficitBytes, OutboundBytes: c.OutboundBytes, FileSystemFreeBytes: fileSystemFreeBytes,
 	})
 	require.NoError(c.t, err)
 }
