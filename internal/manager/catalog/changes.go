@@ -53,6 +53,8 @@ type Removal struct {
 	IsWithdrawal bool
 	// IsMerge means that the directory at Destination existed, and has gained the entries.
 	IsMerge bool
+	// MayWidenAccess means that the entry has taken another group, or more permissions, from the one that it replaced at Destination.
+	MayWidenAccess bool
 }
 
 // AffectsDescendants reports whether the change may concern entries below Path too.

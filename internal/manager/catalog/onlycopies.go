@@ -159,7 +159,11 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 		renamed = s.inheritAccess(*existing, source)
 	}
 	s.writeTombstone(renamed)
-	if err := cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(renamed, destination)); err != nil {
+	if err := cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath)); err != nil {
+		return err
+	}
+	s.changes[len(s.changes)-1].Removal.MayWidenAccess = renamed.Group != source.Group || renamed.Attributes.GetMode()&^source.Attributes.GetMode() != 0
+	if err := s.attachEntry(renamed, destination); err != nil {
 		return err
 	}
 	return cmp.Or(s.writeAccessTombstones(source), s.applyAccessTombstones(newPath), s.settleProvisionalGroups(newPath, destination.existing))

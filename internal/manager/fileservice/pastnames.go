@@ -11,8 +11,8 @@ import (
 // maxTracedMoves bounds the work for one directory. One that has been moved more often counts as unlistable.
 const maxTracedMoves = 16
 
-// pastNames is a rewound [nameFilter] that follows the moves within its root. A move only restricts
-// a directory's mode, so one that may be listed at its present path could be listed before.
+// pastNames is a rewound [nameFilter] that follows the moves within its root. Unless it says otherwise, a move only
+// restricts a directory's mode, so one that may be listed at its present path could be listed before.
 type pastNames struct {
 	present nameFilter
 	changes []catalog.Change
@@ -41,7 +41,7 @@ func (n pastNames) mayList(directory string, index int) bool {
 			return n.present.mayList(directory)
 		}
 		move := n.changes[index]
-		if move.Kind != catalog.EntryRemoved || move.Removal.IsMerge || move.Removal.Destination == "" ||
+		if move.Kind != catalog.EntryRemoved || move.Removal.IsMerge || move.Removal.MayWidenAccess || move.Removal.Destination == "" ||
 			exnode.IsWithin(n.present.root, move.Path) || !exnode.IsWithin(move.Removal.Destination, n.present.root) {
 			return false
 		}
