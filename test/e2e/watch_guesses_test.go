@@ -107,3 +107,29 @@ func testRemovedSourcesConfirmNoRewrite(t *testing.T, user harness.User) {
 	first.endUnfinishedWatch(firstWatch)
 	first.runGet("plt1").RequireExitCode(6)
 }
+
+func testRenamedParentKeepsDeletedOutputs(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/temporary-parent")
+	watch := run.startWatch()
+	run.writeAndWait("out.tmp/plt1/data", "out.tmp/plt2/data")
+	run.deleteEntries("out.tmp/plt1")
+	run.waitForScan()
+	run.renameEntry("out.tmp", "out")
+	run.waitUntilSaved("out/plt2/data", []byte("out.tmp/plt2/data"))
+	require.Equal(t, []string{"data"}, listRemoteNames(user, run.remotePath+"/out/plt1"))
+	require.NoError(t, os.WriteFile(run.untilFile, nil, 0o644))
+	watch.Wait()
+}
+
+func testFinishedOutputHasNoMarker(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/marker-names")
+	watch := run.startWatch()
+	run.writeAndWait("plt1.temp/x", "plt1.temp/phase.lock", "chk1/x", "chk1/pid")
+	run.renameEntry("plt1.temp", "plt1")
+	run.waitUntilWhole("plt1")
+	run.deleteEntries("plt1/phase.lock", "chk1/pid")
+	run.waitForScan()
+	run.writeVersion(".", "plt1/x chk1/x", "second")
+	run.endUnfinishedWatch(watch)
+	run.requireExitCodes(map[string]int{"plt1": 6, "chk1": 6})
+}

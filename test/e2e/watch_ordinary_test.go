@@ -21,15 +21,13 @@ func testDeletedAuxiliaryFilesFinishTheRun(t *testing.T, user harness.User) {
 	run.writeAndWait("marker1/RUNNING", "lock1.tmp/lock", "lock1.tmp/data", "run1/status", "run1/chk1/data", "rewritten1/pid4711")
 	run.writeAndWait("run1/chk2/data")
 	run.deleteEntries("marker1/RUNNING", "lock1.tmp/lock", "run1/chk1", "rewritten1/pid4711")
-	run.waitForScan()
 	run.renameEntry("lock1.tmp", "lock1")
 	run.waitForScan()
 	run.writeFile("run1/status", "overwritten")
 	run.writeAndWait("marker1/result", "rewritten1/pid815")
 	run.endUnfinishedWatch(watch)
 	run.requireExitCodes(map[string]int{"marker1": 0, "lock1": 0, "run1": 0, "rewritten1": 6})
-	require.Equal(t, []string{"data"}, listRemoteNames(user, run.remotePath+"/lock1"))
-	user.MustRun("trash", "restore", "/auxiliary-files/lock1.tmp/lock", "/auxiliary-lock")
+	require.Equal(t, []string{"data", "lock"}, listRemoteNames(user, run.remotePath+"/lock1"))
 }
 
 // The slow host finds a file that is older than its watch. The fast one has written plt1/b again with the same bytes, and has inherited chk1/b.

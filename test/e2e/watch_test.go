@@ -145,6 +145,8 @@ func TestWatch(t *testing.T) {
 		"late move keeps newer files":                         testLateMoveKeepsNewerFiles,
 		"superseded watch keeps the later job":                testSupersededWatchKeepsTheLaterJob,
 		"removed sources confirm no rewrite":                  testRemovedSourcesConfirmNoRewrite,
+		"renamed parent keeps deleted outputs":                testRenamedParentKeepsDeletedOutputs,
+		"finished output has no marker":                       testFinishedOutputHasNoMarker,
 		"new names in emptied output":                         testNewNamesInEmptiedOutput,
 		"output has one version":                              testOutputHasOneVersion,
 		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -81,7 +82,7 @@ func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {
 }
 
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "99999999999999999999999"} {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "99999999999999999999999"} {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content string) {
@@ -89,14 +90,17 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 		path := t.TempDir() + "/done"
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
 		hasEnded, err := untilFile(path).readStatus()
-		hasOnlyStatuses, hasFailure := true, false
-		for field := range strings.FieldsSeq(strings.TrimPrefix(content, "\ufeff")) {
-			statusText, signalText, hasSignal := strings.Cut(field, ":")
-			status, isInteger := new(big.Int).SetString(statusText, 10)
-			hasOnlyStatuses = hasOnlyStatuses && isInteger && (!hasSignal || signalText != "" && strings.Trim(signalText, "0123456789") == "")
-			hasFailure = hasFailure || isInteger && status.Sign() != 0 || strings.Trim(signalText, "0") != ""
+		text := strings.TrimSpace(strings.TrimPrefix(content, "\ufeff"))
+		status, isInteger := new(big.Int).SetString(text, 10)
+		isList, hasFailure := true, false
+		for field := range strings.FieldsSeq(text) {
+			isList = isList && strings.Trim(field, "0123456789:") == ""
+			for _, code := range []string{strings.TrimSuffix(field, ":0"), strings.TrimPrefix(field, "0:")} {
+				number, _ := strconv.Atoi(code)
+				hasFailure = hasFailure || number > 0 && number < 1000 && strconv.Itoa(number) == code
+			}
 		}
 		require.True(t, hasEnded)
-		require.Equal(t, hasOnlyStatuses && hasFailure, errors.Is(err, errRunFailed))
+		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure, errors.Is(err, errRunFailed))
 	})
 }

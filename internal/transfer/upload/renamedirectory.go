@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -77,52 +76,10 @@ func (p *pipeline) declareUnrenamedFiles(rename localsource.Rename, source exnod
 	}
 	isShared := slices.ContainsFunc(source.Tree.Unfinished, p.isOtherActiveMark)
 	files, err := p.listRemoteFiles(rename.OldPath)
-	if err == nil && isRenameIntoPlace(rename) {
-		err = p.discardDeletedFiles(rename, files)
-	}
 	return cmp.Or(err, p.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
 		return p.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):]) || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
 			p.isDeletedMarker(relativePath) || isShared && p.isFromOtherHost(relativePath, remote, p.startVersion)
 	}))
-}
-
-// discardDeletedFiles takes the remote files of a directory that is renamed into place. Those that the job has deleted
-// before, such as a lock, never had the final name. They go to the trash and leave files, unless they are declared as stale.
-func (p *pipeline) discardDeletedFiles(rename localsource.Rename, files map[string]listing.Entry) error {
-	for relativePath, remote := range files {
-		if p.watch == nil || p.options.Watch.ByAge || !p.watch.wasDeletedBeforeRename(relativePath, remote, rename) || p.unaccounted[relativePath] ||
-			fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
-			continue
-		}
-		if err := p.removeSavedFile(relativePath, remote.Version); err == nil {
-			delete(files, relativePath)
-		} else if connect.CodeOf(err) == connect.CodeUnavailable {
-			return err
-		}
-	}
-	return nil
-}
-
-// temporaryDeletion is a version of a file that has left a directory with a temporary name.
-type temporaryDeletion struct {
-	identity  fingerprint.Identity
-	scanIndex int
-}
-
-// recordTemporaryDeletion takes each file that has left its path.
-func (w *watch) recordTemporaryDeletion(relativePath string, identity fingerprint.Identity) {
-	if slices.ContainsFunc(strings.Split(localsource.GetParent(relativePath), "/"), temporarySuffixPattern.MatchString) {
-		w.temporaryDeletions[relativePath] = temporaryDeletion{identity, w.scanIndex}
-	}
-}
-
-// wasDeletedBeforeRename reports whether a scan has seen the directory under its old name without the source of remote.
-// The order of the changes within one scan is unknown, and another host may have saved a file of the same name.
-func (w *watch) wasDeletedBeforeRename(relativePath string, remote listing.Entry, rename localsource.Rename) bool {
-	deletion, isDeleted := w.temporaryDeletions[relativePath]
-	saved, hasIdentity := fingerprint.GetIdentity(remote.SourceFingerprint)
-	return isDeleted && deletion.scanIndex < w.renameScanIndexes[rename] && hasIdentity && saved == deletion.identity &&
-		!w.hasLocalFile(rename.NewPath+relativePath[len(rename.OldPath):])
 }
 
 // prepareMerge reports whether existing must keep its files, and then declares those that may be stale. It may hold another host's

@@ -27,7 +27,7 @@ const maxReportedUnaccounted = 10
 var numberedNamePattern = regexp.MustCompile(`\.~[0-9]+~$`)
 
 // markerNamePattern matches the names by which a file says that it exists only while a job writes its directory.
-var markerNamePattern = regexp.MustCompile(`(?i)^(.*\.|_*)(lock(file)?|lck|pid|running|started|busy|in.?progress|incomplete|writing|scratch)$`)
+var markerNamePattern = regexp.MustCompile(`(?i)^(.*\.|_*)(lock(file)?|lck|running|started|busy|in.?progress|incomplete|writing)$`)
 
 // rewriteState says which write to an output may begin another version of it.
 type rewriteState struct {
@@ -106,8 +106,8 @@ func (w *watch) prepareOutputWrite(relativePath string, isOverwrite bool) error 
 	}
 	if isRewrite = (isRewrite || !containsPath(files, w.hasSource)) && !w.isAdditionAfterRemoval(output, files); err == nil && isRewrite {
 		err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
-			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) || w.isDeletedMarker(relativePath) ||
-				!state.wasFinished && w.rotations.IsRotated(relativePath)
+			return w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion) ||
+				!state.wasFinished && (w.isDeletedMarker(relativePath) || w.rotations.IsRotated(relativePath))
 		})
 	}
 	if err == nil {

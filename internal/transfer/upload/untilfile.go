@@ -18,14 +18,18 @@ const maxStatusLength = 4 << 10
 
 var (
 	errRunFailed = errors.New("the run has failed")
-	// statusListPattern matches exit statuses, such as one for each step of a job. Slurm writes one as "STATUS:SIGNAL".
-	statusListPattern = regexp.MustCompile(`^[+-]?[0-9]+(:[0-9]+)?( [+-]?[0-9]+(:[0-9]+)?)*$`)
+	// failurePattern matches a nonzero integer.
+	failurePattern = regexp.MustCompile(`^[+-]?0*[1-9][0-9]*$`)
+	// numberListPattern matches a list such as the statuses of the steps of a job.
+	numberListPattern = regexp.MustCompile(`^[0-9: ]+$`)
+	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID or time of day.
+	listedFailurePattern = regexp.MustCompile(`(^| )([1-9][0-9]{0,2}(:0)?|0:[1-9][0-9]{0,2})( |$)`)
 )
 
 // untilFile is the local path of the file that ends a watch. It is empty if there is none.
 type untilFile string
 
-// readStatus reports whether the file exists. It fails with errRunFailed if the file holds only statuses, of which one is nonzero, or may hold such.
+// readStatus reports whether the file exists. It fails with errRunFailed if the file holds a nonzero integer, or a list of numbers with a nonzero status, or may hold one.
 func (f untilFile) readStatus() (hasEnded bool, _ error) {
 	if _, err := os.Lstat(string(f)); err != nil {
 		return false, nil //nolint:nilerr // the run goes on until the file is seen
@@ -42,7 +46,8 @@ func (f untilFile) readStatus() (hasEnded bool, _ error) {
 	if err != nil {
 		return true, fmt.Errorf("%w, as far as is known: %w", errRunFailed, err)
 	}
-	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); statusListPattern.MatchString(status) && strings.ContainsAny(status, "123456789") {
+	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); failurePattern.MatchString(status) ||
+		numberListPattern.MatchString(status) && listedFailurePattern.MatchString(status) {
 		return true, fmt.Errorf("%w: %s holds the status %.20s; what it wrote is saved, and stays unfinished", errRunFailed, f, status)
 	}
 	return true, nil

@@ -62,7 +62,6 @@ type watch struct {
 	outputs   *outputs.Tracker
 
 	hasScanned bool
-	scanIndex  int // of the current or next scan
 	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
 	earlierUploads map[uint64]int64
 	stoppedUploads map[uint64]bool // see hasStoppedDuringWatch
@@ -76,8 +75,6 @@ type watch struct {
 	formerFiles map[string]bool
 	rewrites    map[string]rewriteState // by output
 	rotations   *outputs.Rotations
-	// temporaryDeletions is keyed by path; see renamedirectory.go.
-	temporaryDeletions map[string]temporaryDeletion
 	// goneEmptiedOutputs has those of emptiedOutputs that have left their path, until that is used again.
 	goneEmptiedOutputs map[string]localsource.DirectoryIdentity
 	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
@@ -94,10 +91,9 @@ type watch struct {
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
 	removing map[string]bool
 	// These are the changes that the catalog has not been told of.
-	undeclared        map[string]bool
-	renames           []localsource.Rename
-	renameScanIndexes map[localsource.Rename]int // of the scans that found renames
-	keepNoticeCount   int
+	undeclared      map[string]bool
+	renames         []localsource.Rename
+	keepNoticeCount int
 
 	mutex    sync.Mutex // guards results
 	results  []func()   // of the send and remove stages, for the goroutine that scans
@@ -114,7 +110,6 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
-	w.temporaryDeletions, w.renameScanIndexes = map[string]temporaryDeletion{}, map[localsource.Rename]int{}
 	w.goneEmptiedOutputs = map[string]localsource.DirectoryIdentity{}
 	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
@@ -217,10 +212,10 @@ func (w *watch) collectChanges() {
 		})
 		delete(w.openOutputs, rename.OldPath)
 		delete(w.openOutputs, rename.NewPath)
-		w.renames, w.renameScanIndexes[rename] = append(w.renames, rename), cmp.Or(w.renameScanIndexes[rename], w.scanIndex)
+		w.renames = append(w.renames, rename)
 	}
 	w.rotations.FinishScan()
-	w.hasScanned, w.scanIndex = true, w.scanIndex+1
+	w.hasScanned = true
 }
 
 func (w *watch) repeatRenames() error {
@@ -228,10 +223,6 @@ func (w *watch) repeatRenames() error {
 		if err := w.repeatRename(w.renames[0], false); err != nil {
 			return err
 		}
-		delete(w.renameScanIndexes, w.renames[0])
-		maps.DeleteFunc(w.temporaryDeletions, func(relativePath string, _ temporaryDeletion) bool {
-			return exnode.IsWithin(relativePath, w.renames[0].OldPath)
-		})
 	}
 	return nil
 }
@@ -300,7 +291,6 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	parentPath := localsource.GetParent(relativePath)
 	if parentPath != "" {
 		w.formerFiles[relativePath] = true
-		w.recordTemporaryDeletion(relativePath, identity)
 	}
 	if output := outputs.FindDirectoryOutput(parentPath); output != "" && !temporarySuffixPattern.MatchString(path.Base(relativePath)) {
 		w.rewrites[output] = rewriteState{wasFinished: w.rewrites[output].wasFinished, hasDeletion: true}
