@@ -133,3 +133,32 @@ func testFinishedOutputHasNoMarker(t *testing.T, user harness.User) {
 	run.endUnfinishedWatch(watch)
 	run.requireExitCodes(map[string]int{"plt1": 6, "chk1": 6})
 }
+
+func testLateMoveLeavesAnotherUpload(t *testing.T, user harness.User) {
+	run, other := newWatchedRun(t, user, "/reused-old-path"), newWatchedRun(t, user, "/reused-old-path")
+	watch := run.startWatch("--remove-source", "--keep-last", "0")
+	run.renameIntoPlace("plt1", "data")
+	run.waitUntilRemoved("plt1/data")
+	run.renameEntry("plt1", "old1")
+	other.writeFile("data", "other")
+	runPut(user, other.source+"/data", run.remotePath+"/plt1/data")
+	require.NoError(t, os.WriteFile(run.untilFile, nil, 0o644))
+	watch.Wait()
+	require.Equal(t, "other", user.MustRun("cat", run.remotePath+"/plt1/data").Stdout)
+}
+
+// A plain put finishes its output without a statement of any watch.
+func testAddedPartWaitsForOtherHosts(t *testing.T, user harness.User) {
+	plain, late, failed := newWatchedRun(t, user, "/added-part"), newWatchedRun(t, user, "/added-part"), newWatchedRun(t, user, "/added-part")
+	lateWatch, failedWatch := late.startWatch(), failed.startWatch()
+	late.waitForScan()
+	failed.waitForScan()
+	plain.writeFile("plt1/a", "a")
+	runPut(user, plain.source, plain.remotePath)
+	late.renameIntoPlace("plt1", "b")
+	late.waitUntilSaved("plt1/b", []byte("plt1.temp/b"))
+	late.waitForScan()
+	failed.crashJob(failedWatch)
+	late.endWatch(lateWatch)
+	late.runGet("plt1").RequireExitCode(6)
+}

@@ -73,6 +73,17 @@ func testSilentWatchOutlastsAnotherPut(t *testing.T, user harness.User) {
 	require.Len(t, downloadFiles(t, user, silent.remotePath), 3)
 }
 
+func testSilentWatchSharesALogName(t *testing.T, user harness.User) {
+	silent, other := newWatchedRun(t, user, "/shared-log-name"), newWatchedRun(t, user, "/shared-log-name")
+	watch := silent.startWatch()
+	silent.writeAndWait("job.log")
+	silent.suspendUntilInterrupted(watch)
+	other.writeFile("job.log", "other host")
+	runPut(user, other.source, other.remotePath)
+	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
+	silent.endWatch(watch)
+}
+
 func testSilentHostFinishesTheRun(t *testing.T, user harness.User) {
 	first, silent := newWatchedRun(t, user, "/silent-host"), newWatchedRun(t, user, "/silent-host")
 	firstWatch := first.startWatch("--exclude", "plt*")

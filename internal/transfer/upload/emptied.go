@@ -1,10 +1,12 @@
 package upload
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
@@ -58,8 +60,8 @@ func (w *watch) repeatMovesOfEmptiedOutputs() error {
 			newPaths[oldPath] = entry.RelativePath
 		}
 	}
-	for len(newPaths) > 0 {
-		if err := w.repeatLateMove(slices.Min(slices.Collect(maps.Keys(newPaths))), newPaths); err != nil {
+	for removedContents := w.removals.getLastContents(); len(newPaths) > 0; {
+		if err := w.repeatLateMove(slices.Min(slices.Collect(maps.Keys(newPaths))), newPaths, removedContents); err != nil {
 			return err
 		}
 	}
@@ -68,20 +70,24 @@ func (w *watch) repeatMovesOfEmptiedOutputs() error {
 }
 
 // repeatLateMove takes oldPath out of newPaths, and first repeats the move that has vacated its new path.
-// It skips a move onto remote files, which may have been saved after the local move.
-func (w *watch) repeatLateMove(oldPath string, newPaths map[string]string) error {
+// It skips a move onto remote files, which may have been saved after the local move, and one of files that this watch has not removed.
+func (w *watch) repeatLateMove(oldPath string, newPaths map[string]string, removedContents map[string]exnode.ContentID) error {
 	newPath, isPending := newPaths[oldPath]
 	if !isPending {
 		return nil
 	}
 	delete(newPaths, oldPath)
-	if err := w.repeatLateMove(newPath, newPaths); err != nil {
+	if err := w.repeatLateMove(newPath, newPaths, removedContents); err != nil {
 		return err
 	}
-	if files, err := w.listRemoteFiles(newPath); err != nil {
+	oldFiles, oldErr := w.listRemoteFiles(oldPath)
+	newFiles, newErr := w.listRemoteFiles(newPath)
+	if err := cmp.Or(oldErr, newErr); err != nil {
 		return ignoreInaccessible(err)
-	} else if len(files) > 0 {
-		w.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: %s has other files", w.getRemotePath(oldPath), w.getRemotePath(newPath)))
+	} else if len(newFiles) > 0 || containsPath(oldFiles, func(relativePath string) bool {
+		return oldFiles[relativePath].Content != removedContents[relativePath] && !numberedNamePattern.MatchString(relativePath)
+	}) {
+		w.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: it or %s has other files", w.getRemotePath(oldPath), w.getRemotePath(newPath)))
 		return nil
 	}
 	w.emptiedOutputs[newPath] = w.goneEmptiedOutputs[oldPath]

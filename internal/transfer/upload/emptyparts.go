@@ -102,6 +102,7 @@ func (w *watch) declareEmptyParts() error {
 			return err
 		} else if err == nil && !isBehind {
 			d.getDirectory(output).Expectation, w.emptyParts.declared[output] = pb.Expectation_EXPECTATION_OPEN, marks
+			w.recordEmptyPartHolder(output, marks)
 		}
 	}
 	w.emptyParts.candidates, w.emptyParts.listedAt = candidates, time.Now()

@@ -77,7 +77,7 @@ func (w *watch) keepUnknownNames(d *declarations, hosts []*pb.UploadInfo) {
 
 // holdOutput takes an output whose own part is finished and confirmed. It closes it unless it must wait for one of awaitedIDs.
 func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
-	isExtended, err := w.isOnlyExtended(output)
+	isExtended, err := w.isOnlyExtended(output, awaitedIDs)
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,14 @@ package upload
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// An output that became whole during this watch has the part of each other host, or its statement that it has none. Those hosts do
-// not mark it again. So a watch that only adds files waits for none of them. After an overwrite it does: all may be writing another version.
+// A host that has taken part in finishing an output does not mark it again. So a watch that only adds files to
+// that output does not wait for it. After an overwrite it does: all hosts may be writing another version.
 
 // recordReopening takes the remote files of an output that has no mark, before a write to it.
 func (w *watch) recordReopening(output string, files map[string]listing.Entry) {
@@ -33,8 +34,19 @@ func (w *watch) recordMergedPart(output string, files map[string]listing.Entry) 
 	})
 }
 
-// isOnlyExtended reports whether output still has each file that recordReopening has seen.
-func (w *watch) isOnlyExtended(output string) (bool, error) {
+// recordEmptyPartHolder takes the marks of an output of which this watch declares an empty part. Among several uploads, one may have an empty part too.
+func (w *watch) recordEmptyPartHolder(output string, marks []exnode.UnfinishedMark) {
+	if len(marks) > 0 && !slices.ContainsFunc(marks, func(mark exnode.UnfinishedMark) bool { return mark.Upload != marks[0].Upload }) {
+		w.participantIDs[output] = []uint64{uint64(marks[0].Upload)}
+	}
+}
+
+// isOnlyExtended reports whether each of awaitedIDs has taken part in finishing output, and that still has each file that recordReopening has seen.
+func (w *watch) isOnlyExtended(output string, awaitedIDs []uint64) (bool, error) {
+	if slices.ContainsFunc(awaitedIDs, func(id uint64) bool { return !slices.Contains(w.participantIDs[output], id) }) {
+		delete(w.reopenedOutputs, output)
+		w.participantIDs[output] = slices.Clone(awaitedIDs) // the output now waits for them
+	}
 	if w.reopenedOutputs[output] == nil {
 		return false, nil
 	}

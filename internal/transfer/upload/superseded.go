@@ -6,10 +6,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 )
 
 // checkSupersedingUpload precedes the session after a superseded one. It fails if another upload has
-// since saved other content at a path of this source, because continuing would mix the files of two jobs.
+// since saved other content at a path of this source, because continuing would mix the files of two jobs. The hosts of one job may share the name of a log.
 func (p *pipeline) checkSupersedingUpload() error {
 	if p.supersededVersion == 0 {
 		return nil
@@ -19,7 +20,7 @@ func (p *pipeline) checkSupersedingUpload() error {
 		return err
 	}
 	for relativePath, remote := range files {
-		if remote.LinkRevision <= p.supersededVersion || p.tree.IsExcluded(relativePath, false) {
+		if remote.LinkRevision <= p.supersededVersion || p.tree.IsExcluded(relativePath, false) || outputs.IsLogFile(relativePath) {
 			continue
 		} else if isConflict, err := p.conflictsWithSource(relativePath, remote); err != nil {
 			return err

@@ -86,6 +86,7 @@ type watch struct {
 	heldCheckedAt time.Time
 	// reopenedOutputs has the files that each output had when this watch found it whole and wrote to it; see reopened.go.
 	reopenedOutputs map[string]map[string]exnode.ContentID
+	participantIDs  map[string][]uint64 // by output, the other uploads that finish it with this one
 	// openFiles has the file outputs that the catalog may have as unfinished; see fileoutputs.go.
 	openFiles map[string]bool
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
@@ -110,7 +111,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w := &watch{untilFile: runStatus{untilFile: untilFile(options.Watch.UntilFile)}, formerFiles: map[string]bool{}, rewrites: map[string]rewriteState{}, undeclared: map[string]bool{}}
 	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
-	w.goneEmptiedOutputs = map[string]localsource.DirectoryIdentity{}
+	w.goneEmptiedOutputs, w.participantIDs = map[string]localsource.DirectoryIdentity{}, map[string][]uint64{}
 	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
