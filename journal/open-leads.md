@@ -1,89 +1,56 @@
 # Open bugs and leads
 
-Developers and testers (models) reported these while they fixed [other bugs](bugs). The [README](../README.md#known-issues) says how to avoid the worst.
+The [README](../README.md#known-issues) lists the open bugs that have been reproduced, and the files in [bugs](bugs) and [suspected bugs](suspected-bugs.md) say why each is open.
+`git grep -E 'ExpectFailure|xfail'` finds their tests.
 
-## Reproduced
+This page lists the rest. Developers and testers (all models) named these leads. None has a test, and each comes from reading the code unless it says otherwise.
 
-Each test is marked as expected to fail. The README's other known issues are described in [suspected bugs](suspected-bugs.md), or with the [fix](bugs) that left them open.
+## Could lose data
 
-| Bug | Test | Why it is open |
-|---|---|---|
-| `get --follow` overwrites an edited file | `TestFollowerKeepsAnEditedFileThatIsReplaced` | A follower must replace what an earlier `get` left, and its delivery log cannot tell that from an edit. No fix was tried |
-| A depot deletes the data that a truncated or older journal file omits | `TestStoreWithoutTheTailOfItsJournalDeletesNothing` | Nothing records the journal's end, and a crash leaves unlisted data files too. No fix was tried |
-| A later host replaces a part with a common file name. A plain `put`, or new names after `--watch --partial`, mix two versions. An output is whole before its last host starts | `TestKnownUploadBugs` | Each sends the same requests as a correct use: a restarted job, an addition to a tree, a continued output, a single host |
-| One host's rename moves another's part | `TestKnownUploadBugs` | A remote rename moves a whole directory. The result is [left unfinished](bugs/rename-by-one-host-moves-another-hosts-part.md) |
-| An S3 move onto the same key with metadata deletes the object | `TestAPI/move-onto-itself` | Its requests are those of a metadata update and an intended deletion |
-| Python's `rm` and `mv` expand a missing name | `test_known_bugs.py` | fsspec passes names and patterns in one argument |
-| A failed save of a chained archive is not raised | `test_known_bugs.py` | Only a finalizer in fsspec closes the file |
-| A dropped writer saves its part | `test_failed_writes.py` | A finalizer cannot see an exception that has been handled |
-| dask reads an unfinished directory through a pattern | `test_known_bugs.py` | The pattern does not match the marker, and `glob` must work in a running upload |
-| A paged S3 listing lacks the marker | `TestAPI/upload-during-list` | The marker sorts before the continuation token. No fix was tried |
-| A subscription mixes two roots | `TestReplacedRootIsRetiredAfterTheDeliveryLogIsLost` | Only the delivery log tells the root's entries from the user's. It wraps, and is never synced. No fix was tried |
-| A subscription repeats a renamed run | `TestRenameAfterOtherChangesRepeatsNoDeletedOutput` | The [fix](bugs/subscribe-repeats-processed-outputs-after-rename.md) covers one rename of a tree that has only grown |
-| Totals include private directories | `TestTotalsOmitAPrivateDirectory` | Downloads and caches use the same totals, so hiding them needs a walk for each listed directory. No fix was tried |
-| `chmod` leaves ctime unchanged | `TestKnownMountBugs` | ctime is the time of arrival. No fix was tried |
-
-## Without a test
-
-There was no time to write tests for these. Each comes from reading the code, unless it says otherwise.
-
-### Could lose data
-
-- Managers that are cut off from every member of a recovered group keep serving, and depots still obey their frees.
-- A manager does not detect that its files were replaced under the same names.
-- A program that keeps taking the disk space that a depot frees can exhaust the trash.
-- A proposal that outlives its leader can list a reclaimed copy until the next sweep.
-- A plain `put` can skip a file of another disk that has the same inode number, size and times.
-- `simplecache::` uploads a half-written file after an exception (seen).
+- A depot that has never heard of a recovery [obeys the managers that it replaced](bugs/cut-off-managers-free-after-recover.md). Those managers may also resume while the recovered one restarts.
+- A restore or recovery that is forced, or first starts while it reaches no leader, replaces a working group that has one voter or was never rebuilt. One that reaches only depots makes the working group refuse users. Both look like an intended recovery.
+- A depot that joined after the backup is not found if all the managers that it knows are gone (seen once). Nothing that survives has its address.
+- Adoption's freeing of replaced copies has not been tried before the restore of a newer backup.
+- A proposal that outlives its leader can list a reclaimed copy until the next sweep. A fix needs the term in the command, or a wait of T after each election.
+- A depot reads its journal's end under the journal's lock, so a hung read could block renewals.
 - Files that earlier releases saved without an MD5 need `depotfs checksum` before `rclone move --checksum`.
 - An [abandoned PUT](bugs/s3-abandoned-put-overwrites-later-write.md) still commits if a manager has already proposed it.
-- A [depot's restart may again purge the trash](bugs/depot-restart-purges-trash.md) under a leader that has just restarted.
+- A copy of a file whose source was removed, as by `aws s3 mv`, is not an only copy. An overwrite sends it to the trash, not to `NAME.~VERSION~`.
 
-### Could answer wrongly, or miss damage
+## Could answer wrongly, or miss damage
 
-- Two restores with every depot down can choose the same epoch. Content IDs may then repeat in caches.
-- A host that is killed counts as running until it misses a heartbeat, so another host's watch can end without seeing the failure.
-- A subscription [names the files that an output has lost](bugs/subscribe-delivers-expired-output-as-whole.md), but delivers the rest. An owner's correction looks the same.
-- In a mount, a directory's mtime does not change while a tree upload adds files.
+- Two restores that no depot answers choose the same epoch 1 time in 16, and content IDs may then repeat in caches. If the second chooses a lower one, depots refuse its frees.
+- A host that is killed during an outage is noticed only if the other watch's first listing took 8 s or more.
+- `isPartlySaved` and `addEmptyPartCandidates` take a total of 0 files for an empty output, although totals omit other users' private directories.
+- A watch misses the move of an emptied output on a file system without creation times, or after its restart.
 - The hourly check of the catalog's rows reads through Pebble's cache.
-- A new leader may skip shards of the audit. Only the leader knows that a depot is unreadable.
+- A new leader skips the audit's backlog on an online depot. Only the leader knows that a depot is unreadable.
 - Hosts that share one network file system each count its free space.
-- After a failure, the gateway and Go's `WriteRange` [may not name every missing extent](bugs/cat-omits-later-corrupt-extents.md).
-- The rollback of a Python transaction keeps zarr's writes (seen).
+- A paged S3 listing that continues at another gateway can lack the marker of an upload that began during it.
+- A restore does not report removals in a subdirectory that the restorer could not reach.
+- The conversion of totals goes by directory ID, which differs between managers that migrated from format 1 at different revisions.
 
-### Could fail or block
+## Could leak
+
+- A protected subdirectory beyond the first 131,072 rows of a displaced former tree is forgotten.
+- A private subdirectory that is created in a moved tree, and removed again, replaces the tombstone of its predecessor there.
+- After an S3 deletion of its last object, another user can recreate a public directory that had no group of its own (seen). Keeping it left prefixes that no S3 request could delete.
+
+## Could fail or block
 
 - A partition that ended just after `node revoke` left no leader (seen once).
-- One manager exited when every `openat` returned `EMFILE` (seen).
+- A manager exited when `openat` gave `EIO` (seen once, and not in two later trials).
+- A depot went offline while the fault run starved every node, at seed 5002 and a load average of 300 on 32 cores (seen once).
 - A `put` of 6,000 files failed on manager links of 2 Mbit/s (seen, also on feb0db8).
+- Depots at two sites that falsely report a later epoch stop the managers from serving, `node revoke` included.
+- A `put` that only depots refuse as revoked may report a lack of space. So does one over a file whose exclusions leave fewer than k reachable sites (seen).
 - The recall of read leases and the registration of depots are outside the limit on a command's work.
-- `rm -r` of over about 3,500 interrupted uploads exceeds that limit at 600 depots (calculated).
+- A restore stops withdrawing a reader's added replicas at half of that limit, and leaves the rest charged.
+- `drain` admits by k alone, so replicas above k may be evicted. In the hold, repair purges no trash (seen).
+- After any restore or recovery, the first replacement of each file that was saved from a local source [leaves `NAME.~VERSION~`](bugs/restore-unprotects-only-copies.md). That may confuse readers of whole directories, such as Parquet's.
 - A [replaced unfinished output](bugs/replaced-output-keeps-a-resubmitted-run-unfinished.md) that holds an only copy keeps its run unfinished, and the watch exits 6.
-- In a mount, a replaced open file gives `EIO` past extent 65,536, if all replicas of an extent have moved, or if the pages of a small file were evicted. `FADV_DONTNEED` did not show the last.
-- A daemon that inherits `exec-lock` from an interrupted `--exec` run blocks `--exec` while it lives.
-- `status --check` exits 1 during a large `augment` on a healthy cluster.
+- A host of another user, which may not close the first host's mark, leaves an output unfinished until a watch ends.
+- A watch fails if a file is replaced by a directory (seen once). Mass renames under a watch took 2 to 4 times as long as on feb0db8.
 - A watch of the third release exits 6 after a `manager recover` that lost nothing.
-- A reader who loses read access cannot trim the replicas that they added.
-
-## Leads from the review of the fixes
-
-Testers and fixers (all models) named these, mostly from reading. None has a test.
-
-- **Restore.** After any restore or recovery, the first replacement of each file that was saved from a local source leaves `NAME.~VERSION~`. That may confuse readers of whole directories, such as Parquet's. Adoption's freeing of replaced copies has not been tried before the restore of a newer backup.
-- **Trash.** A restore by `--id`, or of an overwritten tree, does not report expired parts.
-- **Moves.** One that inherits a policy may exit 4 just after the managers restart, charge another owner's quota, or give k = 4 with an excluded site in a pool of four.
-- **Permissions.** `checkSymlinkPath` may refuse ordinary trees at a colleague's former private path. A user who took the path of a former directory of mode 711 could list the names saved there (seen once). The tree model accepts any stricter mode below a reused path, so it would not notice a needless restriction there. A relay trusts a verified port until its next list of nodes.
-- **Uploads.** `uploads abort FILE` exited 3 for a marked file. `DetectRepeatedDirectories` walks excluded trees. Any walk confirms a failed job's empty output. Mass renames under a watch took 2 to 4 times as long as on feb0db8.
-- **Subscriptions.** `subscribe` withheld a marked file with no notice (seen once).
-- **Python.** `_unwinding.py` reads CPython's bytecode and frames, and its current form has run only on 3.13. A generator that is abandoned after an exception saves a part of its file. A pool of 100 threads left 146 descriptors open.
-- **Gateway and mount.** A multipart completion with a paused site took 29 s, against a timeout of 30 s. A completion with a dead depot is tested only at k = 3. `aws s3 mv --checksum-algorithm SHA256` onto the same key, and `rclone move` between two remotes of one gateway, delete the object. An unreadable small file in a mount may wait for two timeouts.
-- **Not yet tested independently on a running cluster:** the transfer of leadership after blocked reads, the repetition of a repair with a slow target, and the second version of Python's rule for discarding a file.
-
-## Reproduced, with no test yet
-
-An independent tester (a model) repeated each on a running cluster, and on feb0db8. No fix has been attempted.
-
-- **A download writes through a downloaded symlink.** `get /u U` delivers the symlink `out`. Its owner replaces `/u/out` by a directory, and `get /u/out U/` then overwrites files in the link's target, with exit 0. `openDestination` appends REMOTE's base name, and `destination.OpenTree` follows it.
-- **A follower's root becomes a symlink.** `get /m/f M --follow` replaces M by a link when `/m/f` becomes one, and a later download follows it. `deliverFile` creates a symlink for the root too, and `changefeed/root.go` resolves again only a root that was absent.
-- **An S3 deletion drops the protection of a directory of mode 755.** Another user can recreate it as their own, with no group. `isRecreatable` assumes that its owner does.
-- **A relay trusts a stale verification.** `verifiedRoles` in `depot/relay.go` outlives the node that had the port.
+- A daemon that inherits `exec-lock` from an interrupted `--exec` run blocks `--exec` until that file is deleted, as the notice says. It looks like a worker.
+- A multipart completion with a paused site took 29 s, against a timeout of 30 s. An unreadable small file in a mount may wait for two timeouts.
