@@ -16,6 +16,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Files that earlier releases saved without an MD5 need `depotfs checksum` before `rclone move --checksum`.
 - An [abandoned PUT](bugs/s3-abandoned-put-overwrites-later-write.md) still commits if a manager has already proposed it.
 - A copy of a file whose source was removed, as by `aws s3 mv`, is not an only copy. An overwrite sends it to the trash, not to `NAME.~VERSION~`.
+- `purgeForDrain` takes from an earlier scan that no saved file blocks the drain.
 
 ## Could answer wrongly, or miss damage
 
@@ -29,6 +30,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A paged S3 listing that continues at another gateway can lack the marker of an upload that began during it.
 - A restore does not report removals in a subdirectory that the restorer could not reach.
 - The conversion of totals goes by directory ID, which differs between managers that migrated from format 1 at different revisions.
+- With `--by-age`, a killed run's zarr store below the root reads fill values.
+- A watch can confirm its removed sources while another job's overwrite of one is declared but not committed.
+- A superseded watch that finds no conflict when it continues can still replace the later job's outputs with those that it writes or renames afterwards (seen).
 
 ## Could leak
 
