@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/depot/depottest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 )
 
 func TestSiteWhoseOnlyDiskHasFailedIsLeftOutOfTheSpaceEstimate(t *testing.T) {
@@ -30,4 +32,19 @@ func TestDepotOverQuotaIsLeftOutOfTheSpaceEstimateWhileKSitesHaveSpace(t *testin
 
 		require.Len(t, f.Resolver.EstimateSpace(f.Catalog.GetView()).GetSites(), expectedSiteCount)
 	}
+}
+
+func TestDepotOverQuotaCountsBesideAnotherDepotOfItsSite(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.Depots[4] = depottest.Start(t, identitytest.NewAuthority(t), depottest.Options{Site: "site-01", Capacity: 1 << 20})
+	f.Catalog.RegisterDepots(f.Depots[4].Depot)
+	f.SendHeartbeat(4)
+	f.OverQuotaDepots = []catalog.DepotNumber{1}
+	f.SendHeartbeat(1)
+
+	site := f.Resolver.EstimateSpace(f.Catalog.GetView()).GetSites()[0]
+	require.Equal(t, "site-01", site.Site)
+	require.Positive(t, site.ListedBytes)
+	require.Equal(t, site.ListedBytes+site.FreeBytes, site.CapacityBytes)
 }

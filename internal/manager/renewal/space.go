@@ -37,25 +37,25 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 	return space
 }
 
-// listCountedDepots treats a depot that is over a quota like an offline one while k sites have free space, because it
-// would be a tiny site that limits all others. Otherwise it counts, since purging its trash returns quota and inodes.
+// listCountedDepots treats a site whose depots are all over a quota like an offline one while k sites have free space, because it
+// would be a tiny site that limits all others. Otherwise such a depot counts, since purging its trash returns quota and inodes.
 func (r *Resolver) listCountedDepots(view *catalog.View, omittedDepots []catalog.Depot) []catalog.Depot {
-	var depots, withinQuota []catalog.Depot
-	openSites := map[exnode.Site]bool{}
+	var depots []catalog.Depot
+	openSites, sitesWithinQuota := map[exnode.Site]bool{}, map[exnode.Site]bool{}
 	for _, depot := range view.Depots().List() {
 		if !r.AddsSpace(view, depot) || slices.Contains(omittedDepots, depot) {
 			continue
 		}
 		entry := r.Directory.Get(depot.ID)
 		if depots = append(depots, depot); !entry.IsOverQuota() {
-			withinQuota = append(withinQuota, depot)
+			sitesWithinQuota[depot.Site] = true
 		}
 		if entry.FreeBytes > 0 {
 			openSites[depot.Site] = true
 		}
 	}
 	if len(openSites) >= view.Settings().DefaultReplicas {
-		return withinQuota
+		return slices.DeleteFunc(depots, func(depot catalog.Depot) bool { return !sitesWithinQuota[depot.Site] })
 	}
 	return depots
 }
