@@ -1,7 +1,6 @@
 package depot
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -62,12 +61,12 @@ func (t *transfer) recordReceived(byteCount int) error {
 	if err := t.recordBytes(byteCount); err != nil {
 		return err
 	}
-	return cmp.Or(t.yieldToUrgentCopies(&t.shaper.inboundUsers, byteCount), t.waitForBandwidth(t.shaper.inbound, byteCount))
+	return t.waitForBandwidth(t.shaper.inbound, byteCount)
 }
 
 // recordSent is recordBytes for bytes that go to the network.
 func (t *transfer) recordSent(byteCount int) error {
-	if err := cmp.Or(t.yieldToUrgentCopies(&t.shaper.outboundUsers, byteCount), t.waitForBandwidth(t.shaper.outbound, byteCount)); err != nil {
+	if err := t.waitForBandwidth(t.shaper.outbound, byteCount); err != nil {
 		return err
 	}
 	return t.recordBytes(byteCount)

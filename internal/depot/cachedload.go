@@ -51,8 +51,7 @@ func (s *Server) fetchForCache(ctx context.Context, ranges []*fetch.Range) {
 		addBlock := requested.OnBlock
 		requested.OnBlock = func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 			s.load.inboundBytes.Add(int64(len(block)))
-			return cmp.Or(s.traffic.inboundUsers.waitForBytes(ctx, len(block), false, func() {}),
-				s.traffic.inbound.waitForBytes(ctx, len(block), func() {}), addBlock(offset, block, hashes))
+			return cmp.Or(s.traffic.inbound.waitForBytes(ctx, len(block), func() {}), addBlock(offset, block, hashes))
 		}
 	}
 	s.fetcher.Fetch(ctx, ranges)

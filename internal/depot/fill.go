@@ -94,9 +94,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
 	defer call.transfer.end()
 	// A manager's copy that does not yield is an urgent repair, which must not get one share among all the users' streams.
-	if !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager {
-		defer call.transfer.markUrgent(&s.traffic.inboundUsers)()
-	}
+	call.transfer.skipsBandwidthQueue = !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager
 	sendProgress := func(progress *pb.DepotProgress) {
 		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()}) // a failure also ends ctx
 	}
@@ -219,11 +217,6 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 	}
 	s.load.addWaits(1)
 	defer s.load.addWaits(-1)
-	if !transfer.isBackground {
-		if err := s.traffic.inboundUsers.waitForBytes(transfer.ctx, byteCount, transfer.isUrgent, func() {}); err != nil {
-			return err
-		}
-	}
 	limit := s.traffic.inbound
 	limit.skipsQueue = transfer.skipsBandwidthQueue
 	if err := limit.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
@@ -235,7 +228,7 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 // receiveBlocks returns once every item is complete or has failed, or ctx ends.
 func (c *fillCall) receiveBlocks(ctx context.Context, pulled []*fetch.Range) {
 	c.transfer.setActivity(depotclient.ActivityReceiving)
-	c.server.getFetcher(c.transfer).Fetch(ctx, pulled)
+	c.server.getFetcher(c.request.Background).Fetch(ctx, pulled)
 	if len(pulled) == 0 {
 		select {
 		case <-c.isComplete:
@@ -244,11 +237,9 @@ func (c *fillCall) receiveBlocks(ctx context.Context, pulled []*fetch.Range) {
 	}
 }
 
-func (s *Server) getFetcher(transfer *transfer) *fetch.Fetcher {
-	if transfer.isBackground {
+func (s *Server) getFetcher(isBackground bool) *fetch.Fetcher {
+	if isBackground {
 		return s.backgroundFetcher
-	} else if transfer.isUrgent {
-		return s.urgentFetcher
 	}
 	return s.fetcher
 }

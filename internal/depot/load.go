@@ -41,9 +41,6 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	}
 	defer load.close()
 	load.transfer.skipsBandwidthQueue = isManagerSample(transport.GetPeer(request.Context()), items)
-	if request.URL.Query().Get("urgent") == "true" && transport.GetPeer(request.Context()).Role == identity.RoleDepot {
-		defer load.transfer.markUrgent(&s.traffic.outboundUsers)()
-	}
 	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
 		load.link = &s.load
 	}

@@ -60,7 +60,7 @@ type Server struct {
 	traffic   trafficShaper
 	load      loadTracker
 	// The engines that read from other depots, for users and for repair.
-	fetcher, backgroundFetcher, urgentFetcher *fetch.Fetcher
+	fetcher, backgroundFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.
 	compression compression.Policy
 	metrics     metrics

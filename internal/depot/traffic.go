@@ -20,8 +20,7 @@ const (
 
 // trafficShaper makes background work yield to user transfers, and limits the bandwidth of both. The zero value is ready to use.
 type trafficShaper struct {
-	inbound, outbound           bandwidthLimit
-	inboundUsers, outboundUsers userLimit
+	inbound, outbound bandwidthLimit
 
 	mutex         sync.Mutex
 	userCount     int // user transfers in progress

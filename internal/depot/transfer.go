@@ -27,7 +27,6 @@ type transfer struct {
 	activity       atomic.Int32
 
 	skipsBandwidthQueue bool
-	isUrgent            bool // part of a repair that does not yield
 }
 
 // beginTransfer returns a transfer, which the caller must end.
@@ -44,21 +43,6 @@ func (t *transfer) end() {
 	if !t.isBackground {
 		t.shaper.addUserTransfers(-1)
 	}
-}
-
-// markUrgent makes users yield to the transfer in one direction, until end is called.
-func (t *transfer) markUrgent(direction *userLimit) (end func()) {
-	t.isUrgent, t.skipsBandwidthQueue = true, true
-	return direction.beginUrgentCopy()
-}
-
-// yieldToUrgentCopies blocks while a user's transfer must yield direction. Background work yields to both kinds anyway.
-func (t *transfer) yieldToUrgentCopies(direction *userLimit, byteCount int) error {
-	if t.isBackground || t.skipsBandwidthQueue && !t.isUrgent {
-		return nil
-	}
-	defer t.activity.Store(t.activity.Load())
-	return direction.waitForBytes(t.ctx, byteCount, t.isUrgent, func() { t.setActivity(depotclient.ActivityThrottled) })
 }
 
 func (t *transfer) setActivity(activity depotclient.Activity) { t.activity.Store(int32(activity)) }

@@ -7,8 +7,10 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -17,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
@@ -45,11 +48,9 @@ func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
 	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: exnode.BlockSize, Body: bytes.NewReader(block)}
 	_, err = client.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
 	require.NoError(t, err)
-	for _, limit := range []bandwidthLimit{server.traffic.inbound, server.traffic.outbound} { // the depot is also the source
-		require.True(t, limit.waiters.TryAcquire(1)) // so the queue never advances
-		for range 4 {
-			limit.limiter.ReserveN(time.Now(), chunk.Size)
-		}
+	require.True(t, server.traffic.inbound.waiters.TryAcquire(1)) // so the queue never advances
+	for range 4 {
+		server.traffic.inbound.limiter.ReserveN(time.Now(), chunk.Size)
 	}
 
 	results, err := client.Fill(ctx, depotclient.FillRequest{Target: depot, IdleTimeout: time.Minute, CallOptions: depotclient.CallOptions{StallTimeout: time.Minute}, Items: []depotclient.FillItem{{
@@ -58,4 +59,17 @@ func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
 
 	require.NoError(t, err)
 	require.NoError(t, results[0].Err)
+}
+
+func TestUploadsYieldToAnUrgentRepairThatReceivesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
+		repair, upload := shaper.beginTransfer(t.Context(), false, counter), shaper.beginTransfer(t.Context(), false, counter)
+		repair.skipsBandwidthQueue = true
+		startedAt := time.Now()
+		for range 1000 {
+			require.NoError(t, upload.recordReceived(chunk.Size))
+		}
+		knownbug.ExpectFailure(t, time.Since(startedAt) > 0, "without a bandwidth limit, uploads never yield a saturated link to a late repair")
+	})
 }
