@@ -83,3 +83,10 @@ def test_put_keeps_a_private_file_private(run_url: str, tmp_path: Path) -> None:
     (tmp_path / "key").touch(mode=0o600)
     DepotFileSystem().put_file(str(tmp_path / "key"), f"{run_url}/key")
     assert DepotFileSystem().info(f"{run_url}/key")["mode"] & 0o077 == 0
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a store with an unsaved array looks the same")
+def test_complete_store_below_an_unfinished_run_can_be_listed(run_url: str, tmp_path: Path) -> None:
+    zarr.create_group(tmp_path / "cube").create_array("rows", shape=(1,), dtype="i4")[0] = 1
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    assert list(zarr.open_group(f"{run_url}/cube", mode="r").array_keys()) == ["rows"]
