@@ -88,6 +88,58 @@ func TestKnownUploadBugs(t *testing.T) {
 			first.endWatch(first.startWatch())
 			return first.runGet("plt1").ExitCode == 6
 		},
+		"other-names-in-emptied-output-mix-two-versions": func(first, _ watchedRun) bool {
+			watch := first.startWatch("--remove-source", "--keep-last", "0")
+			first.renameIntoPlace("plt1", "density")
+			first.waitUntilRemoved("plt1/density")
+			first.writeAndWait("plt1/pressure")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			watch.Wait()
+			return !hasRemoteFile(first, "plt1/density") || first.runGet("plt1").ExitCode != 0
+		},
+		"moved-emptied-output-is-whole-with-only-later-files": func(first, _ watchedRun) bool {
+			watch := first.startWatch("--remove-source", "--keep-last", "0")
+			first.renameIntoPlace("plt1", "density")
+			first.waitUntilRemoved("plt1/density")
+			first.renameEntry("plt1", "old1")
+			first.writeAndWait("old1/pressure")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			watch.Wait()
+			return hasRemoteFile(first, "old1/density") || first.runGet("old1").ExitCode != 0
+		},
+		"late-part-among-three-hosts-leaves-output-unfinished": func(first, second watchedRun) bool {
+			third := newWatchedRun(first.t, first.user, first.remotePath)
+			firstWatch, secondWatch := first.startWatch("--exclude", "slice*"), second.startWatch()
+			thirdWatch := third.startWatch("--exclude", "chk*", "--exclude", "slice*")
+			second.writeAndWait("plt0/b")
+			third.waitForScan()
+			first.renameIntoPlace("chk0", "a")
+			first.waitUntilWhole("chk0")
+			// Each slice takes two listings of the other hosts, 1 s apart. Meanwhile
+			// the second watch discards its empty part of chk0, or decides on its late part.
+			second.renameIntoPlace("slice0", "b")
+			second.waitUntilWhole("slice0")
+			second.renameIntoPlace("chk0", "b")
+			second.renameIntoPlace("slice1", "b")
+			second.waitUntilWhole("slice1")
+			exitCode := first.runGet("chk0").ExitCode
+			first.endWatch(firstWatch)
+			third.endWatch(thirdWatch)
+			second.endWatch(secondWatch)
+			first.runGet("chk0").RequireExitCode(0)
+			return exitCode == 0
+		},
+		"common-name-of-two-hosts-ends-suspended-watch": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("hostname")
+			first.suspendUntilInterrupted(watch)
+			second.writeFile("hostname", "second")
+			runPut(second.user, second.source, second.remotePath)
+			first.writeFile("plt1/data", "data")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
+			return watch.Wait().ExitCode != 6 || hasRemoteFile(first, "plt1/data")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
