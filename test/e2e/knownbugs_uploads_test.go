@@ -107,28 +107,6 @@ func TestKnownUploadBugs(t *testing.T) {
 			watch.Wait()
 			return hasRemoteFile(first, "old1/density") || first.runGet("old1").ExitCode != 0
 		},
-		"late-part-among-three-hosts-leaves-output-unfinished": func(first, second watchedRun) bool {
-			third := newWatchedRun(first.t, first.user, first.remotePath)
-			firstWatch, secondWatch := first.startWatch("--exclude", "slice*"), second.startWatch()
-			thirdWatch := third.startWatch("--exclude", "chk*", "--exclude", "slice*")
-			second.writeAndWait("plt0/b")
-			third.waitForScan()
-			first.renameIntoPlace("chk0", "a")
-			first.waitUntilWhole("chk0")
-			// Each slice takes two listings of the other hosts, 1 s apart. Meanwhile
-			// the second watch discards its empty part of chk0, or decides on its late part.
-			second.renameIntoPlace("slice0", "b")
-			second.waitUntilWhole("slice0")
-			second.renameIntoPlace("chk0", "b")
-			second.renameIntoPlace("slice1", "b")
-			second.waitUntilWhole("slice1")
-			exitCode := first.runGet("chk0").ExitCode
-			first.endWatch(firstWatch)
-			third.endWatch(thirdWatch)
-			second.endWatch(secondWatch)
-			first.runGet("chk0").RequireExitCode(0)
-			return exitCode == 0
-		},
 		"common-name-of-two-hosts-ends-suspended-watch": func(first, second watchedRun) bool {
 			watch := first.startWatch()
 			first.writeAndWait("hostname")
