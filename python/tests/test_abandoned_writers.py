@@ -1,5 +1,6 @@
 """A file that only a finalizer closes is saved, unless an exception has abandoned it."""
 
+import csv
 import gc
 import gzip
 import lzma
@@ -125,7 +126,7 @@ def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finalizer runs before the exception is visible")
+@needs_monitoring
 def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url: str) -> None:
     def dump_values() -> None:
         pickle.dump([bytes(1 << 20), (row for row in ())], open_output(file_url, "wb"))
@@ -133,3 +134,36 @@ def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url
     with suppress(TypeError):
         dump_values()
     assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+@needs_monitoring
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_failed_builtin_whose_caller_handles_the_exception_keeps_the_previous_file(
+    file_url: str, compression: str | None
+) -> None:
+    filesystem = DepotFileSystem()
+    with suppress(TypeError):
+        pickle.dump([bytes(1 << 20), (row for row in ())], filesystem.open(file_url, "wb", compression=compression))
+    with suppress(ZeroDivisionError):
+        csv.writer(filesystem.open(file_url, "w", compression=compression)).writerows([1 / row] for row in (1, 0))
+    assert filesystem.cat_file(file_url) == b"old"
+
+
+def test_successful_builtin_saves_its_argument_before_the_next_call(file_url: str) -> None:
+    filesystem = DepotFileSystem()
+    for value in range(20):  # Python specializes the instructions of a loop
+        result = (pickle.dump(value, open_output(file_url, "wb")), filesystem.cat_file(file_url))
+        assert pickle.loads(result[1]) == value
+    with suppress(TypeError):
+        len(pickle.dump("last", open_output(file_url, "wb")))
+    assert pickle.loads(filesystem.cat_file(file_url)) == "last"
+
+
+def test_failed_builtin_keeps_the_files_that_its_callback_has_written(run_url: str) -> None:
+    def write_inverse(value: int) -> None:
+        output = open_output(f"{run_url}/{value}")
+        output.write(str(1 / value))
+
+    with suppress(ZeroDivisionError):
+        list(map(write_inverse, (1, 0)))
+    assert DepotFileSystem().cat_file(f"{run_url}/1") == b"1.0"
