@@ -1,8 +1,8 @@
-# Python's `put` saves a private file with mode 644
+# Python's `put` saved a private file with mode 644
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** Other users can read the copy of a file of mode 600, if they can enter its directory.
-- **Cause:** `put` copies no mode, like fsspec's local file system.
-- **Fix:** None. A temporary file has mode 600 too, so copying the mode would hide from colleagues each result that a program writes with `tempfile` and then puts.
-- **Test:** `test_put_keeps_a_private_file_private`, which is expected to fail.
-- **Cost:** None.
+- **Symptom:** Other users could read the copy of a file of mode 600, or of a file in a directory of mode 700.
+- **Cause:** `put` copied no mode, like fsspec's local file system.
+- **Fix:** A new file lacks the read bits that its source lacks, and those that a directory denies which the same `put` saves. As with `cp`, a replaced file keeps its mode, and `a/` does not save the directory `a` itself.
+- **Test:** `test_modes.py`.
+- **Cost:** A result that a program writes with `tempfile` and then puts is private, as after `depotfs put`, until `depotfs chmod` opens it. Directories still get the default mode, so the names in a private one can be listed.

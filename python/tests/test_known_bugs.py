@@ -1,12 +1,10 @@
 """Bugs that README.md lists as known issues. Each test asserts the correct behaviour."""
 
-import errno
 import gc
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import fsspec
-import fsspec.generic
 import pytest
 import zarr
 from support import run_depotfs
@@ -54,35 +52,12 @@ def test_rollback_discards_the_writes_of_zarr(run_url: str) -> None:
     assert filesystem.find(run_url) == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the pattern matches no marker")
-@pytest.mark.parametrize("name", ["chk.h5", "year=1/part.0.parquet"])
-def test_pattern_does_not_read_an_unfinished_tree_as_whole(run_url: str, tmp_path: Path, name: str) -> None:
-    (tmp_path / name).parent.mkdir(exist_ok=True)
-    (tmp_path / name).write_bytes(b"saved")
-    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
-    with pytest.raises(OSError):
-        DepotFileSystem().cat(f"{run_url}/{'*/' * name.count('/')}*{Path(name).suffix}")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="fsspec's rsync ignores the errors of its copies")
-def test_generic_rsync_of_an_unfinished_tree_fails(run_url: str, tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program that polls a running run makes the same call")
+def test_glob_shows_that_a_tree_is_unfinished(run_url: str, tmp_path: Path) -> None:
     (tmp_path / "chk.h5").write_bytes(b"saved")
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
-    errors = []
-    try:
-        fsspec.generic.rsync(run_url, str(tmp_path / "strict"), on_error="raise")
-    except OSError as error:
-        errors.append(error.errno)
-    assert errors == [errno.ENODATA]
-    with pytest.raises(OSError):
-        fsspec.generic.rsync(run_url, str(tmp_path / "default"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's temporary file has the same mode")
-def test_put_keeps_a_private_file_private(run_url: str, tmp_path: Path) -> None:
-    (tmp_path / "key").touch(mode=0o600)
-    DepotFileSystem().put_file(str(tmp_path / "key"), f"{run_url}/key")
-    assert DepotFileSystem().info(f"{run_url}/key")["mode"] & 0o077 == 0
+    with suppress(OSError):
+        assert len(DepotFileSystem().glob(f"{run_url}/*.h5")) > 1
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a store with an unsaved array looks the same")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"strconv"
 	"sync"
@@ -30,7 +31,7 @@ func (c *call) writeFile() error {
 			if resolved, err := resolve(); resolved != destination {
 				return exnode.Attributes{}, cmp.Or(err, errPathHasSymlink)
 			}
-			return exnode.Attributes{Mode: 0o644, ModTime: time.Now()}, nil
+			return exnode.Attributes{Mode: c.getNewFileMode(), ModTime: time.Now()}, nil
 		})
 	}
 	input := c.body
@@ -48,6 +49,12 @@ func (c *call) writeFile() error {
 		return err
 	}
 	return saveAt(destination, input)
+}
+
+// getNewFileMode returns 0644, less the bits that the query's octal "permissions" lack, if it has any.
+func (c *call) getNewFileMode() fs.FileMode {
+	permissions, _ := strconv.ParseUint(cmp.Or(c.query.Get("permissions"), "644"), 8, 32) // zero if it is malformed
+	return 0o600 | fs.FileMode(permissions)&0o044
 }
 
 func (c *call) getSizeHint() int64 {

@@ -7,6 +7,8 @@ from contextvars import ContextVar
 from itertools import takewhile
 from typing import Any
 
+import fsspec.generic
+
 from depotfs._unwinding import get_package_name, get_propagating_error, is_library_exit, list_frames
 
 ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
@@ -34,6 +36,35 @@ def record_caller() -> Iterator[None]:
         yield
     finally:
         is_mapper_call.reset(token)
+
+
+def detect_opened_matches(glob: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap ``glob``. ``fsspec.open_files`` and dask call it from ``fsspec.core``, and read the result as a whole."""
+
+    @functools.wraps(glob)
+    def call_glob(*args: Any, **kwargs: Any) -> Any:
+        frames = takewhile(lambda frame: get_package_name(frame) in ("depotfs", "fsspec"), list_frames())
+        if any(frame.f_globals["__name__"] == "fsspec.core" for frame in frames):
+            kwargs["if_finished"] = True
+        return glob(*args, **kwargs)
+
+    return call_glob
+
+
+def report_generic_copy_errors(filesystem_class: type) -> None:
+    """Make ``fsspec.generic`` raise the first error of a copy from or to ``filesystem_class``, after the other files.
+
+    Its ``rsync`` would ignore every error, and no method of a file system can prevent that.
+    """
+    copy_files = fsspec.generic.copy_file_op
+
+    @functools.wraps(copy_files)
+    async def call_copy(*args: Any, **kwargs: Any) -> Any:
+        if kwargs.get("on_error") == "ignore" and any(isinstance(argument, filesystem_class) for argument in args):
+            kwargs["on_error"] = "raise"
+        return await copy_files(*args, **kwargs)
+
+    fsspec.generic.copy_file_op = call_copy
 
 
 def convert_errors_for_zarr_2(cat: Callable[..., Any]) -> Callable[..., Any]:

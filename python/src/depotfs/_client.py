@@ -165,8 +165,8 @@ class Client:
         start, end, _ = slice(start, end).indices(entry["size"])
         return b"".join(self.read_blocks(entry, start, end, end - start))
 
-    def write_file(self, path: str, mode: str, size: int, blocks: Iterable[Bytes], **conditions: str) -> None:
-        with closing(Request(self.agent, "write", path, mode=mode, size=size, **conditions)) as request:
+    def write_file(self, path: str, mode: str, size: int, blocks: Iterable[Bytes], **arguments: str) -> None:
+        with closing(Request(self.agent, "write", path, mode=mode, size=size, **arguments)) as request:
             for block in blocks:
                 check_not_cancelled()
                 request.send_chunk(block)

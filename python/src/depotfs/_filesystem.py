@@ -7,13 +7,13 @@ import os
 import posixpath
 import threading
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import copy_context
 from datetime import UTC, datetime
 from glob import has_magic
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wrapper
@@ -22,14 +22,22 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
-from depotfs._adapters import convert_errors_for_zarr_2, detect_mapper, discard_failed_cache_files, is_mapper_call
+from depotfs._adapters import (
+    convert_errors_for_zarr_2,
+    detect_mapper,
+    detect_opened_matches,
+    discard_failed_cache_files,
+    is_mapper_call,
+    report_generic_copy_errors,
+)
 from depotfs._agent import Agent
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter, TextWriter
-from depotfs._local import download_file, upload_file
+from depotfs._local import download_file, find_source_root, upload_file
 from depotfs._parquet import check_dataset_finished
+from depotfs._patterns import check_matches_finished
 from depotfs._transaction import RestoringTransaction
 
 Entry = dict[str, Any]
@@ -53,6 +61,7 @@ MUTATING_METHODS = (
 ADAPTERS = (
     ("cat", convert_errors_for_zarr_2),
     ("cat", detect_mapper),
+    ("glob", detect_opened_matches),
     ("rm", detect_mapper),
     ("put", discard_failed_cache_files),
 )
@@ -229,8 +238,11 @@ class DepotFileSystem(AsyncFileSystem):
         detail: bool = False,
         prefix: str = "",
         skip_unreadable: bool = False,
+        listed_paths: set[str] | None = None,
         **_: Any,
     ) -> Any:
+        """``listed_paths`` receives each path that is listed, even if ``prefix`` excludes it."""
+
         async def list_children(directory: Entry) -> list[Entry]:
             with suppress(*[PermissionError] if skip_unreadable else []):
                 return (await self._list_entries(directory["name"]))[1:]
@@ -242,6 +254,8 @@ class DepotFileSystem(AsyncFileSystem):
             root, *level = await self._list_entries(path, recursive=maxdepth is None)
         except FileNotFoundError:
             return {} if detail else []
+        listed_paths = set() if listed_paths is None else listed_paths
+        listed_paths.update(entry["name"] for entry in level)
         level = [entry for entry in level if entry["name"].startswith(posixpath.join(root["name"], prefix))]
         entries = [root, *level] if root["name"] else [*level]
         for _depth in range(1, maxdepth or 1):
@@ -250,13 +264,20 @@ class DepotFileSystem(AsyncFileSystem):
                 break
             entries += level
         found = {entry["name"]: entry for entry in entries if withdirs or entry["type"] != "directory"}
+        listed_paths.update(found)
         if not (detail or withdirs or maxdepth):
             check_dataset_finished(found)
         return dict(sorted(found.items())) if detail else sorted(found)
 
-    async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
+    async def _glob(self, path: str, maxdepth: int | None = None, if_finished: bool = False, **kwargs: Any) -> Any:
+        """With ``if_finished``, raise ENODATA if an unfinished directory can get more matches."""
+        listed_paths: set[str] = set()
         # As in a shell, another user's private directory does not fail "/runs/*/plot.h5".
-        return await super()._glob(stringify_path(path), maxdepth, skip_unreadable=True, **kwargs)
+        options = {"skip_unreadable": True, "listed_paths": listed_paths}
+        matches = await super()._glob(stringify_path(path), maxdepth, **options, **kwargs)
+        if if_finished:
+            check_matches_finished(self._strip_protocol(path), matches, listed_paths)
+        return matches
 
     async def _walk(self, path: str, *args: Any, **kwargs: Any) -> AsyncIterator[Any]:
         def raise_unless_missing(error: OSError) -> None:
@@ -272,14 +293,15 @@ class DepotFileSystem(AsyncFileSystem):
         return sum(sizes.values()) if total else sizes
 
     async def _match_paths(
-        self, patterns: Any, maxdepth: int | None = None, escape_brackets: bool = False
+        self, patterns: Any, maxdepth: int | None = None, escape_brackets: bool = False, if_finished: bool = False
     ) -> list[str]:
         """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
         paths: list[str] = []
         for pattern in self._strip_protocol(to_path_list(patterns)):
             has_wildcard = has_magic(pattern.replace("[", "") if escape_brackets else pattern)
             if has_wildcard and not is_mapper_call.get() and not await self._lexists(pattern):
-                paths += await self._glob(pattern.replace("[", "[[]") if escape_brackets else pattern, maxdepth)
+                escaped_pattern = pattern.replace("[", "[[]") if escape_brackets else pattern
+                paths += await self._glob(escaped_pattern, maxdepth, if_finished)
             else:
                 paths.append(pattern)
         if patterns and not paths:
@@ -287,7 +309,7 @@ class DepotFileSystem(AsyncFileSystem):
         return paths
 
     async def _expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> Any:
-        paths = await self._match_paths(path, maxdepth)
+        paths = await self._match_paths(path, maxdepth, if_finished=True)
         if recursive and paths:
             if maxdepth is not None and is_single_path(path) and paths != [self._strip_protocol(path)]:
                 maxdepth -= 1  # the pattern has taken one level
@@ -392,11 +414,21 @@ class DepotFileSystem(AsyncFileSystem):
     async def _get_file(self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **_: Any) -> None:
         await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback))
 
+    async def _put(self, lpath: Any, *args: Any, **kwargs: Any) -> Any:
+        source_roots = {find_source_root(stringify_path(argument)) for argument in to_path_list(lpath)}
+        return await super()._put(lpath, *args, source_roots=source_roots, **kwargs)
+
     async def _put_file(
-        self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
+        self,
+        lpath: str,
+        rpath: str,
+        callback: Callback = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        source_roots: Collection[Path] = (),
+        **_: Any,
     ) -> None:
         path = self._strip_protocol(rpath)
-        await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
+        await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback, source_roots))
         self._discard_deferred_writes(path)
         self._record_immediate_write(path)
 
@@ -496,6 +528,9 @@ class DepotFileSystem(AsyncFileSystem):
     rmdir = sync_wrapper(_rmdir)
     rm = sync_wrapper(_remove_matches)
     mv = sync_wrapper(_mv)
+
+
+report_generic_copy_errors(DepotFileSystem)
 
 
 def decode_entry(root: str, reply: Entry) -> Entry:

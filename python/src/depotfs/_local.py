@@ -1,13 +1,15 @@
 """Transfers between local and remote files."""
 
 import os
+import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO
 
 from fsspec.callbacks import Callback
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
 
 from depotfs._cancellation import defer_cancellation, track_temporary_file
@@ -51,7 +53,26 @@ def open_destination(destination: Any) -> Iterator[BinaryIO]:
                 temporary_path.replace(path)
 
 
-def upload_file(client: Client, source: str, path: str, mode: str, callback: Callback) -> None:
+def find_source_root(argument: str) -> Path:
+    """Return the directory that contains what an argument of ``put`` selects. ``"a/"`` selects the entries of ``a``."""
+    directory = os.path.dirname(re.split(r"[*?[]", argument)[0] if not os.path.lexists(argument) else argument)
+    return Path(os.path.abspath(LocalFileSystem._strip_protocol(directory or ".")))
+
+
+def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
+    """Return 644, less the read bits that ``source`` lacks, or that a directory between it and a root denies."""
+    if not os.path.isfile(source):
+        return 0o644
+    permissions = 0o600 | os.stat(source).st_mode & 0o044
+    for directory in Path(os.path.abspath(source)).parents:
+        if any(parent in source_roots for parent in directory.parents) and directory not in source_roots:
+            permissions &= 0o600 | (directory.stat().st_mode & 0o011) << 2
+    return permissions
+
+
+def upload_file(
+    client: Client, source: str, path: str, mode: str, callback: Callback, source_roots: Collection[Path]
+) -> None:
     def read_blocks() -> Iterator[bytes]:
         with open(source, "rb") as local_file:
             callback.absolute_update(0)
@@ -66,4 +87,5 @@ def upload_file(client: Client, source: str, path: str, mode: str, callback: Cal
     size = os.path.getsize(source)
     callback.set_size(size)
     is_idempotent = mode == "wb" and os.path.isfile(source)  # a pipe cannot be read again
-    retry_call(lambda: client.write_file(path, mode, size, read_blocks()), is_idempotent)
+    permissions = f"{get_upload_permissions(source, source_roots):o}"
+    retry_call(lambda: client.write_file(path, mode, size, read_blocks(), permissions=permissions), is_idempotent)

@@ -1,0 +1,66 @@
+"""The modes of the files that ``put`` saves."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import fsspec
+import pytest
+
+from depotfs import DepotFileSystem
+
+
+@pytest.fixture(autouse=True)
+def public_umask() -> Iterator[None]:
+    previous_umask = os.umask(0o022)
+    yield
+    os.umask(previous_umask)
+
+
+@pytest.mark.parametrize(("local_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o640), (0o777, 0o644)])
+def test_put_keeps_a_private_file_private(run_url: str, tmp_path: Path, local_mode: int, expected_mode: int) -> None:
+    filesystem, source = DepotFileSystem(), tmp_path / "key"
+    source.write_bytes(b"secret")
+    source.chmod(local_mode)
+    filesystem.put_file(str(source), f"{run_url}/first")
+    filesystem.put(str(source), f"{run_url}/second")
+    assert [entry["mode"] for entry in filesystem.ls(run_url, detail=True)] == [expected_mode] * 2
+
+
+@pytest.mark.parametrize("prefix", ["", "simplecache::"])
+def test_put_keeps_the_files_of_a_private_directory_private(run_url: str, tmp_path: Path, prefix: str) -> None:
+    for name, mode in (("private", 0o700), ("public", 0o755)):
+        (tmp_path / "run" / name / "child").mkdir(parents=True)
+        (tmp_path / "run" / name / "child/data").write_bytes(b"new")
+        (tmp_path / "run" / name).chmod(mode)
+    fsspec.url_to_fs(prefix + run_url)[0].put(f"{tmp_path}/run/", run_url, recursive=True)
+    entries = DepotFileSystem().find(run_url, detail=True)
+    assert [entry["mode"] for entry in entries.values()] == [0o600, 0o644]
+
+
+def test_put_keeps_the_mode_of_the_file_that_it_replaces(file_url: str, tmp_path: Path) -> None:
+    filesystem, previous_mode = DepotFileSystem(), DepotFileSystem().info(file_url)["mode"]
+    (tmp_path / "result").touch(mode=0o600)
+    filesystem.put_file(str(tmp_path / "result"), file_url)
+    assert filesystem.info(file_url)["mode"] == previous_mode
+
+
+def test_temporary_file_of_a_cache_does_not_make_its_copy_private(run_url: str) -> None:
+    with fsspec.open(f"simplecache::{run_url}/opened", "wb") as output:
+        output.write(b"new")
+    with fsspec.open_files([f"simplecache::{run_url}/listed"], "wb") as outputs:
+        outputs[0].write(b"new")
+    cache, path = fsspec.url_to_fs(f"simplecache::{run_url}/deferred")
+    with cache.transaction:
+        cache.pipe_file(path, b"new")
+    assert [entry["mode"] for entry in DepotFileSystem().ls(run_url, detail=True)] == [0o644] * 3
+
+
+@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o600), ("/", 0o644), ("/*", 0o644), ("/data", 0o644)])
+def test_private_directory_counts_only_if_it_is_itself_saved(
+    run_url: str, tmp_path: Path, suffix: str, expected_mode: int
+) -> None:
+    tmp_path.chmod(0o700)
+    (tmp_path / "data").write_bytes(b"new")
+    DepotFileSystem().put(f"{tmp_path}{suffix}", f"{run_url}/", recursive=True)
+    assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [expected_mode]
