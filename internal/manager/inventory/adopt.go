@@ -164,7 +164,7 @@ func (s survey) chooseTarget(source *depotSurvey, byteCount int64) catalog.Depot
 
 // adoptBatch lists the copies that succeed, and returns the first failure.
 func (r Recoverer) adoptBatch(ctx context.Context, source, target catalog.Depot, adoptions []adoption) error {
-	request := depotclient.CopyRequest{Source: source.Depot, Target: target.Depot}
+	request := depotclient.CopyRequest{Source: source.Depot, Target: target.Depot, Tag: adoptionTag}
 	for _, adopted := range adoptions {
 		request.Items = append(request.Items, depotclient.CopyItem{SourceID: &adopted.ID, TargetKey: adopted.copyKey.WriteKey(), Digest: adopted.Digest})
 	}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
@@ -12,8 +13,12 @@ import (
 // A depot may lack the space for a second copy of all that it has to adopt. Each of those allocations
 // is then freed as soon as its copy on the same depot is listed, so the depot keeps the same bytes.
 
+// adoptionTag makes a copy replaceable in turn, if another restore follows. It is the copy tag of a lease
+// that no renewal exceeds, so the reclaimer never frees such a copy.
+const adoptionTag = math.MaxUint64
+
 // markReplaceable sets isReplaceable on the adoptions whose allocation serves no other extent, and
-// was stored by repair or by an upload that has ended. Any other may belong to a running client.
+// was stored by repair, by an adoption or by an upload that has ended. Any other may belong to a running client.
 func (s survey) markReplaceable(adoptions []adoption) {
 	useCounts := map[exnode.AllocationID]int{}
 	for _, adopted := range adoptions {
