@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -24,7 +25,7 @@ const (
 // runRowVerification repeats the check that the store makes when it is opened, until ctx ends.
 func (m *manager) runRowVerification(ctx context.Context) {
 	for wait.Sleep(ctx, rowVerificationInterval) == nil {
-		if err := m.store.VerifyRows(ctx, 1); err != nil && ctx.Err() == nil {
+		if err := errors.Join(m.store.VerifyRows(ctx, 1), m.store.VerifyTableFiles(ctx)); err != nil && ctx.Err() == nil {
 			slog.Error("verifying the catalog failed", "error", err)
 		}
 	}
