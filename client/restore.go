@@ -169,23 +169,43 @@ func (r *treeRestorer) restoreTree(ctx context.Context, removal treeRemoval) err
 	return cmp.Or(err, closeErr)
 }
 
+// findNewestPart returns the index of an item that was saved last, or -1 if other parts lie below that.
+func findNewestPart(parts []TrashItem) (newest int) {
+	for index, part := range parts {
+		if part.savedRevision >= parts[newest].savedRevision {
+			newest = index
+		}
+	}
+	if slices.ContainsFunc(parts[newest+1:], func(part TrashItem) bool { return exnode.IsWithin(part.Path, parts[newest].Path) }) {
+		return -1
+	}
+	return newest
+}
+
 // restoreParts takes items in order of path. It restores each directory before it starts on later items.
+// The newest item comes last: while that is in the trash, selectLastRemoval gives a repeated call the rest of the same removal.
 // isWhole means that each path has an entry now, if only a newer one.
 func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) (isWhole bool, _ error) {
-	group, ctx := errgroup.WithContext(ctx)
+	failures, newest := make([]error, len(parts)), findNewestPart(parts)
+	restorePart := func(ctx context.Context, index int) error {
+		switch err := r.restoreItem(ctx, parts[index].Path, parts[index].ID); {
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			return err // the others would each wait for the timeout too
+		case connect.CodeOf(err) != connect.CodeAlreadyExists || !parts[index].isEmptyDirectory():
+			failures[index] = err
+		}
+		return nil
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRestores)
-	failures := make([]error, len(parts))
 	for index, part := range parts {
+		if index == newest {
+			continue
+		}
 		done := make(chan struct{})
 		group.Go(func() error {
 			defer close(done)
-			switch err := r.restoreItem(ctx, part.Path, part.ID); {
-			case connect.CodeOf(err) == connect.CodeUnavailable:
-				return err // the others would each wait for the timeout too
-			case connect.CodeOf(err) != connect.CodeAlreadyExists || !part.isEmptyDirectory():
-				failures[index] = err
-			}
-			return nil
+			return restorePart(groupCtx, index)
 		})
 		if part.Type == exnode.TypeDirectory {
 			<-done
@@ -193,6 +213,13 @@ func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) (isW
 	}
 	if err := group.Wait(); err != nil {
 		return false, err
+	}
+	if refused := slices.IndexFunc(failures, func(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }); newest >= 0 && refused >= 0 {
+		failures[newest] = failures[refused]
+	} else if newest >= 0 {
+		if err := restorePart(ctx, newest); err != nil {
+			return false, err
+		}
 	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
 		isWhole = !slices.ContainsFunc(failures, func(err error) bool { return connect.CodeOf(err) != connect.CodeAlreadyExists })
