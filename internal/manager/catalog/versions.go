@@ -39,10 +39,15 @@ func (r *reader) checkVersionCondition(path string, changed, expected exnode.Ver
 
 // FindLastKeptRevision returns revision, unless a restore or recovery has discarded it. It then returns the one that the catalog went back to.
 func (r *reader) FindLastKeptRevision(revision Revision) (Revision, error) {
-	if uint64(revision) >= consensus.GetEpochStart(uint64(r.revision)) {
+	keys := rowstore.WithPrefix(newKey(tableDiscarded))
+	switch epoch := uint64(revision) / consensus.EpochLength; {
+	case epoch < r.getEpoch():
+		keys = keys.StartAfter(newKey(tableDiscarded).withUint64(uint64(revision)))
+	case epoch > r.getEpoch() && !r.predatesFormat(4): // the last restore did not know of an earlier one
+		keys = keys.InReverse()
+	default:
 		return revision, nil
 	}
-	keys := rowstore.WithPrefix(newKey(tableDiscarded)).StartAfter(newKey(tableDiscarded).withUint64(uint64(revision)))
 	lastKept, found, err := rowstore.GetFirst(&r.rows, keys, decodeInt64Value)
 	if found {
 		revision = min(revision, Revision(lastKept))

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -28,4 +30,18 @@ func TestIfVersionRejectsAVersionThatARestoreDiscarded(t *testing.T) {
 		s.requireRejected(connect.CodeAborted, newConditionalFile(keptVersion+1))
 	}
 	s.mustSaveFile(newConditionalFile(keptVersion))
+}
+
+func TestVersionOfAHigherEpochCountsAsDiscarded(t *testing.T) {
+	s := startSession(t)
+	s.enrollAlice()
+	s.mustSaveFile(catalogtest.NewFile("/file", 1))
+	backupRevision := s.GetView().Revision()
+	s.StartEpoch()
+	update := catalogtest.NewFile("/file", 1)
+	update.Commit.IfVersion = new(uint64(2*consensus.EpochLength + 1))
+	s.requireRejected(connect.CodeAborted, update)
+	lastKept, err := s.GetView().FindLastKeptRevision(2*consensus.EpochLength + 1)
+	require.NoError(t, err)
+	require.Equal(t, backupRevision, lastKept)
 }

@@ -105,7 +105,7 @@ func (c *Cache) renewLeases(message *pb.RevalidateRequest, renewed []*lease) err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.dropOutdated(response)
+	c.dropOutdated(message, response)
 	for _, l := range renewed {
 		l.renewal = nil
 		if err == nil && sentAt.Add(length).After(l.validUntil) {
@@ -116,8 +116,9 @@ func (c *Cache) renewLeases(message *pb.RevalidateRequest, renewed []*lease) err
 }
 
 // dropOutdated ignores a nil response. Responses may arrive in any order, because each covers all since an earlier value of c.revision.
-func (c *Cache) dropOutdated(response *pb.RevalidateResponse) {
-	if response.GetRevision() <= c.revision {
+// A response from before its own request's revision shows that a restore has chosen a lower epoch, and outdates the whole tree.
+func (c *Cache) dropOutdated(request *pb.RevalidateRequest, response *pb.RevalidateResponse) {
+	if response == nil || response.GetRevision() <= c.revision && response.GetRevision() >= request.GetAfterRevision() {
 		return
 	}
 	outdated := scopeSet{}
@@ -141,7 +142,7 @@ func (c *Cache) watchRecalls() {
 		c.waitUntilAcknowledgeable()
 		response, err := c.config.Files.Revalidate(managerclient.WithServerTime(c.ctx, watchDuration), message)
 		c.mutex.Lock()
-		c.dropOutdated(response)
+		c.dropOutdated(message, response)
 		c.mutex.Unlock()
 		if err != nil && wait.Sleep(c.ctx, watchRetryInterval) != nil {
 			return
