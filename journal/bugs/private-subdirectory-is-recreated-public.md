@@ -7,3 +7,4 @@
 - **Test:** `TestPrivateSubdirectoryIsRecreatedPrivate`.
 - **Cost:** More tombstones, and up to 32 times the lookups for a new directory at a reused path. Not measured.
 - **Follow-up:** a second tester (a model) lost the mode by moving a directory above it out of the moved tree, and by a `chmod` after each of two moves. That directory now leaves a tombstone, and so does the first change after each move. The same test has both cases.
+- **Follow-up:** a model found, by reading the code, that a directory which was created and removed in the moved tree replaced the tombstone of its predecessor there. A move or removal now leaves the same tombstone as a `chmod` (`TestSuccessorInAMovedTreeKeepsTheProtectionOfAFormerPath`).

@@ -6,4 +6,4 @@
 - **Fix:** For an item with other users' data, the caller must also be able to reach each departed ancestor where it is, in the trash too.
 - **Test:** `TestTrashHonoursAMoveIntoAPrivateDirectory`, and the tree model.
 - **Cost:** Two lookups for each directory above a departed ancestor. Not measured.
-- **Still open:** if the moved directory is then purged, or the move merged it into another, nothing records where it was, and the remover can restore the item again until it expires. No fix was tried. `TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge` is expected to fail.
+- **Follow-up:** once the moved directory was purged, or if the move merged it into another, nothing recorded where it was. A directory that changes its parent now leaves a tombstone with the IDs of its new ancestors (`TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge`). That costs one more tombstone for each such move or restore, and none for a rename within a directory.

@@ -17,7 +17,7 @@ func encodeEarlierTombstonePrefix(path string) key {
 	return newKey(tableTombstone).withString("e").withString(path).withString("\x00")
 }
 
-// encodeChangedChildTombstoneKey starts the key of what a subdirectory was before a chmod or chown. "\x00" and the revision follow.
+// encodeChangedChildTombstoneKey starts the key of what a subdirectory was before a chmod, chown, move or removal. "\x00" and the revision follow.
 func encodeChangedChildTombstoneKey(parent DirectoryID, name string) key {
 	return newKey(tableTombstone).withString("o").withUint64(uint64(parent)).withString(name)
 }
@@ -88,11 +88,16 @@ func (t *transaction) keepEarlierTombstone(successor Entry) error {
 // writeChangedChildTombstone is called before a chmod or chown of a directory that has moved with an ancestor. It keeps
 // how the directory was protected at its former path.
 func (t *transaction) writeChangedChildTombstone(entry Entry) error {
-	if !entry.IsDirectory() || t.predatesFormat(4) || entry.LinkRevision != entry.above.LinkRevision {
+	if !entry.IsDirectory() || t.predatesFormat(4) || entry.LinkRevision != entry.above.LinkRevision || !entry.getProtection().hidesAnything() && !entry.hasOwnGroup() {
 		return nil
 	}
+	return t.keepStateAtFormerPath(entry)
+}
+
+// keepStateAtFormerPath writes a tombstone for a directory that has moved with an ancestor, unless it has one since that move.
+func (t *transaction) keepStateAtFormerPath(entry Entry) error {
 	_, isRecorded, err := t.findChangedChildTombstone(entry.parent, entry.name, entry.LinkRevision)
-	if !isRecorded && (entry.getProtection().hidesAnything() || entry.hasOwnGroup()) {
+	if !isRecorded {
 		t.setDirectoryTombstone(encodeChangedChildTombstoneKey(entry.parent, entry.name+"\x00").withUint64(uint64(t.revision)), entry, t.revision)
 	}
 	return err

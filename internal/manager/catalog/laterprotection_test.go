@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -117,15 +118,63 @@ func TestTrashHonoursAMoveIntoAPrivateDirectory(t *testing.T) {
 }
 
 func TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge(t *testing.T) {
-	s := startSession(t)
-	bob := s.switchUser("bob")
-	s.saveFileWithMode("/project/table", 0o644)
-	s.mustSetMode("/project", 0o777, "")
-	require.NoError(t, bob.removeTree("/project/table"))
-	s.saveTreeWithModes("/private", 0o700, 0o644)
-	require.NoError(t, s.moveTree("/project", "/private/project"))
-	require.NoError(t, s.purgeTree("/private/project"))
-	knownbug.ExpectFailure(t, bob.restore("/project/table", "/taken") != nil, "a purged directory has no record of its last ancestors")
+	for name, steps := range map[string]struct {
+		moves      [][2]string
+		purgedPath string
+	}{
+		"purged":                   {[][2]string{{"/project", "/outer/project"}}, "/outer/project"},
+		"purged with its parent":   {[][2]string{{"/project", "/outer/project"}}, "/outer"},
+		"renamed and purged":       {[][2]string{{"/project", "/outer/inner/project"}, {"/outer/inner/project", "/outer/inner/old"}}, "/outer/inner"},
+		"moved with a new parent":  {[][2]string{{"/project", "/archive/project"}, {"/archive", "/outer/archive"}}, "/outer/archive"},
+		"merged":                   {[][2]string{{"/project", "/outer"}}, ""},
+		"merged below":             {[][2]string{{"/project", "/outer/inner"}}, ""},
+		"merged twice, and purged": {[][2]string{{"/project", "/archive"}, {"/archive", "/outer/inner"}}, "/outer"},
+	} {
+		for _, mode := range []uint32{0o700, 0o755} {
+			t.Run(fmt.Sprintf("%s/%o", name, mode), func(t *testing.T) {
+				s := startSession(t)
+				bob := s.switchUser("bob")
+				for _, path := range []string{"/project/table", "/outer/inner/notes", "/archive/index"} {
+					s.saveFileWithMode(path, 0o644)
+				}
+				s.mustSetMode("/project", 0o777, "")
+				s.mustSetMode("/outer", mode, "")
+				require.NoError(t, bob.removeTree("/project/table"))
+				for _, move := range steps.moves {
+					require.NoError(t, s.moveTree(move[0], move[1]))
+				}
+				if steps.purgedPath != "" {
+					require.NoError(t, s.purgeTree(steps.purgedPath))
+				}
+				item := collectAll(t, s.GetView().ScanTrash("/project/table", ""))[0]
+				mayRestore, err := s.GetView().NewAccess(&pb.Caller{Name: "bob"}).MayRestore(item)
+				require.NoError(t, err)
+				require.Equal(t, mode == 0o755, mayRestore, "before the purged entries are collected")
+				s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
+				if mode == 0o755 {
+					require.NoError(t, bob.restore("/project/table", "/taken"))
+					return
+				}
+				requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/table", "/taken"))
+				require.NoError(t, s.restore("/project/table", "/table"))
+			})
+		}
+	}
+}
+
+func TestSuccessorInAMovedTreeKeepsTheProtectionOfAFormerPath(t *testing.T) {
+	for _, privatePath := range []string{"/run/sub", "/run/sub/inner"} {
+		s := startSession(t)
+		s.addGroup("team", "alice", "bob")
+		s.saveFileWithMode("/run/sub/inner/file", 0o644)
+		s.mustSetMode(privatePath, 0o700, "")
+		require.NoError(t, s.moveTree("/run", "/old"))
+		require.NoError(t, s.removeTree("/old/sub"))
+		s.saveFileWithMode("/old/sub/file", 0o644)
+		s.mustSetMode("/old/sub", 0o750, "team")
+		require.NoError(t, s.removeTree("/old/sub"))
+		require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/inner/later", 0o644)), privatePath)
+	}
 }
 
 func TestLaterSubdirectoryOfAMovedTreeIsNoFormerDirectory(t *testing.T) {

@@ -126,6 +126,7 @@ func (t *transaction) attachEntry(entry Entry, destination target) error {
 	if err != nil {
 		return err
 	}
+	t.writeMoveTombstone(entry, parent)
 	moved, err := t.relinkEntry(entry, parent, name)
 	if err == nil {
 		t.recordArrival(moved)
@@ -165,7 +166,7 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		return err
 	}
 	m.changes[len(m.changes)-1].Removal.IsMerge = true
-	if source.getProtection().hidesAnything() {
+	if m.writeMoveTombstone(source, destination); source.getProtection().hidesAnything() {
 		m.writeDeletedTombstone(source)
 	}
 	return cmp.Or(m.copyDirectMarks(source.Directory, destination.Directory), m.deleteEntry(source))

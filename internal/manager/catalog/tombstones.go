@@ -97,6 +97,10 @@ func (t *transaction) writeTombstone(entry Entry) {
 		if t.writeErr = cmp.Or(t.writeErr, err); tree.Directories > 0 {
 			t.setDirectoryTombstone(encodeChildTombstoneKey(entry.parent, entry.name), entry, 0)
 		}
+		// A successor at its path replaces the child tombstone, but not this one.
+		if tree.Directories > 0 || entry.hidesMoreThanParent() || entry.hasOwnGroup() || t.hasChildTombstones(entry) {
+			t.writeErr = cmp.Or(t.writeErr, t.keepStateAtFormerPath(entry))
+		}
 	}
 }
 
@@ -120,16 +124,20 @@ func (t *transaction) writeChildTombstone(entry Entry) {
 	if !entry.IsDirectory() {
 		return
 	}
-	isKept := entry.hidesMoreThanParent() || entry.hasOwnGroup() && !t.predatesFormat(4)
-	for _, prefix := range []key{encodeChildTombstoneKey(entry.Directory, ""), encodeChangedChildTombstoneKey(entry.Directory, "")} {
-		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(prefix), func(_, _ []byte) bool {
-			isKept = true
-			return false
-		}))
-	}
+	isKept := t.hasChildTombstones(entry) || entry.hidesMoreThanParent() || entry.hasOwnGroup() && !t.predatesFormat(4)
 	if isKept && entry.parent > lastReservedDirectory {
 		t.setDirectoryTombstone(encodeChildTombstoneKey(entry.parent, entry.name), entry, 0)
 	}
+}
+
+func (t *transaction) hasChildTombstones(directory Entry) (found bool) {
+	for _, prefix := range []key{encodeChildTombstoneKey(directory.Directory, ""), encodeChangedChildTombstoneKey(directory.Directory, "")} {
+		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(prefix), func(_, _ []byte) bool {
+			found = true
+			return false
+		}))
+	}
+	return found
 }
 
 // writeTrashTombstone is called for an item that is being purged. It keeps each user's last removal from each directory.
@@ -147,7 +155,7 @@ func (t *transaction) writeTrashTombstone(item TrashItem) {
 }
 
 // AddPurgedRemovals raises revisions, by user, to that of the last removal below a canonical path whose item has been
-// purged. It omits those that the caller could not reach, and those that preceded every item by more than the retention.
+// purged. It omits those that fail MayKnowOfRemoval, and those that preceded every item by more than the retention.
 func (a *Access) AddPurgedRemovals(revisions map[string]uint64, path string) error {
 	retention := a.reader.settings.getTrashRetention()
 	for record, err := range rowstore.ScanRange(&a.reader.rows, rowstore.WithPrefix(encodeTrashTombstonePrefix(path)), rowstore.DecodeMessage[pb.TombstoneRecord]) {
@@ -155,7 +163,8 @@ func (a *Access) AddPurgedRemovals(revisions map[string]uint64, path string) err
 			return err
 		}
 		item := record.GetItem()
-		if a.reader.time.Sub(Time(item.GetRemovalTime()))/2 <= retention && a.Permits(RightSearch, *decodeAncestors(string(item.GetPath()), item.GetAncestors())) {
+		purged := TrashItem{RemovedBy: item.GetRemovedBy(), Entry: Entry{above: decodeAncestors(string(item.GetPath()), item.GetAncestors())}}
+		if a.reader.time.Sub(Time(item.GetRemovalTime()))/2 <= retention && a.MayKnowOfRemoval(purged) {
 			revisions[item.GetRemovedBy()] = max(revisions[item.GetRemovedBy()], record.GetEntry().GetLinkRevision())
 		}
 	}

@@ -28,6 +28,24 @@ func (t *transaction) writeDeletedTombstone(directory Entry) {
 	}
 }
 
+func encodeMoveTombstoneKey(id DirectoryID) key {
+	return newKey(tableTombstone).withString("m").withUint64(uint64(id))
+}
+
+// writeMoveTombstone keeps the IDs of the new ancestors of a directory that is moved or merged into parent. Once
+// it has been deleted, they decide who may restore the items that were removed from it.
+func (t *transaction) writeMoveTombstone(entry, parent Entry) {
+	if !entry.IsDirectory() || entry.parent == parent.Directory || t.predatesFormat(4) {
+		return
+	}
+	var ancestors []*pb.Ancestor
+	for ancestor := &parent; ancestor.above != nil; ancestor = ancestor.above {
+		ancestors = append(ancestors, &pb.Ancestor{DirectoryId: uint64(ancestor.Directory)})
+	}
+	slices.Reverse(ancestors)
+	t.setTombstone(encodeMoveTombstoneKey(entry.Directory), &pb.TombstoneRecord{Item: &pb.TrashRecord{Ancestors: ancestors}})
+}
+
 // findLastState returns an item's ancestor as it is now, wherever that is, or as it was when it was deleted. It keeps the former path.
 func (r *reader) findLastState(former *Entry) (Entry, bool, error) {
 	last, found, err := r.findDirectoryEntry(former.Directory)
@@ -81,22 +99,40 @@ func (a *Access) isExcludedByNewAncestor(entry Entry) (bool, error) {
 	return false, nil
 }
 
-// isExcludedAtOrAbove checks a directory and its present ancestors, or in the trash those that it had. It is false for one
-// that has been purged. It stops at an ID in isVisited, to which it adds the others.
+// isExcludedAtOrAbove checks a directory and its present ancestors, or in the trash those that it had. For one that has been
+// purged or merged, it checks the last ones. It stops at an ID in isVisited, to which it adds the others.
 func (a *Access) isExcludedAtOrAbove(id DirectoryID, isVisited map[DirectoryID]bool) (bool, error) {
+	var lastAncestors []*pb.Ancestor // of id
 	for id > lastReservedDirectory && !isVisited[id] {
-		directory, found, err := a.reader.findDirectoryEntry(id)
+		isVisited[id] = true
+		directory, found, err := a.reader.findLastState(&Entry{Directory: id})
+		if err != nil || found && !a.hasPermission(&directory, permitSearch) {
+			return err == nil, cmp.Or(err, a.groupsErr)
+		}
+		top := purgedDirectory
+		if directory.parent != 0 { // a tombstone has none
+			top, _, err = a.reader.getDirectoryPath(id)
+		}
 		switch {
-		case !found:
+		case err != nil:
 			return false, err
-		case !a.hasPermission(&directory, permitSearch):
-			top, _, err := a.reader.getDirectoryPath(id)
-			return top != purgedDirectory, cmp.Or(err, a.groupsErr)
 		case directory.parent == trashDirectory:
 			item, err := a.reader.requireTrashItem(directory.name)
 			return err == nil && !a.Permits(RightReach, item.Entry), err
+		case top != purgedDirectory:
+			id = directory.parent
+			continue
 		}
-		isVisited[id], id = true, directory.parent
+		if move, hasMoved, err := a.reader.getTombstone(encodeMoveTombstoneKey(id)); err != nil {
+			return false, err
+		} else if hasMoved {
+			lastAncestors = move.GetItem().GetAncestors()
+		}
+		if len(lastAncestors) == 0 {
+			break
+		}
+		last := len(lastAncestors) - 1
+		id, lastAncestors = DirectoryID(lastAncestors[last].GetDirectoryId()), lastAncestors[:last]
 	}
 	return false, nil
 }
@@ -122,6 +158,11 @@ func (a *Access) MayRestore(item TrashItem) (bool, error) {
 	}
 	entry, err := a.withCurrentAncestors(item.Entry, hasOthersData && !a.isAdmin)
 	return err == nil && (a.Permits(RightReach, entry) || a.reader.predatesFormat(3)), err
+}
+
+// MayKnowOfRemoval reports whether the caller may learn that an item was removed, so that a restore without it counts as incomplete.
+func (a *Access) MayKnowOfRemoval(item TrashItem) bool {
+	return item.RemovedBy == a.user || a.Permits(RightReach, item.Entry)
 }
 
 // applyLaterTombstone limits a revived parent by a directory of the same owner that has left its path since the removal.

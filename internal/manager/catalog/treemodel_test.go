@@ -49,8 +49,9 @@ type namespaceModel struct {
 	// departures has the trees that were moved or removed, as they were then, the latest last.
 	departures []modelDeparture
 
-	directoryIDs map[string]catalog.DirectoryID     // before the command
-	lastStates   map[catalog.DirectoryID]modelEntry // of each directory, when it last had a path
+	directoryIDs map[string]catalog.DirectoryID              // before the command
+	lastStates   map[catalog.DirectoryID]modelEntry          // of each directory, when it last had a path
+	lastParents  map[catalog.DirectoryID]catalog.DirectoryID // the same, or the directory into which it was merged
 }
 
 // isModelMember describes the only group, "team".
@@ -224,6 +225,7 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 			}
 		}
 		defer delete(m.tree, source)
+		m.lastParents[m.directoryIDs[source]] = m.directoryIDs[destination] // the next check of the tree undoes this if the move fails
 		return m.hasBits(source, 5)
 	case m.exists(destination) && replacesFile && !m.isDirectory(destination) && m.mayUnlink(destination):
 		m.moveToTrash(destination, true)
@@ -283,7 +285,7 @@ func (m *namespaceModel) mayStillReach(item modelTrashItem, former *namespaceMod
 	return former.mayReach(entryPath)
 }
 
-// mayReachDirectoryID looks for a directory in the tree and in the trash. It is true for one that has been purged.
+// mayReachDirectoryID looks for a directory in the tree and in the trash. For one that has been purged or merged, its last parent decides.
 func (m *namespaceModel) mayReachDirectoryID(id catalog.DirectoryID) bool {
 	for _, holder := range append(slices.Clip(m.trash), modelTrashItem{entries: m.tree, directoryIDs: m.directoryIDs}) {
 		for directory := range holder.entries {
@@ -292,7 +294,8 @@ func (m *namespaceModel) mayReachDirectoryID(id catalog.DirectoryID) bool {
 			}
 		}
 	}
-	return true
+	parent := m.lastParents[id]
+	return parent == 0 || withTree(m.user, modelTree{"/parent": m.lastStates[parent]}).hasBits("/parent", 1) && m.mayReachDirectoryID(parent)
 }
 
 func (m *namespaceModel) emptyTrash(root string) {
@@ -403,6 +406,7 @@ func (m *namespaceModel) compareWith(s session) {
 		actual[entry.Path] = modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
 		if entry.IsDirectory() {
 			m.directoryIDs[entry.Path], m.lastStates[entry.Directory] = entry.Directory, m.tree[entry.Path]
+			m.lastParents[entry.Directory] = m.directoryIDs[path.Dir(entry.Path)]
 		}
 		if entry.IsDirectory() && m.hasBits(entry.Path, 5) {
 			require.Equal(s.t, m.countListableEntries(entry.Path), s.sumListableTotals(m.user, entry.Path).CountEntries(), "%s counts %q", m.user, entry.Path)
@@ -455,6 +459,7 @@ func TestTreesTrashAndPermissionsMatchModelOnEveryManager(t *testing.T) {
 			sessions := map[string]session{"alice": base.switchUser("alice"), "bob": base.switchUser("bob"), "carol": base.switchUser("carol")}
 			model, history, outcomes := &namespaceModel{tree: modelTree{"/": {mode: 0o1777}}}, versionHistory{}, map[string]int{}
 			model.hasLeft, model.observe, model.lastStates = map[string]bool{}, base.readModelEntry, map[catalog.DirectoryID]modelEntry{}
+			model.lastParents = map[catalog.DirectoryID]catalog.DirectoryID{}
 			for range 300 {
 				model.user = users[random.IntN(len(users))]
 				s := sessions[model.user]

@@ -55,7 +55,7 @@ func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.T
 	if mayRestore {
 		return p.addTrashItem(response, item)
 	}
-	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.access.Permits(catalog.RightReach, item.Entry) {
+	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.access.MayKnowOfRemoval(item) {
 		omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
 	}
 	return err

@@ -2,6 +2,8 @@ package fileservice
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,4 +52,29 @@ func TestOnlyAMoveThatInheritsAPolicyWaitsForHeartbeats(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.service.Move(f.ctx, &pb.MoveRequest{Source: []byte("/second"), Destination: []byte("/replaced")})
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+}
+
+func TestOwnRemovalInAnUnreachableDirectoryIsReported(t *testing.T) {
+	f := newFixture(t)
+	bob := f.switchToBob()
+	changeGroup := func(shouldRemove bool) {
+		request := &pb.ChangeUserGroupRequest{Group: "team", Users: []string{"bob"}, Remove: shouldRemove}
+		f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: request}})
+	}
+	f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: "bob", Role: "user", Site: "site-01"}}})
+	changeGroup(false)
+	f.saveEmptyFiles("/run/team/first", "/run/team/second")
+	f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ChangeAccess{ChangeAccess: &pb.ChangeAccessRequest{Path: []byte("/run/team"), Group: new("team")}}})
+	f.setMode("/run/team", 0o770)
+	bob.removeTree("/run/team/first")
+	f.removeTree("/run/team/second")
+	changeGroup(true)
+	for range 2 { // in the trash, and purged
+		response, err := f.service.ListTrash(bob.ctx, &pb.ListTrashRequest{Path: []byte("/run"), IncludePurged: true})
+		require.NoError(t, err)
+		require.Empty(t, response.GetItems())
+		require.Equal(t, []string{"bob"}, slices.Collect(maps.Keys(response.GetLastOmittedRemovals())))
+		_, err = f.service.EmptyTrash(f.ctx, &pb.EmptyTrashRequest{Path: []byte("/")})
+		require.NoError(t, err)
+	}
 }

@@ -2260,7 +2260,7 @@ type ListTrashResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Items      []*TrashItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	NextCursor []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
-	// By removed_by, the last removed_revision of the items whose paths the caller could reach, but which the caller cannot restore.
+	// By removed_by, the last removed_revision of the items that the caller removed or could reach, but which the caller cannot restore.
 	LastOmittedRemovals map[string]uint64 `protobuf:"bytes,3,rep,name=last_omitted_removals,json=lastOmittedRemovals,proto3" json:"last_omitted_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
