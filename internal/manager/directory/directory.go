@@ -44,6 +44,8 @@ type record struct {
 	outages           outageHistory
 	heartbeatAt       time.Duration // in Directory.listeningTime
 	firstLateGrantAt  time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
+	// receivedAt is heartbeatAt in real time.
+	receivedAt time.Time
 	// repliedAt is when the last direct heartbeat was or will be answered. The depot then sends the next.
 	repliedAt time.Time
 	isRelayed bool // the last heartbeat came through another manager

@@ -40,6 +40,10 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 		result.holdTime = computeHoldTime(beat.depot.ID, d.getHeartbeatInterval(), clock.Wall())
 	}
 	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
+		if record.isRelayed && beat.direct != nil { // its status is outdated, but the connection works
+			record.isRelayed = false
+			d.recordDirectHeartbeat(record, beat, result.holdTime)
+		}
 		return result, nil
 	}
 	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
@@ -59,7 +63,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	if !record.isRelayed {
 		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.holdTime).Add(d.getHeartbeatInterval() + heartbeatGracePeriod/2)
 	}
-	record.heartbeatAt, record.uptime = d.listeningTime, beat.uptime
+	record.heartbeatAt, record.receivedAt, record.uptime = d.listeningTime, time.Now(), beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}

@@ -22,19 +22,28 @@ func (d *Directory) isHeard(record *record) bool {
 	return record != nil && record.directBeat != nil && !d.isLate(record.directBeatAt)
 }
 
-// isLate becomes true early enough for a relayed heartbeat to arrive before the silence timeout.
 func (d *Directory) isLate(heartbeatAt time.Duration) bool {
-	return d.listeningTime-heartbeatAt > d.getSilenceTimeout()-heartbeatGracePeriod*3/4
+	return d.listeningTime-heartbeatAt > d.getLateAge()
 }
 
-// NeedsRelay reports whether the depot's last heartbeat, direct or relayed, is late.
+// getLateAge leaves time for a relayed heartbeat to arrive before the silence timeout.
+func (d *Directory) getLateAge() time.Duration {
+	return d.getSilenceTimeout() - heartbeatGracePeriod*3/4
+}
+
+// NeedsRelay reports whether the depot's last heartbeat is late, or was relayed and has a successor by now. It uses real time:
+// listeningTime nearly stops at a manager that no depot connects to, and repair would plan with outdated free space.
 func (d *Directory) NeedsRelay(id exnode.DepotID) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if record := d.records[id]; record != nil && record.heartbeatCount > 0 {
-		return d.isLate(record.heartbeatAt)
+	switch record := d.records[id]; {
+	case record == nil || record.heartbeatCount == 0:
+		return d.isLate(0)
+	case record.isRelayed:
+		return time.Since(record.receivedAt) >= d.getHeartbeatInterval()
+	default:
+		return time.Since(record.receivedAt) > d.getLateAge()
 	}
-	return d.isLate(0)
 }
 
 // EncodeRelay returns the depot's last direct heartbeat, or nil if that is late.

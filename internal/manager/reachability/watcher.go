@@ -46,6 +46,8 @@ type Watcher struct {
 
 	mutex sync.Mutex
 	links map[exnode.DepotID]link
+	// probedSites is the set of each exnode.Site whose relayed heartbeats wait for a probe.
+	probedSites sync.Map
 }
 
 // link is what is known about the connections between one depot and this manager.
@@ -63,7 +65,7 @@ func (w *Watcher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() {
 		for wait.Sleep(ctx, watchInterval) == nil {
-			w.fetchHeartbeats(ctx)
+			w.fetchHeartbeats(ctx, &loops)
 		}
 	})
 	for wait.Sleep(ctx, max(watchInterval, intervalDelayFactor*w.GetGroupStatus().Delay)) == nil {
@@ -94,7 +96,8 @@ func (w *Watcher) isRunning(id exnode.DepotID) bool {
 }
 
 // fetchHeartbeats records the late heartbeats that a peer has, if their depots answer this manager.
-func (w *Watcher) fetchHeartbeats(ctx context.Context) {
+// Each site is probed by its own goroutine of workers, so that a silent depot delays no other site's heartbeats.
+func (w *Watcher) fetchHeartbeats(ctx context.Context, workers *sync.WaitGroup) {
 	request, numbers := &pb.RelayHeartbeatsRequest{}, map[exnode.DepotID]uint32{}
 	for _, depot := range w.ListDepots() {
 		if w.Directory.NeedsRelay(depot.ID) {
@@ -104,17 +107,32 @@ func (w *Watcher) fetchHeartbeats(ctx context.Context) {
 	if len(numbers) == 0 {
 		return
 	}
-	relays := map[uint32]*pb.RelayedHeartbeat{}
+	relaysBySite := map[exnode.Site]map[uint32]*pb.RelayedHeartbeat{}
 	for _, response := range askPeers(ctx, w.ListPeers(), relayTimeout, Peer.RelayHeartbeats, request) {
 		for _, relayed := range response.GetHeartbeats() {
 			if depot, err := directory.DecodeRelay(relayed); err == nil {
 				w.updateLink(depot.ID, func(l *link) { l.relayedAt = time.Now() })
 				if !w.getLink(depot.ID).isSilent {
-					relays[numbers[depot.ID]] = relayed
+					if relaysBySite[depot.Site] == nil {
+						relaysBySite[depot.Site] = map[uint32]*pb.RelayedHeartbeat{}
+					}
+					relaysBySite[depot.Site][numbers[depot.ID]] = relayed
 				}
 			}
 		}
 	}
+	for site, relays := range relaysBySite {
+		if _, isProbed := w.probedSites.LoadOrStore(site, nil); !isProbed {
+			workers.Go(func() {
+				defer w.probedSites.Delete(site)
+				w.recordRelays(ctx, relays)
+			})
+		}
+	}
+}
+
+// recordRelays records those of relays, by depot number, whose depots answer this manager.
+func (w *Watcher) recordRelays(ctx context.Context, relays map[uint32]*pb.RelayedHeartbeat) {
 	for _, number := range w.probeLocally(ctx, slices.Collect(maps.Keys(relays))) {
 		if err := w.Directory.RecordRelay(relays[number]); err != nil {
 			w.Logger.Debug("ignoring a relayed heartbeat", "depot_number", number, "error", err)
