@@ -35,6 +35,8 @@ type batch struct {
 	failureCount, lateCount, failedPullCount int
 	// idleTime is the time without any moving byte since storedBytes last rose.
 	idleTime time.Duration
+	// ignoresQueues means that its remaining offers have no MaxQueuedBytes.
+	ignoresQueues bool
 }
 
 type method int

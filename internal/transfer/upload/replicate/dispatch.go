@@ -18,6 +18,8 @@ const (
 	maxFailedPulls = 2
 	// The writer's site is passed over while one of its depots is saturated and has had a batch for maxLocalTime.
 	maxLocalTime = 2 * placement.QueueTime
+	// An upload that has moved no byte for maxRefusedTime joins queues of any length.
+	maxRefusedTime = 8 * placement.QueueTime
 )
 
 var errSourcesUnreachable = errors.New("no depot that holds the data is reachable")
@@ -191,6 +193,13 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		if target, err = s.pool.ChooseTarget(now, request); err == nil {
 			break
 		}
+	}
+	// A queue may wait for a slow writer while its link is idle, so refusals must end before the timeout.
+	if !b.refusedAt.IsZero() && (s.idleTime >= maxRefusedTime || b.idleTime >= s.config.Timeout/2) {
+		b.ignoresQueues = true
+	}
+	if b.ignoresQueues {
+		target.MaxQueuedBytes = nil
 	}
 	return target, err
 }
