@@ -64,18 +64,3 @@ func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, len(keptPaths) == 0, "a follower keeps another download's file as the user's")
 }
-
-func TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath(t *testing.T) {
-	var content []byte
-	synctest.Test(t, func(t *testing.T) {
-		f := newScriptFixture(t)
-		f.runScript("edit profile; link /run/out " + f.localRoot)
-		_, err := f.engine.Get(t.Context(), "/run", f.localRoot+"/copy", Options{Partial: true})
-		require.NoError(t, err)
-		f.runScript("rm /run/out; put /run/out/profile")
-		_, _ = f.engine.Get(t.Context(), "/run/out", f.localRoot+"/copy/out", Options{Partial: true}) // a refusal is correct too
-		content, err = os.ReadFile(f.localRoot + "/profile")
-		require.NoError(t, err)
-	})
-	knownbug.ExpectFailure(t, string(content) == "user", "get writes through a downloaded symlink that is given as LOCAL")
-}

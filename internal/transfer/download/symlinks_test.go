@@ -26,6 +26,44 @@ func TestGetReplacesADownloadedSymlinkAtTheNameOfItsRoot(t *testing.T) {
 	}
 }
 
+func TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath(t *testing.T) {
+	for _, test := range []struct{ savedPath, remotePath, localPath string }{
+		{"/run/out/profile", "/run/out", "/copy/out"},
+		{"/run/out/profile", "/run/out", "/copy/out/."},
+		{"/run/out/profile", "/run/out/profile", "/copy/out/"},
+		{"/run/out/profile", "/run/out/profile", "/copy/out/profile"},
+		{"/run/out/sub/a", "/run/out/sub", "/copy/out/"},
+		{"/run/out", "/run/out", "/copy/out"},
+	} {
+		for _, options := range []Options{{Partial: true}, {Partial: true, Follow: true}} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				f.runScript("edit profile; link /run/out " + f.localRoot)
+				_, err := f.engine.Get(t.Context(), "/run", f.localRoot+"/copy", options)
+				require.NoError(t, err)
+				require.FileExists(t, f.localRoot+"/copy/out/profile") // following the symlink must not erase its mark
+				f.runScript("rm /run/out; put " + test.savedPath)
+				_, err = f.engine.Get(t.Context(), test.remotePath, f.localRoot+test.localPath, options)
+				require.ErrorContains(t, err, "symlink that a download has created", test)
+				require.NoError(t, os.Remove(f.localRoot+"/copy/out"))
+				f.requireEntries("profile=user copy")
+			})
+		}
+	}
+}
+
+func TestGetFollowsADownloadedSymlinkWhoseNameIsNotInRemotePath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, parent := newScriptFixture(t), t.TempDir()
+		f.runScript("put /run/out/a; link /run/scratch " + f.localRoot)
+		_, err := f.engine.Get(t.Context(), "/run", parent, Options{Partial: true})
+		require.NoError(t, err)
+		_, err = f.engine.Get(t.Context(), "/run/out", parent+"/scratch", Options{Partial: true})
+		require.NoError(t, err)
+		f.requireEntries("a")
+	})
+}
+
 func TestDryRunDoesNotFollowASymlinkAtTheNameOfItsRoot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, target := newScriptFixture(t), t.TempDir()

@@ -159,7 +159,11 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 			return err
 		}
 		t.childPrefix = t.rootName + "/"
-	} else if strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
+	}
+	if err := destination.CheckNoDownloadedSymlink(directory, t.remoteRoot); err != nil {
+		return err
+	}
+	if t.childPrefix == "" && strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
 		directory, openTree, isChild = directory+path.Base(t.remoteRoot), destination.OpenChildTree, true
 	}
 	if first.Path == t.remoteRoot && first.Type == exnode.TypeDirectory {

@@ -28,6 +28,7 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
 		}
+		defer final.markSymlink()
 		return t.updateAttributes(final, final.getPath(), attributes)
 	})
 }
