@@ -47,6 +47,7 @@ func TestAPI(t *testing.T) {
 		"move-other-clients": testMoveOfOtherClientsKeepsObject,
 		"move-onto-itself":   testMoveOntoItselfWithMetadataKeepsObject,
 		"upload-during-list": testPagedListingShowsUploadThatBeginsDuringIt,
+		"two-gateways-list":  testPagedListingContinuesAtAnotherGateway,
 		"multipart":          testMultipart,
 		"multipart-abort":    testMultipartAbort,
 		"part-during-abort":  testPartInFlightDuringAbort,

@@ -79,3 +79,16 @@ func testPagedListingShowsUploadThatBeginsDuringIt(t *testing.T, f fixture) {
 		c.send("GET", escapeKey(test.expected[0]), "").requireError(409, "UnfinishedTree")
 	}
 }
+
+func testPagedListingContinuesAtAnotherGateway(t *testing.T, f fixture) {
+	source := t.TempDir()
+	harness.WriteRandomFile(t, source+"/d", 1)
+	for _, key := range []string{"run/a", "run/b", "run/c"} {
+		f.plain.mustSend("PUT", key, "")
+	}
+	query := url.Values{"list-type": {"2"}, "max-keys": {"1"}}
+	query.Set("continuation-token", f.plain.listPage(query.Encode()).NextContinuationToken)
+	query.Set("continuation-token", f.secure.listPage(query.Encode()).NextContinuationToken)
+	f.cli.MustRun("put", "--partial", source, "/"+f.plain.bucket+"/run")
+	require.Equal(t, []string{"run/b!UNFINISHED", "run/c", "run/d"}, f.plain.listAllPages(query))
+}

@@ -17,6 +17,10 @@ const maxPageSize = 1000
 // maxPageInterval is how long the gateway remembers the position of a listing.
 const maxPageInterval = 24 * time.Hour
 
+// lacksMarkerSuffix follows the key in the continuation token of a listing that has had no unfinished marker. No key
+// has that byte, so a gateway of an earlier release continues at the same key.
+const lacksMarkerSuffix = "\x00"
+
 // listPosition is the start of a page.
 type listPosition struct{ bucket, prefix, delimiter, startAfter string }
 
@@ -106,10 +110,10 @@ type objectListElements struct {
 	Contents []objectElement
 }
 
-// listObjects returns a page, and the start key of the next one if there is one.
+// listObjects returns a page, and the start key of the next one if there is one. It sets request.LacksMarker for that one.
 func (c *call) listObjects(request *listRequest, includeOwner bool) (elements objectListElements, nextStart string, err error) {
 	position := listPosition{c.name.Bucket, request.Prefix, request.Delimiter, request.StartAfter}
-	request.LacksMarker = c.server.unmarkedListings.hasKey(position)
+	request.LacksMarker = request.LacksMarker || c.server.unmarkedListings.hasKey(position)
 	page, err := c.store.ListObjects(c.ctx, c.name.Bucket, request.ListQuery)
 	if err != nil {
 		return elements, "", err
@@ -128,7 +132,7 @@ func (c *call) listObjects(request *listRequest, includeOwner bool) (elements ob
 	}
 	if page.IsTruncated {
 		nextStart, position.startAfter = page.LastKey, page.LastKey
-		if !page.HasMarker && (request.LacksMarker || request.StartAfter == "") {
+		if request.LacksMarker = !page.HasMarker && (request.LacksMarker || request.StartAfter == ""); request.LacksMarker {
 			c.server.unmarkedListings.addKey(position)
 		}
 	}
@@ -162,11 +166,14 @@ func (c *call) listObjectsV2() error {
 		if err != nil {
 			return s3error.InvalidArgument.Errorf("continuation-token %q is not from a listing", token)
 		}
-		request.StartAfter = string(key)
+		request.StartAfter, request.LacksMarker = strings.CutSuffix(string(key), lacksMarkerSuffix)
 	}
 	elements, nextStart, err := c.listObjects(request, c.query.Get("fetch-owner") == "true")
 	if err != nil {
 		return err
+	}
+	if elements.IsTruncated && request.LacksMarker {
+		nextStart += lacksMarkerSuffix
 	}
 	return c.sendListing(request, "ListBucketResult", struct {
 		StartAfter, NextContinuationToken string   `xml:",omitempty"`

@@ -52,7 +52,7 @@ type Server struct {
 	listener net.Listener
 
 	selfCopies recentSet[selfCopy]
-	// unmarkedListings has the next pages of the listings that have had no unfinished marker. Only version 2 has a token that could say so.
+	// unmarkedListings has the next pages of the listings that have had no unfinished marker. Version 1 has no token that could say so.
 	unmarkedListings recentSet[listPosition]
 }
 
