@@ -67,29 +67,32 @@ func TestMountFailsReadersThatSelectEntriesOfAnUnfinishedDirectory(t *testing.T)
 func TestMountShowsAnUnsavedChunkToZarr2(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
-	for name, metadata := range map[string]string{"flat": `{}`, "nested": `{"dimension_separator": "/"}`} {
+	for name, metadata := range map[string]string{"flat": `{}`, "nested": `{"dimension_separator": "/", "shape": [4, 4]}`, "cube": `{"dimension_separator": "/", "shape": [4, 4, 4]}`} {
 		require.NoError(t, os.Mkdir(source+"/"+name, 0o755))
 		require.NoError(t, os.WriteFile(source+"/"+name+"/.zarray", []byte(metadata), 0o644))
 	}
+	harness.WriteRandomFile(t, source+"/cube/0/1/0", 1)
 	cluster.MustRun("put", "--partial", source, "/run")
 	mount := startMount(t, cluster.User)
-	require.FileExists(t, mount.directory+"/flat/3")
-	for _, chunk := range []string{"/flat/3", "/nested/0/3"} {
+	chunks := []string{"/flat/3", "/nested/0/3", "/cube/0/1/3", "/cube/0/2/3", "/cube/1/0/0"}
+	for _, chunk := range chunks {
+		require.FileExists(t, mount.directory+chunk)
 		_, err := os.ReadFile(mount.directory + chunk)
 		require.ErrorIs(t, err, syscall.ENODATA)
 	}
-	t.Run("nested chunk", func(t *testing.T) {
-		_, err := os.Stat(mount.directory + "/nested/0/3")
-		knownbug.ExpectFailure(t, err == nil, "zarr 2 reads an unsaved nested chunk as its fill value")
-	})
 	t.Run("group below the root of a run", func(t *testing.T) {
 		harness.WriteRandomFile(t, source+"/group/.zgroup", 1)
 		cluster.ForTest(t).MustRun("put", "--partial", source, "/run")
 		entries, err := os.ReadDir(mount.directory + "/group")
 		knownbug.ExpectFailure(t, err != nil || len(entries) > 1, "a group below the root of a --partial run lists no marker")
 	})
+	harness.WriteRandomFile(t, source+"/cube/1/0/1", 1)
 	cluster.MustRun("put", source, "/run")
-	_, err := os.Stat(mount.directory + "/flat/3")
-	require.ErrorIs(t, err, syscall.ENOENT)
+	for _, chunk := range chunks {
+		_, err := os.Stat(mount.directory + chunk)
+		require.ErrorIs(t, err, syscall.ENOENT)
+	}
+	_, err := os.ReadFile(mount.directory + "/cube/1/0/1")
+	require.NoError(t, err)
 	mount.stop()
 }
