@@ -1,0 +1,9 @@
+# `get` followed a downloaded symlink that was given as LOCAL
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** `get /u U` delivered the symlink `out`. Its owner replaced it by a directory, and `get /u/out U/out` overwrote files in the target, with exit 0.
+- **Cause:** Nothing told that symlink from one that the user has made, which must be followed.
+- **Fix:** A download gives each symlink an access time ten years ahead, which `relatime` never updates. It refuses a LOCAL that leads through such a symlink, if that has the name of a component of REMOTE.
+- **Test:** `TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath`, and the controls `TestGetFollowsASymlinkInLocalPath` and `TestGetFollowsADownloadedSymlinkWhoseNameIsNotInRemotePath`.
+- **Cost:** Two more system calls for each symlink. `get /run/latest U/latest` is refused too, if `U/latest` was downloaded. A symlink from an earlier release has no mark until it is downloaded again, and one on a file system that does not keep the access time, as with `strictatime`, is still followed.
+- **Failed attempt:** Comparing a symlink's modification time with its ctime does not work with times in whole seconds.
