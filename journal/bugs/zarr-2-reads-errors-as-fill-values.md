@@ -3,7 +3,7 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** zarr 2.18 returned zeros for an unsaved chunk, in the mount and through `depotfs://`.
 - **Cause:** It takes a failed `stat`, and any `OSError` of fsspec, for an absent chunk. That includes missing extents and an outage.
-- **Fix:** The Python package gives it a `RuntimeError`. In the mount, an unsaved chunk of a format 2 array is a file that cannot be opened.
-- **Test:** `test_zarr_2_gets_no_error_that_it_takes_for_absence`, `TestMountShowsAnUnsavedChunkToZarr2`. Both send zarr 2's calls; the library itself was run once.
-- **Cost:** Each `cat` walks the stack. Not measured.
-- **Still open:** In the mount, zarr 2 still reads fill values where `stat` must fail: in an outage (`TestMountShowsASavedChunkToZarr2InAnOutage` is expected to fail), and for nested chunks (`dimension_separator="/"`), where an absent name may be a directory's. With s3fs, whose errors are not ours to change, it does so after any error.
+- **Fix:** The Python package gives it a `RuntimeError`. In the mount, an unsaved chunk of a format 2 array is a file that cannot be opened; the array's shape tells a nested chunk from its directories. The gateway closes the connection of s3fs (by its User-Agent) instead of sending an error status for a key that is named like a chunk, because s3fs raises an `OSError` for every status.
+- **Test:** `test_zarr_2_gets_no_error_that_it_takes_for_absence`, `TestMountShowsAnUnsavedChunkToZarr2`, `TestFailedReadOfAChunkClosesTheConnectionOfS3FS`. They send zarr 2's calls; the library itself was run once on each path.
+- **Cost:** Each `cat` walks the stack; not measured. s3fs raised its error after 48 s of retries (one run), and only the gateway's log has the cause. In an outage each of its 25 attempts waits for `--timeout`. That applies to zarr 3 with a store of format 2 too, and to any key with a numeric name.
+- **Still open:** In the mount, zarr 2 still reads fill values in an outage, where the lookup of the array's directory must fail too. `TestMountShowsASavedChunkToZarr2InAnOutage` is expected to fail.

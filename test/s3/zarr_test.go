@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,31 @@ func TestAbsentChunkOfAnUnfinishedZarrStoreIsAnError(t *testing.T) {
 	finishWatch := cluster.StartWatch(source, "/runs/b", "/runs/b/rho")
 	marked.send("GET", "b/rho/c/0/1", "").requireError(404, "NoSuchKey")
 	finishWatch()
+}
+
+// s3fs raises an OSError for every error status, which zarr 2 takes for an absent chunk.
+func TestFailedReadOfAChunkClosesTheConnectionOfS3FS(t *testing.T) {
+	t.Parallel()
+	const userAgent = "aiobotocore/2.25.0 md/Botocore#1.40.49"
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	c := newBucketClient(t, cluster.StartGateway("--timeout", "5s"), "runs")
+	for _, name := range []string{"rho/.zarray", "rho/0.0", "v3/zarr.json"} {
+		harness.WriteRandomFile(t, source+"/"+name, 1)
+	}
+	cluster.MustRun("put", "--partial", source, "/runs/a")
+	requireNoResponse := func(method, key string) {
+		received, err := c.http.Do(c.newSignedRequest(method, key, "", "User-Agent", userAgent))
+		if err == nil {
+			require.NoError(t, received.Body.Close())
+		}
+		require.ErrorIs(t, err, io.EOF, key)
+	}
+	requireNoResponse("HEAD", "a/rho/0.1")
+	requireNoResponse("GET", "a/rho/0/1")
+	c.mustSend("GET", "a/rho/0.0", "", "User-Agent", userAgent)
+	c.send("GET", "a/1", "", "User-Agent", userAgent).requireError(404, "NoSuchKey")
+	c.send("GET", "a/v3/c/0/1", "", "User-Agent", userAgent).requireError(409, "UnfinishedTree")
+	c.send("GET", "a/rho/0.1", "").requireError(409, "UnfinishedTree")
+	cluster.Kill(cluster.SelectNodes(func(localcluster.Node) bool { return true })...)
+	requireNoResponse("GET", "a/rho/0.0")
 }

@@ -54,3 +54,7 @@ func convertError(err error) *s3error.Error {
 	}
 	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
 }
+
+func isServerFault(failure *s3error.Error) bool {
+	return failure.Code.Status >= http.StatusInternalServerError && failure.Code.Status != http.StatusNotImplemented
+}

@@ -108,10 +108,13 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		c.body.discardRemainder()
 	}
 	failure := convertError(err)
-	isServerFault := failure.Code.Status >= http.StatusInternalServerError && failure.Code.Status != http.StatusNotImplemented
-	if (isServerFault || c.response.state != stateUnsent) && c.ctx.Err() == nil {
+	isAborted := c.mayReadAsFillValue(failure)
+	if (isServerFault(failure) || isAborted || c.response.state != stateUnsent) && c.ctx.Err() == nil {
 		// The query is left out, because that of a presigned URL is a credential.
 		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "request_id", c.response.requestID, "error", err)
+	}
+	if isAborted {
+		panic(http.ErrAbortHandler)
 	}
 	c.response.sendError(failure, request.URL.Path)
 }
