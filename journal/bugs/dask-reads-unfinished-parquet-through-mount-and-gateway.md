@@ -6,4 +6,4 @@
 - **Fix:** A listing repeats the marker before the directory's first Parquet file or `KEY=VALUE` partition, as `part.0!UNFINISHED.parquet`. Refusing to read the saved files was rejected: a running job's own summary would be unreadable.
 - **Test:** `TestReadOfAnUnfinishedParquetDirectoryFails`, `TestMountFailsReadersThatSelectEntriesOfAnUnfinishedDirectory`, `test_dask_does_not_read_an_unfinished_dataset_through_a_pattern`.
 - **Cost:** One more entry in each listing, or each page of one, of such a directory.
-- **Still open:** A pattern for other files, such as `*.h5`, and one that enters the finished partitions of an unfinished dataset, such as `*/*.parquet`. Its requests are those of a user who reads the finished outputs of a running job, which a marker for every extension would fail. `test_pattern_does_not_read_an_unfinished_tree_as_whole` is expected to fail.
+- **Still open:** In the mount and the gateway, a pattern for other files, such as `*.h5`, and one that enters the finished partitions of an unfinished dataset, such as `*/*.parquet`. Its requests are those of a user who reads the finished outputs of a running job, which a marker for every extension would fail. Python [refuses such reads](python-pattern-reads-unfinished-tree-as-whole.md).

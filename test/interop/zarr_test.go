@@ -96,3 +96,25 @@ func TestMountShowsAnUnsavedChunkToZarr2(t *testing.T) {
 	require.NoError(t, err)
 	mount.stop()
 }
+
+func TestMountMarksAnUnfinishedParquetDatasetWithPlainSubdirectories(t *testing.T) {
+	t.Parallel()
+	cluster, source, otherSource := harness.StartCluster(t, smallCluster), t.TempDir(), t.TempDir()
+	harness.WriteRandomFile(t, source+"/2020/01/a.parquet", 1)
+	harness.WriteRandomFile(t, otherSource+"/plt1/header", 1)
+	cluster.MustRun("put", "--partial", source, "/run/table")
+	cluster.MustRun("put", "--partial", otherSource, "/run/plots")
+	mount := startMount(t, cluster.User)
+	listMatches := func() []string {
+		matches, err := filepath.Glob(mount.directory + "/*/*.parquet")
+		require.NoError(t, err)
+		return matches
+	}
+	require.Equal(t, []string{mount.directory + "/table/!UNFINISHED.parquet"}, listMatches())
+	_, err := os.ReadFile(mount.directory + "/table/!UNFINISHED.parquet")
+	require.ErrorIs(t, err, syscall.ENODATA)
+	cluster.MustRun("put", source, "/run/table")
+	require.Empty(t, listMatches())
+	require.NoFileExists(t, mount.directory+"/table/!UNFINISHED.parquet")
+	mount.stop()
+}

@@ -20,12 +20,13 @@ func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 	for table, names := range map[string][]string{
 		"flat": {"part.0.parquet"}, "mixed": {"a.csv", "a.parquet"},
 		"partitioned": {"year=1/part.0.parquet"}, "annotated": {"year.txt", "year=1/part.0.parquet"},
+		"nested/": {"2020/01/a.csv", "2020/01/a.parquet"},
 	} {
 		source := t.TempDir()
 		for _, name := range names {
 			harness.WriteRandomFile(t, source+"/"+name, 1)
 		}
-		cluster.MustRun("put", "--partial", source, "/runs/"+table)
+		cluster.MustRun("put", "--partial", source, path.Join("/runs", table))
 		for _, pageSize := range []string{"1", "1000"} {
 			keys := bucket.listAllPages(url.Values{"prefix": {table}, "max-keys": {pageSize}})
 			require.True(t, slices.IsSorted(keys), keys)
@@ -35,7 +36,7 @@ func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 			bucket.send("GET", escapeKey(keys[0]), "").requireError(409, "UnfinishedTree")
 			bucket.mustSend("GET", escapeKey(keys[1]), "")
 		}
-		cluster.MustRun("put", source, "/runs/"+table)
+		cluster.MustRun("put", source, path.Join("/runs", table))
 		require.Len(t, bucket.listAllPages(url.Values{"prefix": {table}}), len(names))
 	}
 }

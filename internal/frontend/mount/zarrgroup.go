@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/parquetmarker"
 )
 
 // zarr finds the arrays of a group by reading NAME/zarr.json for each of its entries. For the unfinished marker, a file, the
@@ -34,17 +35,24 @@ func (f *fileSystem) findGroupLink(directory string) (client.Entry, error) {
 	return link, nil
 }
 
-// listDirectory adds the result of findGroupLink to a listing.
+// listDirectory adds the results of findGroupLink and [parquetmarker.FindMarker] to a listing.
 func (f *fileSystem) listDirectory(directory string) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
+		isUnfinished, hasSubdirectory := false, false
 		for entry, err := range f.names.List(f.ctx, directory) {
-			if !yield(entry, err) {
+			if !yield(entry, err) || err != nil {
 				return
 			}
+			isUnfinished, hasSubdirectory = isUnfinished || entry.IsUnfinishedMarker(), hasSubdirectory || entry.Type == exnode.TypeDirectory
 			if entry.IsUnfinishedMarker() && path.Base(entry.Path) == exnode.UnfinishedMarkerName {
 				if link, err := f.findGroupLink(directory); !errors.Is(err, client.ErrNotFound) && !yield(link, err) {
 					return
 				}
+			}
+		}
+		if isUnfinished && hasSubdirectory {
+			if marker, err := parquetmarker.FindMarker(f.ctx, f.Client, directory); marker.Path != "" || err != nil {
+				yield(marker, err)
 			}
 		}
 	}
@@ -54,6 +62,11 @@ func (f *fileSystem) listDirectory(directory string) iter.Seq2[client.Entry, err
 func (f *fileSystem) lookUpAbsentName(remotePath string, notFoundErr error) (client.Entry, error) {
 	if path.Base(remotePath) == groupLinkName {
 		return f.findGroupLink(path.Dir(remotePath))
+	}
+	if path.Base(remotePath) == parquetmarker.Name {
+		if marker, found, err := f.Client.StatMarker(f.ctx, remotePath); found || err != nil {
+			return marker, err
+		}
 	}
 	entry, err := f.chunkResults.ConfirmAbsence(f.ctx, f.Client, f.names, remotePath, notFoundErr)
 	if unfinished, ok := errors.AsType[*client.UnfinishedError](err); ok {

@@ -9,6 +9,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
+	"github.com/suvela/depotfs/internal/frontend/parquetmarker"
 )
 
 // extraCatalogEntries are requested beyond ListQuery.Limit, because directories and symlinks are not
@@ -80,7 +81,17 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 	}
 	entries := s.Client.List(ctx, directory, options)
 	if query.LacksMarker && !s.Partial {
-		entries = s.addPassedMarker(ctx, entries, directory, Name{bucket, query.Prefix}.getSortKey(), options)
+		entries = insertMarker(entries, directory, func(client.Entry) (client.Entry, error) {
+			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)
+		})
+	}
+	if options.Recursive && !s.Partial && options.StartAfter < directory+"/"+parquetmarker.Name {
+		entries = insertMarker(entries, directory, func(root client.Entry) (client.Entry, error) {
+			if root.Tree.Directories == 0 || len(root.Tree.GetDirectMarks()) == 0 {
+				return client.Entry{}, nil
+			}
+			return parquetmarker.FindMarker(ctx, s.Client, directory)
+		})
 	}
 	for entry, err := range entries {
 		if errors.Is(err, client.ErrNotFound) || entry.Path == directory && entry.Type != exnode.TypeDirectory {

@@ -9,13 +9,13 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// addPassedMarker inserts the result of findPassedMarker into entries, a listing that begins with its root.
-func (s Store) addPassedMarker(ctx context.Context, entries iter.Seq2[client.Entry, error], root, prefix string, options client.ListOptions) iter.Seq2[client.Entry, error] {
+// insertMarker inserts the result of findMarker, unless that is zero, into entries, a listing that begins with an unfinished root.
+func insertMarker(entries iter.Seq2[client.Entry, error], root string, findMarker func(root client.Entry) (client.Entry, error)) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		var marker client.Entry
 		for entry, err := range entries {
 			if err == nil && entry.Path == root && len(entry.Tree.Unfinished) > 0 {
-				marker, err = s.findPassedMarker(ctx, root, prefix, options)
+				marker, err = findMarker(entry)
 			} else if err == nil && marker.Path != "" && getKey(entry.File) > getKey(marker.File) {
 				if !yield(marker, nil) {
 					return
