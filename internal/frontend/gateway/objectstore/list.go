@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"iter"
 	"strings"
 	"time"
 
@@ -79,21 +80,7 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		Recursive: query.Delimiter != "/", IncludeRoot: true, IncludeMarkers: !s.Partial, PageSize: query.Limit + extraCatalogEntries,
 		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
 	}
-	entries := s.Client.List(ctx, directory, options)
-	if query.LacksMarker && !s.Partial {
-		entries = insertMarker(entries, directory, func(client.Entry) (client.Entry, error) {
-			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)
-		})
-	}
-	if options.Recursive && !s.Partial && options.StartAfter < directory+"/"+parquetmarker.Name {
-		entries = insertMarker(entries, directory, func(root client.Entry) (client.Entry, error) {
-			if root.Tree.Directories == 0 || len(root.Tree.GetDirectMarks()) == 0 {
-				return client.Entry{}, nil
-			}
-			return parquetmarker.FindMarker(ctx, s.Client, directory)
-		})
-	}
-	for entry, err := range entries {
+	for entry, err := range s.listEntries(ctx, bucket, directory, query, options) {
 		if errors.Is(err, client.ErrNotFound) || entry.Path == directory && entry.Type != exnode.TypeDirectory {
 			return page, s.CheckBucket(ctx, bucket)
 		} else if err != nil {
@@ -118,6 +105,25 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		page.HasMarker = page.HasMarker || entry.IsUnfinishedMarker()
 	}
 	return page, nil
+}
+
+// listEntries lists directory, with the markers that only the gateway adds.
+func (s Store) listEntries(ctx context.Context, bucket, directory string, query ListQuery, options client.ListOptions) iter.Seq2[client.Entry, error] {
+	entries := s.Client.List(ctx, directory, options)
+	if query.LacksMarker && !s.Partial {
+		entries = insertMarker(entries, directory, func(client.Entry) (client.Entry, error) {
+			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)
+		})
+	}
+	if options.Recursive && !s.Partial && options.StartAfter < directory+"/"+parquetmarker.Name {
+		entries = insertMarker(entries, directory, func(root client.Entry) (client.Entry, error) {
+			if root.Tree.Directories == 0 || len(root.Tree.GetDirectMarks()) == 0 {
+				return client.Entry{}, nil
+			}
+			return parquetmarker.FindMarker(ctx, s.Client, directory)
+		})
+	}
+	return entries
 }
 
 // findKeyBefore returns a string that sorts before a non-empty key, with no valid UTF-8 between the two.
