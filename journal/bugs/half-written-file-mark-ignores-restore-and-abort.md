@@ -5,4 +5,4 @@
 - **Cause:** The mark is a missing name of the parent. A removal deleted it, and an abort cleared only the marks of directories.
 - **Fix:** The trash record keeps the marks, and a restore puts them on the new parent, also for a file from a removed directory. An abort of a file deletes its name from the marks.
 - **Test:** `TestHalfWrittenFileHasItsMarkUntilItIsAborted`, `TestMarksOfUnsavedParts/restored_file_has_its_mark`.
-- **Cost:** New: `TrashRecord.file_marks`. A version that a `put` of its directory has overwritten still returns without a mark, because that confirms the name first.
+- **Cost:** New: `TrashRecord.file_marks`. [An overwrite](overwrite-clears-the-mark-of-a-half-written-file.md) lost the mark too.

@@ -66,14 +66,6 @@ func TestKnownUploadBugs(t *testing.T) {
 			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
 			return watch.Wait().ExitCode == 0
 		},
-		"overwritten-half-written-file-is-restored-without-mark": func(first, second watchedRun) bool {
-			first.writeFile("chk_1", "half")
-			first.crashJob(first.startWatch())
-			second.writeFile("chk_1", "whole")
-			runPut(second.user, second.source, second.remotePath)
-			first.user.MustRun("trash", "restore", first.remotePath+"/chk_1", first.remotePath+"/restored")
-			return first.runGet("restored").ExitCode == 6
-		},
 		"next-step-in-emptied-output-leaves-it-unfinished": func(first, _ watchedRun) bool {
 			watch := first.startWatch("--remove-source", "--keep-last", "0")
 			first.renameIntoPlace("case1", "out_1.h5")

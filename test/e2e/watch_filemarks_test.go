@@ -22,6 +22,8 @@ func TestMarksOfUnsavedParts(t *testing.T) {
 		"last pass recreates no directory":    testLastPassRecreatesNoDirectory,
 		"cat and subscribe see the mark":      testCatAndSubscribeSeeTheMark,
 		"restored file has its mark":          testRestoredFileHasItsMark,
+		"overwritten file keeps its mark":     testOverwrittenFileKeepsItsMark,
+		"mark outlasts a killed overwrite":    testMarkOutlastsKilledOverwrite,
 		"run finishes after move of mark":     testRunFinishesAfterMoveOfMark,
 		"copy finishes unlisted directory":    testCopyFinishesUnlistedDirectory,
 	} {
@@ -166,4 +168,31 @@ func testRestoredFileHasItsMark(t *testing.T, user harness.User) {
 	run.runGet("chk_1").RequireExitCode(6)
 	user.MustRun("uploads", "abort", "/restored/chk_1")
 	run.runGet("chk_1").RequireExitCode(0)
+}
+
+func testOverwrittenFileKeepsItsMark(t *testing.T, user harness.User) {
+	for name, flags := range map[string][]string{"put": nil, "last-pass": {"--watch", "--min-age", "1h", "--until-file", "."}} {
+		first, second := newWatchedRun(t, user, "/overwritten-by-"+name), newWatchedRun(t, user, "/overwritten-by-"+name)
+		first.writeFile("chk_1", "half")
+		first.crashJob(first.startWatch())
+		second.writeFile("chk_1", "whole")
+		user.MustRun(append([]string{"put", second.source, second.remotePath}, flags...)...)
+		second.runGet("").RequireExitCode(0)
+		user.MustRun("trash", "restore", first.remotePath+"/chk_1", first.remotePath+"/restored")
+		first.requireExitCodes(map[string]int{"chk_1": 0, "restored": 6})
+	}
+}
+
+func testMarkOutlastsKilledOverwrite(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/killed-overwrite")
+	run.writeFile("chk_1", "half")
+	run.crashJob(run.startWatch())
+	harness.WriteRandomFile(t, run.source+"/chk_1", 8<<20)
+	require.NoError(t, os.Mkdir(run.source+"/declared", 0o755))
+	put := user.Command("put", run.source, run.remotePath, "--bwlimit", "50K").Start()
+	harness.WaitUntil(t, "the put has declared its entries", func() bool { return user.Run("stat", run.remotePath+"/declared").ExitCode == 0 })
+	killCommand(t, put)
+	run.runGet("chk_1").RequireExitCode(6)
+	runPut(user, run.source, run.remotePath)
+	requireRemoteTree(t, user, run.remotePath, run.source)
 }

@@ -28,6 +28,8 @@ type comparison struct {
 	sameContent    exnode.ContentID
 	// isMarked means that the entry is a directory with an unfinished mark of its own.
 	isMarked bool
+	// hasOpenName means that the regular file at the path is marked as half written; see fileoutputs.go.
+	hasOpenName bool
 }
 
 // savedEntry is a remote entry with the same content as its source.
@@ -57,6 +59,9 @@ func (c comparison) isUnchanged() bool { return c.saved != nil && !c.saved.needs
 // hasContent reports whether readers find the source's bytes at the destination, even if they must be sent again for more replicas.
 func (c comparison) hasContent() bool { return c.saved != nil || c.sameContent != 0 }
 
+// replacesOpenFile reports whether the source has other content than a remote file that is marked as half written.
+func (c comparison) replacesOpenFile() bool { return c.hasOpenName && !c.hasContent() }
+
 // isPermanent reports whether the destination has this content without a retention, which no upload then adds.
 func (c comparison) isPermanent() bool {
 	return c.saved != nil && c.saved.isPermanent || c.sameContent != 0 && c.replacedPolicy.Retention == 0
@@ -65,7 +70,7 @@ func (c comparison) isPermanent() bool {
 // newMismatch returns the comparison of a source with a remote entry that has none of its content.
 func newMismatch(remote *exnode.File) (c comparison) {
 	if remote.Type == exnode.TypeFile {
-		c.replacedPolicy = new(remote.Policy)
+		c.replacedPolicy, c.hasOpenName = new(remote.Policy), len(remote.Tree.Unfinished) > 0
 	}
 	return c
 }
@@ -143,7 +148,7 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 	}
 	for index, c := range comparisons {
 		if isUnsaved[remotes[index].Content] {
-			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy}); c.saved != nil {
+			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOpenName: c.hasOpenName}); c.saved != nil {
 				comparisons[index].sameContent = c.saved.Content
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 // An output that is one file may be half written if its run has failed, or if its writer cannot be seen. A watch then declares
@@ -25,6 +26,25 @@ func (d *declarations) confirmOpenFile(relativePath string) {
 		parent := d.getDirectory(parentPath)
 		parent.ConfirmedNames = append(parent.ConfirmedNames, getOpenName(relativePath))
 	}
+}
+
+func (p *pass) recordCommit(relativePath string) {
+	p.entryMutex.Lock()
+	defer p.entryMutex.Unlock()
+	if _, isOpen := p.replacedOpenFiles[relativePath]; isOpen {
+		p.replacedOpenFiles[relativePath] = true
+	}
+}
+
+// confirmReplacedOpenFiles follows the commits, so that a half-written version has its open name while it can be read, and takes it to the trash.
+func (p *pass) confirmReplacedOpenFiles() error {
+	d := newDeclarations(p.marked)
+	for relativePath, isCommitted := range p.replacedOpenFiles {
+		if isCommitted {
+			d.confirmOpenFile(relativePath)
+		}
+	}
+	return p.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // a rejection only leaves a mark
 }
 
 // isFileOutput leaves out temporary names, which nobody takes for a whole file.

@@ -37,7 +37,9 @@ type pass struct {
 	// hasVanished means that an entry may have been renamed, as a checkpoint is once it is complete.
 	hasVanished atomic.Bool
 
-	entryMutex sync.Mutex // guards vanished and savedSources
+	entryMutex sync.Mutex // guards vanished, replacedOpenFiles and savedSources
+	// replacedOpenFiles has the relative paths of the half-written files that this pass replaces, and whether it has committed each.
+	replacedOpenFiles map[string]bool
 	// savedSources wait for the end of the pass, which shows whether they may be removed.
 	savedSources []*localsource.Entry
 }
@@ -52,7 +54,8 @@ func (p *pipeline) saveTree() error {
 			}
 		}
 		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked), emptied: map[string]bool{}}
+		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked)}
+		current.emptied, current.replacedOpenFiles = map[string]bool{}, map[string]bool{}
 		var err error
 		if needsRepeat, err = current.runStages(); err != nil {
 			return err
@@ -109,7 +112,9 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	if !t.IsDir() {
 		if d.addFile(t.RelativePath, t.hasContent()); isWalked {
 			d.confirmSiblings(t.RelativePath)
-			d.confirmOpenFile(t.RelativePath)
+			if !t.replacesOpenFile() {
+				d.confirmOpenFile(t.RelativePath)
+			}
 			if oldPath, isRenamed := p.formerPaths[t.RelativePath]; isRenamed {
 				d.confirmSiblings(oldPath)
 				d.confirmOpenFile(oldPath)
@@ -201,10 +206,13 @@ func (p *pass) planTask(t task) error {
 	} else if !t.IsDir() {
 		p.tasks = append(p.tasks, t)
 	}
+	if p.watch != nil && p.hasRunFailed && p.watch.isUnfinishedFile(t.Entry) {
+		p.declarations.addOpenFile(t.RelativePath)
+	} else if t.replacesOpenFile() {
+		p.replacedOpenFiles[t.RelativePath] = false
+	}
 	if p.watch == nil {
 		return nil
-	} else if p.hasRunFailed && p.watch.isUnfinishedFile(t.Entry) {
-		p.declarations.addOpenFile(t.RelativePath)
 	}
 	return p.watch.checkRewrite(t)
 }
@@ -271,7 +279,7 @@ func (p *pass) sendPlan() error {
 	} else if err != nil {
 		return err
 	}
-	waitForDeclarations, hasWithdrawals := p.startDeclarations(p.declarations), len(p.vanished)+len(p.vanishedDirectories) > 0
+	waitForDeclarations, hasLaterDeclarations := p.startDeclarations(p.declarations), len(p.vanished)+len(p.vanishedDirectories)+len(p.replacedOpenFiles) > 0
 	if err := p.checkComparedDirectories(p.declarations); err != nil {
 		return err
 	}
@@ -286,11 +294,14 @@ func (p *pass) sendPlan() error {
 		p.sendTask(sendRequest{task: t, parent: p.declarations.findParent(t.RelativePath)}, p.recordSent)
 		p.tasks[index] = task{}
 	}
-	if p.watch == nil && !p.options.RemoveSource && !p.options.Partial && !hasWithdrawals && !p.hasVanished.Load() {
+	if p.watch == nil && !p.options.RemoveSource && !p.options.Partial && !hasLaterDeclarations && !p.hasVanished.Load() {
 		p.expectCompletion()
 	}
 	_ = p.commits.Wait() // the commits record their own errors
-	return waitForDeclarations(p.recordFile)
+	if err := waitForDeclarations(p.recordFile); err != nil {
+		return err
+	}
+	return p.confirmReplacedOpenFiles()
 }
 
 // reserveTask waits for space only once the earlier files are saved, so that a refusal is about this one alone.
@@ -322,6 +333,7 @@ func (p *pass) recordSent(version sentVersion, err error) {
 	if entry.Mode().IsRegular() {
 		p.warnOfWriter(entry)
 	}
+	p.recordCommit(entry.RelativePath)
 	p.queueRemoval(entry)
 }
 
