@@ -99,17 +99,6 @@ func TestKnownUploadBugs(t *testing.T) {
 			watch.Wait()
 			return hasRemoteFile(first, "old1/density") || first.runGet("old1").ExitCode != 0
 		},
-		"common-name-of-two-hosts-ends-suspended-watch": func(first, second watchedRun) bool {
-			watch := first.startWatch()
-			first.writeAndWait("hostname")
-			first.suspendUntilInterrupted(watch)
-			second.writeFile("hostname", "second")
-			runPut(second.user, second.source, second.remotePath)
-			first.writeFile("plt1/data", "data")
-			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
-			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
-			return watch.Wait().ExitCode != 6 || hasRemoteFile(first, "plt1/data")
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

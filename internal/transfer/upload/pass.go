@@ -197,7 +197,7 @@ func (p *pass) planTree() error {
 
 // planTask takes one result of the compare stage.
 func (p *pass) planTask(t task) error {
-	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied {
+	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied || p.checkLaterFile(t) {
 		return err
 	}
 	p.addTask(p.declarations, t, true)
@@ -220,7 +220,7 @@ func (p *pass) planTask(t task) error {
 func (p *pass) setExpectations() (err error) {
 	if p.watch != nil {
 		p.otherHosts, err = p.watch.listOtherHosts()
-		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations))
+		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations), p.declareConflicts())
 		p.watch.keepUnknownNames(p.declarations, p.otherHosts)
 		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
 	}

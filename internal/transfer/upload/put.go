@@ -52,6 +52,8 @@ type put struct {
 	isCatalogRebuilt bool
 	// supersededVersion, if set, is the last revision that a superseded session saw; see superseded.go.
 	supersededVersion exnode.Version
+	// laterFiles has the relative paths of the files that other uploads have saved since, and whether the source of a watch has had another version of each.
+	laterFiles map[string]bool
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -130,7 +132,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{},
-		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{}, startTime: time.Now(),
+		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{}, laterFiles: map[string]bool{}, startTime: time.Now(),
 	}
 	openTree := localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished

@@ -35,6 +35,7 @@ func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error
 	p.vanished.applyRename(rename)
 	delete(p.unaccounted, rename.OldPath)
 	renameDescendants(p.unaccounted, rename)
+	renameDescendants(p.laterFiles, rename)
 	return p.session.Err()
 }
 
@@ -42,6 +43,9 @@ func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error
 func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
+	if err := p.checkLaterFilesOfRename(rename); err != nil {
+		return err
+	}
 	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath, localsource.GetParent(rename.NewPath)}, false)
 	output := outputs.FindDirectoryOutput(localsource.GetParent(rename.NewPath))
 	if err == nil && remotes[0].Type != "" && (remotes[2].Type == "" || output != "" && !exnode.IsWithin(rename.OldPath, output)) {

@@ -95,7 +95,10 @@ func (w *watch) closeFinishedDirectories() error {
 		if err != nil {
 			return err
 		}
-		if w.addTask(d, t, !byAge); !t.IsDir() && t.saved == nil {
+		if !w.checkLaterFile(t) {
+			w.addTask(d, t, !byAge)
+		}
+		if !t.IsDir() && t.saved == nil {
 			unit := findUnit(localsource.GetParent(t.RelativePath))
 			isWhole[unit] = isWhole[unit] && t.hasContent()
 			w.scanner.Retry(t.RelativePath, 0)
