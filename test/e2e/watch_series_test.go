@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -69,6 +71,61 @@ func testLatePartIsFinishedDuringRun(t *testing.T, user harness.User) {
 	early.endWatch(earlyWatch)
 	late.endWatch(lateWatch)
 	require.Equal(t, map[string]string{"a": "second", "b": "second"}, downloadFiles(t, user, early.remotePath+"/chk1"))
+}
+
+// waitForTwoRounds returns once the other watches have decided on each output that is finished now.
+func (r watchedRun) waitForTwoRounds(series string) {
+	for _, output := range []string{series + "0", series + "1"} {
+		r.renameIntoPlace(output, "a")
+		r.waitUntilWhole(output)
+	}
+}
+
+func testLatePartAmongThreeHostsIsFinished(t *testing.T, user harness.User) {
+	early, late, other := newWatchedRun(t, user, "/three-hosts"), newWatchedRun(t, user, "/three-hosts"), newWatchedRun(t, user, "/three-hosts")
+	watches := []*harness.Command{early.startWatch(), late.startWatch(), other.startWatch()}
+	late.writeAndWait("plt0/b")
+	other.writeAndWait("probe0/c")
+	require.NoError(t, watches[2].Process.Signal(syscall.SIGSTOP))
+	early.renameIntoPlace("chk0", "a")
+	harness.WaitUntil(t, "the late host has declared an empty part", func() bool { return countUploads(user, early.remotePath+"/chk0") == 2 })
+	require.NoError(t, watches[2].Process.Signal(syscall.SIGCONT))
+	early.waitUntilWhole("chk0")
+
+	require.NoError(t, watches[2].Process.Signal(syscall.SIGSTOP))
+	late.renameIntoPlace("chk0", "b")
+	late.waitForScan()
+	early.runGet("chk0").RequireExitCode(6) // the third host may be late too
+	require.NoError(t, watches[2].Process.Signal(syscall.SIGCONT))
+	early.waitUntilWhole("chk0")
+	require.Len(t, downloadFiles(t, user, early.remotePath+"/chk0"), 2)
+	for _, watch := range watches {
+		interruptCommand(t, watch)
+	}
+}
+
+func countUploads(user harness.User, remotePath string) int {
+	return strings.Count(user.MustRun("uploads", "ls", "--json", remotePath).Stdout, "\n")
+}
+
+// The late host cannot tell which of two marks stands for an empty part.
+func testLatePartJoinsPartsOfTwoHosts(t *testing.T, user harness.User) {
+	first, second, late := newWatchedRun(t, user, "/two-parts"), newWatchedRun(t, user, "/two-parts"), newWatchedRun(t, user, "/two-parts")
+	watches := []*harness.Command{first.startWatch("--exclude", "slice*"), second.startWatch("--exclude", "slice*"), late.startWatch()}
+	late.writeAndWait("plt0/c")
+	first.waitForScan()
+	second.writeAndWait("chk0.temp/b")
+	second.renameEntry("chk0.temp", "chk0")
+	first.renameIntoPlace("chk0", "a")
+	first.waitUntilWhole("chk0")
+	late.renameIntoPlace("chk0", "c")
+	late.waitForTwoRounds("slice")
+	exitCode := late.runGet("chk0").ExitCode
+	for index, host := range []watchedRun{first, second, late} {
+		host.endWatch(watches[index])
+	}
+	require.Len(t, downloadFiles(t, user, late.remotePath+"/chk0"), 3)
+	knownbug.ExpectFailure(t, exitCode == 0, "a late first part keeps an output of two other hosts unfinished until their watches end")
 }
 
 func testLastPartWithOtherPatternsFinishesOutput(t *testing.T, user harness.User) {

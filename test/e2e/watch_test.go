@@ -129,6 +129,8 @@ func TestWatch(t *testing.T) {
 		"disjoint includes finish outputs":                    testDisjointIncludesFinishOutputs,
 		"output waits for host with numbered logs":            testOutputWaitsForHostWithNumberedLogs,
 		"late part is finished during run":                    testLatePartIsFinishedDuringRun,
+		"late part among three hosts is finished":             testLatePartAmongThreeHostsIsFinished,
+		"late part joins the parts of two hosts":              testLatePartJoinsPartsOfTwoHosts,
 		"last part with other patterns finishes output":       testLastPartWithOtherPatternsFinishesOutput,
 		"output waits for host of shared series":              testOutputWaitsForHostOfSharedSeries,
 		"output waits for empty part of failed host":          testOutputWaitsForEmptyPartOfFailedHost,

@@ -102,7 +102,7 @@ func (w *watch) declareEmptyParts() error {
 			return err
 		} else if err == nil && !isBehind {
 			d.getDirectory(output).Expectation, w.emptyParts.declared[output] = pb.Expectation_EXPECTATION_OPEN, marks
-			w.recordEmptyPartHolder(output, marks)
+			w.recordEmptyPartHolder(output, w.emptyParts.candidates[output]) // the later listing may have other empty parts
 		}
 	}
 	w.emptyParts.candidates, w.emptyParts.listedAt = candidates, time.Now()
@@ -179,7 +179,7 @@ func (w *watch) closeEmptyParts() error {
 	}
 	w.emptyParts.closedAt = time.Now()
 	return w.visitMarks(slices.Collect(maps.Keys(w.emptyParts.declared)), func(output string, marks []exnode.UnfinishedMark) error {
-		if w.marked[output] || !hasMarkOf(marks, uint64(w.session.GetUploadID())) {
+		if _, isHeld := w.heldOutputs[output]; isHeld || w.marked[output] || !hasMarkOf(marks, uint64(w.session.GetUploadID())) {
 			delete(w.emptyParts.declared, output)
 		} else if slices.ContainsFunc(w.emptyParts.declared[output], func(earlier exnode.UnfinishedMark) bool { return !hasMarkOf(marks, uint64(earlier.Upload)) }) {
 			return w.holdOutput(output, nil)

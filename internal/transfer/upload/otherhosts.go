@@ -77,15 +77,18 @@ func (w *watch) keepUnknownNames(d *declarations, hosts []*pb.UploadInfo) {
 
 // holdOutput takes an output whose own part is finished and confirmed. It closes it unless it must wait for one of awaitedIDs.
 func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
-	isExtended, err := w.isOnlyExtended(output, awaitedIDs)
+	isExtended, err := w.checkExtension(output)
 	if err != nil {
 		return err
+	} else if !isExtended {
+		w.recordParticipants(output, awaitedIDs)
 	}
-	if w.heldOutputs[output] = awaitedIDs; len(awaitedIDs) > 0 && !isExtended {
+	w.heldOutputs[output] = awaitedIDs
+	if requiredIDs := w.selectRequiredIDs(output, awaitedIDs); len(requiredIDs) > 0 {
 		listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.getRemotePath(output)), IncludeMissing: true})
-		begunIDs := selectUploadIDs(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return slices.Contains(awaitedIDs, upload.GetId()) })
-		if err != nil || len(begunIDs) < len(awaitedIDs) || len(listed.GetMissingPaths()) > 0 {
-			w.reportAwaitedHosts(output, awaitedIDs, begunIDs)
+		begunIDs := selectUploadIDs(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return slices.Contains(requiredIDs, upload.GetId()) })
+		if err != nil || len(begunIDs) < len(requiredIDs) || len(listed.GetMissingPaths()) > 0 {
+			w.reportAwaitedHosts(output, requiredIDs, begunIDs)
 			return ignoreInaccessible(err)
 		}
 	}
@@ -104,6 +107,7 @@ func (w *watch) holdOutput(output string, awaitedIDs []uint64) error {
 	}
 	w.emptyParts.recordOtherHosts(output, awaitedIDs, hasOtherParts || isExtended)
 	if err = w.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}); err == nil { // a rejection only leaves a mark
+		w.recordParticipants(output, awaitedIDs)
 		delete(w.reopenedOutputs, output)
 		delete(w.heldOutputs, output)
 	}
@@ -138,9 +142,12 @@ func (w *watch) releaseHeldOutputs() error {
 	return w.visitMarks(slices.Collect(maps.Keys(w.heldOutputs)), func(output string, marks []exnode.UnfinishedMark) error {
 		awaitedIDs := slices.DeleteFunc(w.selectAwaitedIDs(output, hosts), func(id uint64) bool { return !slices.Contains(w.heldOutputs[output], id) })
 		if w.marked[output] || len(marks) == 0 { // it is being written again, or another host has finished its part
+			if len(marks) == 0 {
+				w.recordParticipants(output, awaitedIDs)
+			}
 			delete(w.heldOutputs, output)
 			w.emptyParts.recordOtherHosts(output, nil, true)
-		} else if !slices.ContainsFunc(awaitedIDs, func(id uint64) bool { return !hasMarkOf(marks, id) }) {
+		} else if !slices.ContainsFunc(w.selectRequiredIDs(output, awaitedIDs), func(id uint64) bool { return !hasMarkOf(marks, id) }) {
 			return w.holdOutput(output, awaitedIDs)
 		}
 		return nil

@@ -41,19 +41,37 @@ func (w *watch) recordEmptyPartHolder(output string, marks []exnode.UnfinishedMa
 	}
 }
 
-// isOnlyExtended reports whether each of awaitedIDs has taken part in finishing output, and that still has each file that recordReopening has seen.
-func (w *watch) isOnlyExtended(output string, awaitedIDs []uint64) (bool, error) {
-	if slices.ContainsFunc(awaitedIDs, func(id uint64) bool { return !slices.Contains(w.participantIDs[output], id) }) {
-		delete(w.reopenedOutputs, output)
-		w.participantIDs[output] = slices.Clone(awaitedIDs) // the output now waits for them
+// recordParticipants takes the uploads that finish output with this one.
+func (w *watch) recordParticipants(output string, uploadIDs []uint64) {
+	w.participantIDs[output] = slices.Concat(w.participantIDs[output], w.omitParticipants(output, uploadIDs))
+}
+
+func (w *watch) omitParticipants(output string, uploadIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(uploadIDs), func(id uint64) bool { return slices.Contains(w.participantIDs[output], id) })
+}
+
+// selectRequiredIDs returns those of awaitedIDs that must mark output before it is closed, as of the last checkExtension.
+func (w *watch) selectRequiredIDs(output string, awaitedIDs []uint64) []uint64 {
+	if w.reopenedOutputs[output] == nil {
+		return awaitedIDs
 	}
+	return w.omitParticipants(output, awaitedIDs)
+}
+
+// checkExtension reports whether output still has each file that recordReopening has seen, and otherwise forgets those.
+func (w *watch) checkExtension(output string) (isOnlyExtended bool, _ error) {
 	if w.reopenedOutputs[output] == nil {
 		return false, nil
 	}
 	files, err := w.listRemoteFiles(output)
-	absent := maps.Clone(w.reopenedOutputs[output])
-	maps.DeleteFunc(absent, func(relativePath string, content exnode.ContentID) bool {
-		return files[relativePath].Type != "" && files[relativePath].Content == content
-	})
-	return len(absent) == 0, ignoreInaccessible(err)
+	if ignoreInaccessible(err) != nil {
+		return false, err
+	}
+	for relativePath, content := range w.reopenedOutputs[output] {
+		if files[relativePath].Type == "" || files[relativePath].Content != content {
+			delete(w.reopenedOutputs, output)
+			return false, nil
+		}
+	}
+	return true, nil
 }
