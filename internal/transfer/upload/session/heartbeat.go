@@ -43,7 +43,8 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
 		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
-	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err):
+	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err),
+		connect.CodeOf(err) == connect.CodeUnauthenticated: // the depots refuse a revoked login too, which looks like an outage
 		s.fail(err)
 	}
 	return err
