@@ -156,7 +156,7 @@ func (p *pipeline) isPartlySaved(directory string, vanishedPaths []string) (bool
 		if err != nil {
 			return false, err
 		}
-		hasFiles = remotes[len(page)].Tree.Files > 0
+		hasFiles = remotes[len(page)].Tree.Files > 0 || remotes[len(page)].Tree.HasUncountedEntries
 		for index, relativePath := range page {
 			entry := p.vanished[relativePath]
 			saved, hasIdentity := fingerprint.GetIdentity(remotes[index].SourceFingerprint)
