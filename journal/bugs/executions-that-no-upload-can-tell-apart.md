@@ -14,3 +14,14 @@ In each pair the uploads see the same local and remote files. Leaving the output
 **One host's rename moves another's part.** Host A renames `plt1` to `north1`. If host B is going to choose the same name, moving only A's files lets `north1` read
 as whole with one part once B's upload has ended, and leaves `plt1` whole with the other. If B is going to choose another name, moving all is wrong. A cannot know which,
 so it moves all and [leaves the result unfinished](rename-by-one-host-moves-another-hosts-part.md). That fails, but loses nothing and gives no wrong answer.
+
+**Second review,** by a developer (a model). These fixes were designed and rejected:
+
+| Bug | Attempt | Why it fails |
+|---|---|---|
+| A plain `put` mixes two versions | Leave the output unfinished only if both versions come from one local directory | A user who edits `v1/a.py` and deletes `v1/b.py` does the same, and that `put` must succeed |
+| A suspended watch's run is whole | Tell it from a killed one by its open connection | A host that is cut off and one that has lost power both close none |
+| The same | Let only a `put` that has one of the watch's files complete the run | The next job of a chain has none, on a new scratch disk or after `--remove-source` |
+| A sweep's `out_2.h5` leaves an emptied output unfinished | Accept a number that continues the removed ones | `rm case1/*` before a second attempt's `result_2.h5` looks the same, so a name would complete a mix |
+| The same | Keep one source of each output, whose deletion would show a rewrite | An output of one file would never be freed |
+| A deletion and an overwrite leave an output unfinished | Move the deleted file to the trash, or to a numbered name | A job may delete a file because it is saved. The cluster then has the only copy, and readers expect its name |

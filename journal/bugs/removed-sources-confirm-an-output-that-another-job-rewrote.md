@@ -5,4 +5,4 @@
 - **Cause:** A confirmed the names in its log of removals, and checked only that the local directory was unchanged.
 - **Fix:** It lists the remote output first, and confirms nothing there if a removed path has other content.
 - **Test:** `TestWatch/removed_sources_confirm_no_rewrite`.
-- **Cost:** One listing of each emptied output that is unfinished at the end. An overwrite that is declared but not yet committed at that moment is missed.
+- **Cost:** One listing of each emptied output that is unfinished at the end. An overwrite that is committed later is [handled by its own watch](removed-sources-confirm-a-declared-rewrite.md).

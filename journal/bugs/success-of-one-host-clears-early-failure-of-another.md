@@ -6,7 +6,7 @@
 
 **Cause:** Requests in those 5 s were taken for late ones of a killed, earlier job.
 
-**Fix:** Any request after the start of the watch counts. A host that is killed before its next heartbeat still looks like an earlier job.
+**Fix:** Any request after the start of the watch counts. A host that is killed before its next heartbeat [may still look like an earlier job](host-that-stops-near-the-start-is-not-awaited.md).
 
 **Test:** `TestWatch/early_failure_outlasts_later_host`.
 

@@ -74,6 +74,29 @@ func TestKnownUploadBugs(t *testing.T) {
 			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
 			return watch.Wait().ExitCode == 0
 		},
+		"replaced-output-with-only-copy-leaves-run-unfinished": func(first, _ watchedRun) bool {
+			first.writeFile("plt1/data", "only copy")
+			runPut(first.user, first.source, first.remotePath, "--remove-source")
+			watch := first.startWatch()
+			first.writeAndWait("plt1/data")
+			first.crashJob(watch)
+			first.deleteEntries("plt1")
+			require.NoError(first.t, os.RemoveAll(first.untilFile))
+			watch = first.startWatch()
+			first.renameIntoPlace("plt1", "data")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			return watch.Wait().ExitCode == 0
+		},
+		"host-without-a-later-request-is-not-awaited": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.waitForScan()
+			first.suspendUntilInterrupted(watch) // stands for a stop between the next start and the next heartbeat
+			first.writeFile("plt1/rank0", "first")
+			second.writeFile("plt1/rank1", "second")
+			second.endWatch(second.startWatch())
+			killCommand(first.t, watch)
+			return first.runGet("plt1").ExitCode == 6
+		},
 		"output-is-whole-before-last-host-starts": func(first, second watchedRun) bool {
 			first.writeFile("plt1/rank0", "first")
 			second.writeFile("plt1/rank1", "second")

@@ -18,7 +18,7 @@ func (r watchedRun) supersedeWatch(watch *harness.Command, source string) {
 }
 
 func testSupersededWatchSavesItsOtherFiles(t *testing.T, user harness.User) {
-	silent, other := newWatchedRun(t, user, "/common-name"), newWatchedRun(t, user, "/common-name")
+	silent, other := newWatchedRun(t, user, "/shared-hostname"), newWatchedRun(t, user, "/shared-hostname")
 	watch := silent.startWatch("--remove-source", "--keep-last", "0")
 	silent.writeAndWait("hostname")
 	other.writeFile("hostname", "other host")
@@ -28,9 +28,9 @@ func testSupersededWatchSavesItsOtherFiles(t *testing.T, user harness.User) {
 	silent.waitUntilRemoved("plt1/data")
 	silent.writeFile("plt2/data", "last")
 	require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
-	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /common-name/hostname")
-	require.Equal(t, "other host", user.MustRun("cat", "/common-name/hostname").Stdout)
-	require.Equal(t, "last", user.MustRun("cat", "/common-name/plt2/data").Stdout)
+	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /shared-hostname/hostname")
+	require.Equal(t, "other host", user.MustRun("cat", "/shared-hostname/hostname").Stdout)
+	require.Equal(t, "last", user.MustRun("cat", "/shared-hostname/plt2/data").Stdout)
 	silent.runGet("").RequireExitCode(6)
 
 	silent.endWatch(silent.startWatch("--remove-source", "--keep-last", "0"))

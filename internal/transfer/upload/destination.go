@@ -30,6 +30,8 @@ type comparison struct {
 	isMarked bool
 	// hasOpenName means that the regular file at the path is marked as half written; see fileoutputs.go.
 	hasOpenName bool
+	// hasOnlyCopy means that a source of the regular file at the path has been removed.
+	hasOnlyCopy bool
 }
 
 // savedEntry is a remote entry with the same content as its source.
@@ -71,6 +73,7 @@ func (c comparison) isPermanent() bool {
 func newMismatch(remote *exnode.File) (c comparison) {
 	if remote.Type == exnode.TypeFile {
 		c.replacedPolicy, c.hasOpenName = new(remote.Policy), len(remote.Tree.Unfinished) > 0
+		c.hasOnlyCopy = fingerprint.IsMarkedForRemoval(remote.SourceFingerprint)
 	}
 	return c
 }
@@ -148,7 +151,7 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 	}
 	for index, c := range comparisons {
 		if isUnsaved[remotes[index].Content] {
-			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOpenName: c.hasOpenName}); c.saved != nil {
+			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOpenName: c.hasOpenName, hasOnlyCopy: c.hasOnlyCopy}); c.saved != nil {
 				comparisons[index].sameContent = c.saved.Content
 			}
 		}

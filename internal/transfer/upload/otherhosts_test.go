@@ -27,3 +27,17 @@ func TestHostThatStopsDuringAnOutageIsNoEarlierJob(t *testing.T) {
 		require.False(t, w.hasStoppedDuringWatch(&pb.UploadInfo{Id: 2, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED}))
 	}
 }
+
+func TestHostThatStopsBeforeItsNextRequestIsNoEarlierJob(t *testing.T) {
+	w := &watch{stoppedUploads: map[uint64]bool{}, minAge: defaultMinAge}
+	uploads := []*pb.UploadInfo{
+		{Id: 1, State: pb.UploadState_UPLOAD_STATE_ACTIVE, AgeNanos: int64(time.Second)},
+		{Id: 2, State: pb.UploadState_UPLOAD_STATE_ACTIVE, AgeNanos: int64(defaultMinAge)},
+		{Id: 3, State: pb.UploadState_UPLOAD_STATE_INTERRUPTED, AgeNanos: int64(time.Second)},
+	}
+	w.setEarlierUploads(uploads, 0)
+	for _, upload := range uploads {
+		upload.State = pb.UploadState_UPLOAD_STATE_INTERRUPTED
+		require.Equal(t, upload.GetId() == 1, w.hasStoppedDuringWatch(upload), "upload %d", upload.GetId())
+	}
+}

@@ -84,6 +84,9 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 	}
 	if p.watch != nil {
 		p.watch.recheckDeclared()
+		if err := p.watch.redeclareRemovedFiles(func(string) bool { return true }); err != nil {
+			return false, err
+		}
 	}
 	if err = p.withdrawVanished(time.Now()); err == nil && p.watch != nil {
 		err = p.watch.holdLastOutputs(p.otherHosts)

@@ -74,6 +74,8 @@ func (w *watch) checkRewrite(t task) error {
 		return nil
 	} else if delete(w.unaccounted, t.RelativePath); t.hasContent() {
 		return nil
+	} else if output := outputs.FindDirectoryOutput(localsource.GetParent(t.RelativePath)); output != "" && t.hasOnlyCopy {
+		w.overwrittenOutputs[output] = true
 	}
 	return w.prepareOutputWrite(t.RelativePath, t.replacedPolicy != nil && t.prefix == nil)
 }
@@ -185,6 +187,28 @@ func (w *watch) confirmRemovedFiles(d *declarations) error {
 		for _, relativePath := range confirmable {
 			d.confirmSiblings(relativePath)
 		}
+	}
+	return nil
+}
+
+// redeclareRemovedFiles takes outputs whose writes are committed, and declares their unaccounted only copies
+// again if one was overwritten. Before that commit, confirmRemovedFiles of an earlier job may have confirmed them.
+func (w *watch) redeclareRemovedFiles(isCommitted func(output string) bool) error {
+	for output := range w.overwrittenOutputs {
+		if !isCommitted(output) {
+			continue
+		}
+		files, err := w.listRemoteFiles(output)
+		if err == nil {
+			err = w.declareUnaccounted(files, func(relativePath string, remote listing.Entry) bool {
+				return !w.unaccounted[relativePath] || !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) ||
+					w.hasSource(relativePath) || w.isFromOtherHost(relativePath, remote, w.startVersion)
+			})
+		}
+		if ignoreInaccessible(err) != nil {
+			return err
+		}
+		delete(w.overwrittenOutputs, output)
 	}
 	return nil
 }

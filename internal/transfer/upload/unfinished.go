@@ -20,6 +20,8 @@ const (
 	uploadPollInterval  = 250 * time.Millisecond
 	// minOutageDelay exceeds the time that the first requests of a watch take without an outage, even with an election.
 	minOutageDelay = 8 * time.Second
+	// catalogTimeResolution is the most by which the catalog understates the age of an upload.
+	catalogTimeResolution = time.Second
 )
 
 var errStillUnfinished = errors.New("is still unfinished")
@@ -107,10 +109,12 @@ func (w *watch) recordEarlierUploads() error {
 
 // setEarlierUploads takes the first listing, and the time that the watch has waited for it. After an
 // outage, an upload that still counts as running may have stopped at any time since the watch began.
+// One that also began within w.minAge is another host of this job, even if it stops before its next request.
 func (w *watch) setEarlierUploads(uploads []*pb.UploadInfo, delay time.Duration) {
 	w.earlierUploads = map[uint64]int64{}
 	for _, upload := range uploads {
-		if delay < minOutageDelay || upload.GetState() != pb.UploadState_UPLOAD_STATE_ACTIVE {
+		isRecent := time.Duration(upload.GetAgeNanos())+catalogTimeResolution <= w.minAge
+		if delay < minOutageDelay && !isRecent || upload.GetState() != pb.UploadState_UPLOAD_STATE_ACTIVE {
 			w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
 		}
 	}

@@ -61,6 +61,7 @@ type watch struct {
 	scanner   *localsource.Scanner
 	outputs   *outputs.Tracker
 
+	minAge     time.Duration
 	hasScanned bool
 	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
 	earlierUploads map[uint64]int64
@@ -75,6 +76,8 @@ type watch struct {
 	formerFiles map[string]bool
 	rewrites    map[string]rewriteState // by output
 	rotations   *outputs.Rotations
+	// overwrittenOutputs has the outputs in which this watch replaces an only copy, until redeclareRemovedFiles.
+	overwrittenOutputs map[string]bool
 	// goneEmptiedOutputs has those of emptiedOutputs that have left their path, until that is used again.
 	goneEmptiedOutputs map[string]localsource.DirectoryIdentity
 	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
@@ -112,7 +115,8 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w.heldOutputs, w.reopenedOutputs, w.openFiles = map[string][]uint64{}, map[string]map[string]exnode.ContentID{}, map[string]bool{}
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
 	w.goneEmptiedOutputs, w.participantIDs = map[string]localsource.DirectoryIdentity{}, map[string][]uint64{}
-	w.directorySources, w.stoppedUploads = map[string]directorySource{}, map[uint64]bool{}
+	w.directorySources, w.stoppedUploads, w.overwrittenOutputs = map[string]directorySource{}, map[uint64]bool{}, map[string]bool{}
+	w.minAge = options.Watch.MinAge
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {

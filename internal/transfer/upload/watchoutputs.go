@@ -104,7 +104,9 @@ func (w *watch) closeFinishedDirectories() error {
 			w.scanner.Retry(t.RelativePath, 0)
 		}
 	}
-	if err := w.closeWholeUnits(d, isWhole, findUnit); err != nil {
+	if err := w.redeclareRemovedFiles(func(output string) bool { return isWhole[output] }); err != nil {
+		return err
+	} else if err := w.closeWholeUnits(d, isWhole, findUnit); err != nil {
 		return err
 	}
 	w.reportUnaccounted(func(output string) bool { return isWhole[output] })

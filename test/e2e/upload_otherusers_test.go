@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestUploadsBesideOtherUsersAndJobs(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewSharedCluster(t, localcluster.Options{Sites: 3})
+	for name, test := range map[string]func(*testing.T, harness.User){
+		"revoked put says so":                         testRevokedPutSaysSo,
+		"deleted part beside a private one":           testDeletedPartBesidePrivateOne,
+		"removed sources confirm no declared rewrite": testRemovedSourcesConfirmNoDeclaredRewrite,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, cluster.ForTest(t))
+		})
+	}
+}
+
+// The put registers no extent, so only its heartbeats reach a manager.
+func testRevokedPutSaysSo(t *testing.T, admin harness.User) {
+	user, source := admin.LogInNewUser("revoked-writer"), t.TempDir()
+	harness.WriteRandomFile(t, source+"/large", 32<<20)
+	put := user.Command("put", source, "/revoked-put", "--bwlimit", "100K", "--extent-size", "32MiB", "--timeout", "30s").Start()
+	harness.WaitUntil(t, "the file is declared", func() bool { return admin.Run("stat", "/revoked-put").ExitCode == 0 })
+	admin.MustRun("user", "revoke", "revoked-writer")
+	require.Contains(t, put.Wait().RequireExitCode(1).Stderr, "is revoked")
+}
+
+func testDeletedPartBesidePrivateOne(t *testing.T, admin harness.User) {
+	owner := newWatchedRun(t, admin.LogInNewUser("private-part-owner"), "/private-part")
+	run := newWatchedRun(t, admin.LogInNewUser("deleted-part-owner"), "/private-part")
+	owner.writeFile("plt1/private/a", "a")
+	require.NoError(t, os.Chmod(owner.source+"/plt1/private", 0o700))
+	runPut(owner.user, owner.source, owner.remotePath)
+	owner.user.MustRun("chmod", "777", owner.remotePath)
+	owner.user.MustRun("chmod", "777", owner.remotePath+"/plt1")
+	harness.WriteRandomFile(t, run.source+"/plt1/b", 1<<20)
+	watch := run.startWatch("--bwlimit", "100K")
+	harness.WaitUntil(t, "plt1/b is declared", func() bool { return owner.runGet("plt1").ExitCode == 6 })
+	run.changeWithinOneScan(watch, func() { run.deleteEntries("plt1") })
+	require.NoError(t, os.WriteFile(run.untilFile, nil, 0o644))
+	watch.Wait()
+	if owner.user.Run("stat", owner.remotePath+"/plt1/b").ExitCode != 0 { // on a loaded machine it may have been saved
+		owner.runGet("plt1").RequireExitCode(6)
+	}
+}
+
+func testRemovedSourcesConfirmNoDeclaredRewrite(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/declared-rewrite"), newWatchedRun(t, user, "/declared-rewrite")
+	firstWatch := first.startWatch("--remove-source", "--keep-last", "0")
+	first.writeAndWait("plt1.temp/rank0", "plt1.temp/rank1")
+	first.renameEntry("plt1.temp", "plt1")
+	first.waitUntilRemoved("plt1/rank0")
+	first.waitUntilRemoved("plt1/rank1")
+	harness.WriteRandomFile(t, second.source+"/plt1/rank0", 1<<20)
+	secondWatch := second.startWatch("--bwlimit", "200K")
+	harness.WaitUntil(t, "the rewrite is declared", func() bool { return first.runGet("plt1").ExitCode == 6 })
+	require.NoError(t, secondWatch.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, os.WriteFile(first.untilFile, nil, 0o644))
+	firstWatch.Wait()
+	require.NoError(t, secondWatch.Process.Signal(syscall.SIGCONT))
+	require.Contains(t, second.endUnfinishedWatch(secondWatch), "plt1/rank1")
+	second.runGet("plt1").RequireExitCode(6)
+}
