@@ -16,7 +16,7 @@ import (
 // maxDetachedEntries bounds the rows that are visited for one displaced tombstone. Directories without subdirectories are not read.
 const maxDetachedEntries = 1 << 17
 
-// maxDetachedTombstones bounds those that it writes, since they evict other users' tombstones.
+// maxDetachedTombstones bounds those that it writes, since they evict other tombstones.
 const maxDetachedTombstones = 1 << 8
 
 // detachBudget is what remains of those limits.
@@ -56,7 +56,9 @@ func (t *transaction) detachSubdirectories(parent Entry, path string, budget *de
 		childPath := joinPath(path, name)
 		if rowKey := encodeDetachedTombstonePrefix(childPath).withString(child.Owner); child.hidesMoreThanParent() || child.hasOwnGroup() {
 			budget.tombstoneCount--
-			t.setTombstone(rowKey, t.encodeDirectoryTombstone(child, parent.LinkRevision))
+			tombstone := t.encodeDirectoryTombstone(child, parent.LinkRevision)
+			tombstone.QueueOwner = child.Owner
+			t.setTombstone(rowKey, tombstone)
 		} else {
 			_, _, err = t.takeTombstone(rowKey)
 		}

@@ -12,7 +12,7 @@ const (
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID
 	tableTombstone    = 'F' // see tombstones.go -> TombstoneRecord
-	tableTombstoneAge = 'G' // sequence -> key of a tombstone; and without a sequence -> the last one
+	tableTombstoneAge = 'G' // queue, sequence -> key of a tombstone; and without a sequence -> the last one
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableGuarded      = 'J' // directory, guards -> GuardedTotals
 	tableMark         = 'M' // upload, directory -> MarkRecord

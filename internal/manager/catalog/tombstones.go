@@ -12,7 +12,8 @@ import (
 // A tombstone keeps what a later command must know about something that is gone: how a directory was
 // protected, or that a removal can no longer be undone. Tombstones expire by their number, not by time.
 
-// maxTombstones bounds the table. A tombstone outlasts at least half as many later ones.
+// maxTombstones bounds each queue. A tombstone outlasts at least half as many later ones of its queue. Those that
+// protect a path are in a queue of the directory's owner, so that nothing unrelated evicts them. The others share one.
 var maxTombstones uint64 = 1 << 21
 
 func encodePathTombstoneKey(path string) key { return newKey(tableTombstone).withString(path) }
@@ -25,29 +26,40 @@ func encodeTrashTombstonePrefix(directory string) key {
 	return newKey(tableTombstone).withString("t").withString(exnode.DirectoryPrefix(directory))
 }
 
-func encodeTombstoneOrderKey(sequence uint64) key {
-	return newKey(tableTombstoneAge).withUint64(sequence)
+// encodeTombstoneQueueKey is the key of a queue's last sequence number, and the prefix of its order.
+func encodeTombstoneQueueKey(record *pb.TombstoneRecord) key {
+	if record.GetQueueOwner() == "" {
+		return newKey(tableTombstoneAge)
+	}
+	return newKey(tableTombstoneAge).withString("u").withString(record.GetQueueOwner()).withString("\x00")
+}
+
+func encodeTombstoneOrderKey(record *pb.TombstoneRecord) key {
+	return encodeTombstoneQueueKey(record).withUint64(record.GetSequence())
 }
 
 func (r *reader) getTombstone(rowKey key) (*pb.TombstoneRecord, bool, error) {
 	return rowstore.Get(&r.rows, rowKey, rowstore.DecodeMessage[pb.TombstoneRecord])
 }
 
-// setTombstone deletes the oldest tombstone if the table is full.
+// setTombstone deletes the oldest tombstone of the queue if that is full. A successor stays in
+// an owner's queue, because the earlier directories of its path are found only through it.
 func (t *transaction) setTombstone(rowKey key, record *pb.TombstoneRecord) {
-	last, _, lastErr := rowstore.Get(&t.rows, newKey(tableTombstoneAge), decodeInt64Value)
 	previous, found, err := t.getTombstone(rowKey)
-	if record.Sequence = previous.GetSequence(); !found || uint64(last)-record.GetSequence() >= maxTombstones/2 {
+	record.QueueOwner = cmp.Or(record.GetQueueOwner(), previous.GetQueueOwner())
+	last, _, lastErr := rowstore.Get(&t.rows, encodeTombstoneQueueKey(record), decodeInt64Value)
+	isQueued := found && previous.GetQueueOwner() == record.GetQueueOwner()
+	if record.Sequence = previous.GetSequence(); !isQueued || uint64(last)-record.GetSequence() >= maxTombstones/2 {
 		record.Sequence = uint64(last) + 1
-		oldestOrderKey := encodeTombstoneOrderKey(record.GetSequence() - maxTombstones)
+		oldestOrderKey := encodeTombstoneQueueKey(record).withUint64(record.GetSequence() - maxTombstones)
 		oldestKey, isFull, oldestErr := rowstore.Get(&t.rows, oldestOrderKey, func(_, value []byte) (key, error) { return slices.Clone(value), nil })
 		if err = cmp.Or(err, oldestErr); isFull {
 			t.deleteRow(oldestKey)
 			t.deleteRow(oldestOrderKey)
 		}
-		t.deleteRow(encodeTombstoneOrderKey(previous.GetSequence()))
-		t.setRow(encodeTombstoneOrderKey(record.GetSequence()), rowKey)
-		t.setRow(newKey(tableTombstoneAge), appendInt64(nil, last+1))
+		t.deleteRow(encodeTombstoneOrderKey(previous))
+		t.setRow(encodeTombstoneOrderKey(record), rowKey)
+		t.setRow(encodeTombstoneQueueKey(record), appendInt64(nil, last+1))
 	}
 	t.setMessage(rowKey, record)
 	t.writeErr = cmp.Or(t.writeErr, lastErr, err)
@@ -58,7 +70,7 @@ func (t *transaction) takeTombstone(rowKey key) (*pb.TombstoneRecord, bool, erro
 	record, found, err := t.getTombstone(rowKey)
 	if found {
 		t.deleteRow(rowKey)
-		t.deleteRow(encodeTombstoneOrderKey(record.GetSequence()))
+		t.deleteRow(encodeTombstoneOrderKey(record))
 	}
 	return record, found, err
 }
@@ -81,9 +93,18 @@ func (t *transaction) setDirectoryTombstone(rowKey key, entry Entry, revision Re
 		if !t.predatesFormat(4) {
 			tree, err := t.GetTree(entry)
 			tombstone.Entry.Size, t.writeErr = tree.Directories, cmp.Or(t.writeErr, err) // see keepEarlierTombstone
+			if err == nil && t.protectsPath(entry, tree.directory) {
+				tombstone.QueueOwner = entry.Owner
+			}
 		}
 		t.setTombstone(rowKey, tombstone)
 	}
+}
+
+// protectsPath reports whether the tombstone of a directory keeps its path, or one below it, more closed than its parent is.
+func (t *transaction) protectsPath(entry Entry, directory *Directory) bool {
+	hasPrivateSubdirectory := !entry.getProtection().hidesAnything() && (len(directory.guarded) > 0 || directory.hasTooManyGuards)
+	return entry.hidesMoreThanParent() || entry.hasOwnGroup() || hasPrivateSubdirectory || t.hasChildTombstones(entry)
 }
 
 // writeTombstone is called for an entry that is about to leave its path.
