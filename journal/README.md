@@ -5,7 +5,7 @@ time of the decision; the current ones are in [docs](../docs).
 
 | Area | Entries |
 |---|---|
-| Bugs | [Fixed bugs, one file each](bugs)<br>[Open bugs and leads](open-leads.md) |
+| Bugs | [Fixed bugs, one file each](bugs)<br>[Open bugs and leads](open-leads.md)<br>[Documented exceptions](exceptions.md) |
 | Evidence | [The baseline](baseline.md)<br>[Figures of the first release](first-release-figures.md)<br>[The fault run, and proof that its checks can fail](fault-run.md)<br>[Intermittent test failures](intermittent-tests.md)<br>[The time of the test suite](test-suite-time.md)<br>[Independent promise check](promise-check.md)<br>[Suspected bugs, and attempts to reproduce them](suspected-bugs.md)<br>[Running 1,000 nodes on one machine](local-cluster.md)<br>[Figures of the second release](second-release-figures.md)<br>[Forty sites on separate machines](forty-machines.md) |
 | Depots | [Block hash, block size and key hash](hash.md)<br>[The depot's store](depot-store.md)<br>[The depot's data path](depot-data-path.md)<br>[Compression on the wire](compression.md)<br>[Making a depot's answers true](depot-damage.md) |
 | Consensus | [Raft library](raft-library.md)<br>[Election timer](elections.md)<br>[Restarting a manager with an untrusted disk](manager-restart.md)<br>[Shrinking the group](group-shrinking.md)<br>[A manager whose disk is full](manager-full-disk.md)<br>[Sharing a node among clients](overload.md)<br>[Rebuilding the catalog from a survivor or a backup](catalog-restore.md) |

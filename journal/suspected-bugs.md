@@ -22,12 +22,13 @@ Each trial ran once unless it gives a count, so "not reproduced" is weak evidenc
 | A download in place leaves a broken file | SIGKILL during the copy over another user's file in a sticky directory | Reproduced, and open. The file began with `INCOMPLETE`, and the next `get` repaired it. No system call overwrites atomically, and [refusing fails where `cp` works](download-destinations.md) |
 | Damage to stored command results goes unnoticed | Read `results.go` and `integrity.go`; not run | Pebble's checksums cover changed bytes. A lost row makes one manager apply a retry again, which the digests show if other rows change |
 | `lapsed_leases` counts replicas that were renewed | Rolled a depot back by 22 s with L = 18 s, while all managers restarted | Reproduced, and open: 10 lapses, with every extent at k. It [cannot be told from a real lapse](lease-evidence.md#what-counts-as-a-lapse) unless managers store their renewals |
+| Totals differ between managers that migrated from format 1 at different revisions | Upgraded five managers of the first release, with one and with two behind by thousands of directories | Not reproduced. Those copies were rebuilt from the majority's, and `du` gave the same totals with each manager configured alone |
 
 ## Leaks
 
 | Suspicion | Trial | Result |
 |---|---|---|
-| A private directory returns as 1777 once its tombstone is evicted | The catalog's test with a limit of four tombstones | Confirmed, and open. It takes one to two million later tombstones. A bounded table cannot tell such a path from a new one, whose parents must be shared |
+| A private directory returns as 1777 once its tombstone is evicted | The catalog's test with a limit of four tombstones | Confirmed, and [open](bugs/private-directory-is-recreated-public-after-eviction.md). It takes one to two million later tombstones of the same owner. A bounded table cannot tell such a path from a new one, whose parents must be shared |
 | Orphans outlast a depot's restart | Paused a `put`, aborted it, restarted the depots after their search, and resumed it | Not reproduced: exit 6, and less than 1 MiB left. The fence is still only in memory |
 | A killed subscriber leaves hidden files | Killed it during a prefetch, removed the output, and restarted it | Not reproduced. A power cut was not tried |
 | Expired allocations return | Stopped the managers, and killed the depots across the end of their leases | Not reproduced. A reboot or power cut was not tried |
@@ -38,6 +39,7 @@ Each trial ran once unless it gives a count, so "not reproduced" is weak evidenc
 |---|---|---|
 | No leader under a bulk load | Six concurrent uploads of 50,000 files each, with L = 9 s | Not reproduced: all ended in 28 s. 50 million allocations were not tried |
 | A `put` times out in a manager's queue | The same | Not reproduced. Millions of files were not tried |
+| No leader after a partition that ends just after `node revoke` | Cut off two to four of five managers, with and without `manager recover`, and removed and revoked one to four of them: 8 variants | Not reproduced: each had a leader 20 s later |
 | No majority of digests after an upgrade from format 1 | Not run | The catalog then stops until `manager recover --force`, as the upgrade steps say |
 | `import` never ends | `--timeout 10s` with extents only on two wiped depots, 5 times | Not reproduced: exit 5 in 11 to 14 s |
 | A watch never frees scratch for openPMD's layout | Not run | Unchanged: nothing in that layout shows that an output is finished, so it needs `--by-age` |
