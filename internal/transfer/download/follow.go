@@ -44,6 +44,9 @@ func (e *Engine) followTree(ctx context.Context, t *treeDownload) error {
 			for _, err := range f.feed.ListUnreadable() {
 				t.results.addError(err)
 			}
+			if t.tree != nil {
+				t.results.addError(t.tree.CheckRoot())
+			}
 			return outcome
 		default:
 			// An upload may open while the last files arrive, so one more poll follows.

@@ -57,6 +57,8 @@ type store struct {
 	definition                     definition
 	lock                           *flock.Flock
 	hasReserve                     bool
+	// openedDirectory is stateDirectory at the start. The downloads keep writing beside it if its path changes.
+	openedDirectory *os.File
 }
 
 func openStore(config Config) (*store, progress, error) {
@@ -77,6 +79,7 @@ func openStore(config Config) (*store, progress, error) {
 	if isLocked, err := s.lock.TryLock(); !isLocked && err == nil { // some network file systems have no locks
 		return nil, progress{}, fmt.Errorf("another subscription is running in %s", s.localDirectory)
 	}
+	s.openedDirectory, _ = os.Open(s.stateDirectory) // readProgress or writeNext reports a failure
 	stored, err := s.readProgress()
 	if err != nil {
 		s.close()
@@ -93,7 +96,7 @@ func checkStateEntry(localPath string, entry fs.DirEntry, err error) error {
 	return err
 }
 
-func (s *store) close() { _ = s.lock.Close() } // the end of the process releases it too
+func (s *store) close() { _, _ = s.lock.Close(), s.openedDirectory.Close() } // the end of the process releases them too
 
 func (s *store) getPositionPath() string { return s.stateDirectory + "/position.json" }
 

@@ -149,7 +149,7 @@ func (s *subscription) saveUntilCancelled(ctx context.Context) error {
 			return nil
 		}
 		err := s.saveProgress()
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) || errors.Is(err, destination.ErrReplaced) {
 			return err
 		}
 		if err != nil && !hasFailed {
@@ -175,6 +175,9 @@ func (s *subscription) saveProgress() error {
 		return err
 	}
 	writeErr := s.store.writeNext(current)
+	if err := destination.CheckNotReplaced(s.store.openedDirectory); err != nil { // the new directory lacks these outputs
+		return err
+	}
 	for _, name := range names {
 		if err := s.OnDelivered(s.getLocalPath(name)); err != nil {
 			return fmt.Errorf("%w: %w", errAnnouncement, err)
