@@ -32,6 +32,9 @@ type leaderState struct {
 	// stalledTickCount counts the ticks for which the applied index has been stalledIndex although there is work.
 	stalledTickCount, longestStallTicks int
 	stalledIndex                        uint64
+
+	slowLog               slowLogDetector
+	hasResignedForSlowLog bool // the transfer may have failed
 }
 
 // requestMemberChange queues change on the leader, or forwards it there.

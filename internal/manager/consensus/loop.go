@@ -55,6 +55,7 @@ type eventLoop struct {
 	leadership      leadership
 	lastLeaderTick  int
 	isImpaired      bool // see impairment.go
+	nextSlowLogTick int  // see resignIfLogIsSlow
 	election        electionTimer
 	leader          leaderState
 	recentProposals *simplelru.LRU[requestID, proposalAttempt]

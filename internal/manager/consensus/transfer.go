@@ -23,6 +23,7 @@ func (l *eventLoop) tickLeader() {
 		l.leader.deferredEntries = nil
 	}
 	l.resignIfStalled()
+	l.resignIfLogIsSlow()
 	l.resignIfImpaired()
 }
 
