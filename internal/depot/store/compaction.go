@@ -26,11 +26,20 @@ func (s *Store) runCompaction(ctx context.Context) {
 	}
 }
 
+// isDiskShortLocked reports whether the disk limits the free space, and the garbage in segments would add much to it.
+func (s *Store) isDiskShortLocked(diskFreeBytes int64) bool {
+	const garbageFactor = 4
+	return s.segments.garbageBytes > 0 && diskFreeBytes < min(s.getFreeCapacityLocked(), garbageFactor*s.segments.garbageBytes)
+}
+
 // planCompaction returns the allocations in some sparse segments, in the order of their bytes.
 // A corrupt one stays where it is until it is freed, because its file may yet be restored.
 func (s *Store) planCompaction() (relocations []relocation) {
+	cacheSize := s.reserve.getCacheSize()
+	diskFreeBytes, usableBytes := s.reserve.readUsableBytes()+cacheSize, s.compactionReserve.readUsableBytes()+cacheSize
 	s.mutex.Lock()
-	if isSelected := s.segments.sealSparse(); len(isSelected) > 0 {
+	s.segments.countGarbage()
+	if isSelected := s.segments.sealSparse(s.isDiskShortLocked(diskFreeBytes), usableBytes); len(isSelected) > 0 {
 		for _, value := range s.index.all() {
 			if value.kind == inSegment && isSelected[value.number] && value.condition != corrupt {
 				relocations = append(relocations, relocation{entry: *value, origin: value.location})

@@ -42,7 +42,11 @@ func (r *diskReserve) readUsableBytes() int64 {
 	if err != nil {
 		return math.MinInt64 / 2 // leaves room for sums
 	}
-	return freeBytes - int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve)))
+	return freeBytes - int64(r.fraction*float64(computeReserveBytes(totalBytes)))
+}
+
+func computeReserveBytes(totalBytes int64) int64 {
+	return min(totalBytes/diskReserveDivisor, maxDiskReserve)
 }
 
 func (r *diskReserve) getCacheSize() int64 {

@@ -26,6 +26,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/journal"
@@ -135,6 +136,9 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		s.closeFiles()
 		return nil, fmt.Errorf("open depot directory %s: %w", config.Directory, err)
 	}
+	if _, totalBytes, err := directory.GetSpace(directory.path); err == nil {
+		s.segments.fullSize = computeFullSegmentSize(computeReserveBytes(totalBytes))
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
 	s.background.Go(func() { s.runMaintenance(ctx) })
@@ -195,6 +199,9 @@ func (s *Store) GetUsage() Usage {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isDiskShortLocked(diskFreeBytes) { // nothing else notices that stores or other programs have taken the space
+		wait.Notify(s.wakeCompaction)
+	}
 	return Usage{
 		UsedBytes:       s.usedBytes + s.reservedBytes,
 		FreeBytes:       max(0, min(s.getFreeCapacityLocked(), diskFreeBytes)),

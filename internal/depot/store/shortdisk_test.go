@@ -1,0 +1,37 @@
+package store
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/base/platform/platformtest"
+)
+
+func TestFreedSmallAllocationsReturnTheirSpaceOnceTheDiskIsShort(t *testing.T) {
+	const diskSize, length, batchSize, batchCount = 64 << 20, 50_000, 20, 40
+	directory := platformtest.MountFileSystem(t, diskSize)
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
+		var kept, freed []testAllocation
+		for range batchCount {
+			allocations := s.storeAllocations(batchSize, length, 0)
+			kept, freed = append(kept, allocations[1:]...), append(freed, allocations[0])
+		}
+		require.NoError(t, s.Free(collectIDs(freed)))
+		time.Sleep(time.Second)
+		s.GetUsage()
+		require.GreaterOrEqual(t, s.measureDiskUse(), int64(batchCount*batchSize*length), "the disk has ample space")
+
+		s.storeAllocations(1, int(s.GetUsage().FreeBytes)-largeLength, 0)
+		s.GetUsage() // as for a heartbeat
+		time.Sleep(time.Minute)
+
+		require.Greater(t, s.GetUsage().FreeBytes, int64(len(freed)*length*3/4))
+		s.restart(func() {})
+		s.requireReadable(kept...)
+	})
+}
