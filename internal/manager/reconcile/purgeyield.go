@@ -19,6 +19,8 @@ const (
 	toleratedFutilePurges = 1
 	// The first delay is this part of the repair window, and the longest is this multiple of it.
 	purgeDelayDivisor, maxPurgeDelayFactor = 16, 16
+	// While a saved extent below k waits for a site's space, the delay is at most this part of the repair window.
+	repairPurgeDelayDivisor = 8
 )
 
 // purgeYield follows the purges at one site, one at a time.
@@ -27,6 +29,7 @@ type purgeYield struct {
 	releasedBytes int64
 	usableBytes   int64 // at purgedAt
 	futileCount   int
+	futileAt      time.Time // when the last futile purge was judged
 	retryAt       time.Time
 }
 
@@ -64,7 +67,7 @@ func (p *trashPurger) followPurge(current *snapshot, bytesByDepot map[catalog.De
 }
 
 // assessPurges judges the purges whose space has been reported, and returns the sites for which nothing may be purged now.
-func (p *trashPurger) assessPurges(current *snapshot) (delayedSites []exnode.Site) {
+func (p *trashPurger) assessPurges(current *snapshot, results []scanResult) (delayedSites []exnode.Site) {
 	window := current.view.Settings().RepairWindow
 	for site, yield := range p.yields {
 		isPending := func(next release) bool {
@@ -80,12 +83,22 @@ func (p *trashPurger) assessPurges(current *snapshot) (delayedSites []exnode.Sit
 				yield.retryAt = time.Now().Add(delay)
 				p.config.Logger.Warn("another program takes the disk space that purges free; keeping the trash", "site", site, "delay", delay)
 			}
-			yield.purgedAt = time.Time{}
+			yield.purgedAt, yield.futileAt = time.Time{}, time.Now()
 			p.yields[site] = yield
 		}
-		if time.Now().Before(yield.retryAt) {
+		isRepairDue := time.Since(yield.futileAt) >= window/repairPurgeDelayDivisor && isRepairShortAt(results, site)
+		if time.Now().Before(yield.retryAt) && (!isRepairDue || !yield.purgedAt.IsZero()) {
 			delayedSites = append(delayedSites, site)
 		}
 	}
 	return delayedSites
+}
+
+// isRepairShortAt reports whether a scan has found a saved extent below k, and an essential copy that lacks space and could go to site.
+func isRepairShortAt(results []scanResult, site exnode.Site) bool {
+	return slices.ContainsFunc(results, func(result scanResult) bool {
+		return result.hasSavedExtentBelowK && slices.ContainsFunc(result.shortages, func(next shortage) bool {
+			return next.isEssential && next.missingBytes > 0 && slices.Contains(next.sites, site)
+		})
+	})
 }

@@ -47,7 +47,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	}
 	hasTrash, err := current.view.HasTrash()
 	err = cmp.Or(err, p.releases.advanceReleases(current, oldestReadAt))
-	current.unpurgeableSites = p.assessPurges(current)
+	current.unpurgeableSites = p.assessPurges(current, results)
 	startedAt := time.Now()
 	if err != nil || !hasTrash || current.hasUnreportedDepot() || startedAt.Before(p.nextSearchAt) {
 		return err
