@@ -50,7 +50,23 @@ func (p *trashPurger) purgeForDrain(ctx context.Context, current *snapshot, scan
 	if len(items) == 0 {
 		return nil
 	}
+	if isBlocked, err := current.isDrainBlockedBySavedFile(); isBlocked || err != nil {
+		return err
+	}
 	return p.purgeItems(ctx, current, items)
+}
+
+// isDrainBlockedBySavedFile repeats the check of the scan, which a restore from the trash may have outdated.
+func (s *snapshot) isDrainBlockedBySavedFile() (bool, error) {
+	var blockers drainBlockers
+	undrainedSiteCount := len(s.view.Depots().CountUndrainedBySite())
+	err := s.scanAffected(func(extent *extentState) error {
+		if planExtent(extent).isEssential {
+			blockers.addExtent(extent, undrainedSiteCount)
+		}
+		return nil
+	})
+	return blockers.hasSavedFile, err
 }
 
 func (s *snapshot) blocksDrain(item catalog.TrashSpace) (bool, error) {

@@ -33,3 +33,19 @@ func TestOnlyTrashThatAloneBlocksADrainIsPurged(t *testing.T) {
 
 	require.Equal(t, items[:1], listTrashAfterPass())
 }
+
+func TestTrashStaysIfASavedFileHasBlockedTheDrainSinceTheScan(t *testing.T) {
+	f := newFixture(t, 3)
+	f.addTrash("/blocking", 1, 2, 3)
+	f.SaveFile("/saved", 1, 1, 2, 3)
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+	d := newDispatcher(f.reconciler)
+	d.shortages.publishResult(affectedScanner, scanResult{drainBlockers: drainBlockers{hasTrash: true}}) // as before /saved was restored
+
+	require.NoError(t, (&displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}).runPass(t.Context()))
+
+	hasTrash, err := f.Catalog.GetView().HasTrash()
+	require.NoError(t, err)
+	require.True(t, hasTrash)
+}
