@@ -34,6 +34,8 @@ type depotTasks struct {
 	unreadableSince time.Time
 	// firstPeriod is the earliest period whose shard has not been audited.
 	firstPeriod atomic.Uint64
+	// lastPeriod is the period of the previous tick. Only the scheduler uses it.
+	lastPeriod uint64
 	// damage is the report in the depot's heartbeat that last started a check. Only the scheduler uses it.
 	damage damageReport
 }
@@ -77,9 +79,12 @@ func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
 func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, depot catalog.Depot, plan cycle, isLeader, mayRunCycle bool) {
 	tasks, entry := a.getTasks(depot.Number), a.config.Resolver.Directory.Get(depot.ID)
 	// A new leader repeats the current period, which the previous one may not have finished, and those of a depot's outage.
-	if !isLeader && !entry.IsOffline() || tasks.firstPeriod.Load() == 0 {
+	if tasks.firstPeriod.Load() == 0 {
 		tasks.firstPeriod.Store(plan.periodNumber)
+	} else if !isLeader && !entry.IsOffline() {
+		tasks.estimateLeaderProgress(plan.periodNumber)
 	}
+	tasks.lastPeriod = plan.periodNumber
 	start := func(name string, task *task, pauseFactor time.Duration, run func() error) {
 		if task.isRequested.Load() && task.isRunning.CompareAndSwap(false, true) {
 			workers.Go(func() {
@@ -110,6 +115,12 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 		}
 		return err
 	})
+}
+
+// estimateLeaderProgress advances firstPeriod by three shards in two periods. A leader that is behind reads four.
+func (t *depotTasks) estimateLeaderProgress(periodNumber uint64) {
+	previous := min(t.lastPeriod, periodNumber)
+	t.firstPeriod.Store(min(periodNumber, t.firstPeriod.Load()+periodNumber-previous+periodNumber/2-previous/2))
 }
 
 func (t *depotTasks) observeHeartbeat(entry directory.Entry) {

@@ -27,3 +27,25 @@ func TestFollowerKeepsTheShardsOfADepotOutage(t *testing.T) {
 
 	require.EqualValues(t, 10, auditor.getTasks(depot.Number).firstPeriod.Load())
 }
+
+func TestFollowerKeepsTheShardsOfAnOutageWhileTheLeaderMayBeReadingThem(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	resolver := &renewal.Resolver{Directory: directory.New(logger, &identity.Revocations{})}
+	auditor := New(Config{Resolver: resolver, Logger: logger})
+	depot := catalog.Depot{Number: 1, Depot: exnode.Depot{ID: exnode.NewDepotID()}}
+	getFirstPeriodAt := func(periodNumber uint64) int {
+		auditor.scheduleDepot(t.Context(), &sync.WaitGroup{}, depot, cycle{periodNumber: periodNumber, shardCount: 8}, false, false)
+		return int(auditor.getTasks(depot.Number).firstPeriod.Load())
+	}
+	resolver.Directory.ReportUnreachable(depot.ID)
+	getFirstPeriodAt(10)
+	getFirstPeriodAt(14)
+
+	resolver.Directory = directory.New(logger, &identity.Revocations{}) // the depot is no longer offline
+
+	require.Equal(t, 10, getFirstPeriodAt(14))
+	require.Equal(t, 13, getFirstPeriodAt(16))
+	require.Equal(t, 22, getFirstPeriodAt(22))
+	require.Equal(t, 1000, getFirstPeriodAt(1000), "the repair window has shrunk")
+	require.Equal(t, 5, getFirstPeriodAt(5), "the repair window has grown")
+}
