@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
@@ -156,7 +157,7 @@ func (j *job) applyLookups(lookups []lookup, now time.Time) {
 		j.hasReachedCatalog = j.hasReachedCatalog || lookup.err == nil
 		switch task := lookup.task; {
 		case task.isFinished():
-		case errors.Is(lookup.err, ErrSuperseded):
+		case errors.Is(lookup.err, ErrSuperseded), connect.CodeOf(lookup.err) == connect.CodeUnauthenticated: // depots refuse a revoked login too
 			task.Err = lookup.err
 		case lookup.err == nil:
 			task.Extent.Replicas, task.WasRefreshed = lookup.extent.Replicas, true
