@@ -1,6 +1,9 @@
 """Bugs that README.md lists as known issues. Each test asserts the correct behaviour."""
 
+import asyncio
 import gc
+import sys
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -40,6 +43,40 @@ def test_close_of_a_cached_file_in_a_finally_clause_keeps_the_previous_file(file
             raise KeyError(output.write(b"part"))
         finally:
             output.close()
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+def close_before_exit(url: str) -> None:
+    output = DepotFileSystem().open(url, "wb")
+    try:
+        raise KeyError(output.write(b"part"))
+    except KeyError:
+        output.close()
+        sys.exit(1)
+
+
+def close_in_thread(url: str) -> None:
+    async def write_part() -> None:
+        output = DepotFileSystem().open(url, "wb")
+        try:
+            raise KeyError(output.write(b"part"))
+        finally:
+            await asyncio.to_thread(output.close)
+
+    asyncio.run(write_part())
+
+
+def close_in_cached_transaction(url: str) -> None:
+    cache, path = fsspec.url_to_fs(f"simplecache::{url}")
+    with cache.transaction, suppress(KeyError), cache.open(path, "wb") as output:
+        raise KeyError(output.write(b"part"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call that saves the file sees no propagating error")
+@pytest.mark.parametrize("write_part", [close_before_exit, close_in_thread, close_in_cached_transaction])
+def test_close_after_a_failure_keeps_the_previous_file(file_url: str, write_part: Callable[[str], None]) -> None:
+    with suppress(KeyError, SystemExit):
+        write_part(file_url)
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
