@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -49,10 +50,16 @@ func (p *Pool) Choose(request Request) ([]Candidate, error) {
 	}
 	chosen := make([]Candidate, len(sites))
 	for index, site := range sites {
-		depots := p.listDepots(site, &request, false)
+		depots := p.keepLeastPenalized(p.listDepots(site, &request, false))
 		chosen[index] = chooseBestOfTwo(p.random, depots, func(*pooledDepot) float64 { return 1 }, (*pooledDepot).computeCost).candidate
 	}
 	return chosen, err
+}
+
+func (p *Pool) keepLeastPenalized(depots []*pooledDepot) []*pooledDepot {
+	getPenalty := func(depot *pooledDepot) time.Duration { return p.penalties[depot.candidate.ID] }
+	least := getPenalty(slices.MinFunc(depots, func(a, b *pooledDepot) int { return cmp.Compare(getPenalty(a), getPenalty(b)) }))
+	return keepPreferred(depots, func(depot *pooledDepot) bool { return getPenalty(depot) == least })
 }
 
 // IsLeaseLong reports whether depot grants at least the median lease of the pool.

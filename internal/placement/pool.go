@@ -20,6 +20,7 @@ type Pool struct {
 	transferCount int                       // the sum of ownTransfers
 	maxLinkRate   float64
 	longLease     time.Duration // the median MaxLease
+	penalties     map[exnode.DepotID]time.Duration
 }
 
 type sitePool struct {
@@ -97,6 +98,9 @@ func (p *Pool) Update(candidates []Candidate) {
 		p.longLease = leases[len(leases)/2]
 	}
 }
+
+// SetPenalties makes [Pool.Choose] take, at each site, a usable depot with the least penalty. It outlives Update.
+func (p *Pool) SetPenalties(penalties map[exnode.DepotID]time.Duration) { p.penalties = penalties }
 
 // HasSpace reports whether depot is a candidate with length bytes free.
 func (p *Pool) HasSpace(depot exnode.DepotID, length int64) bool {

@@ -70,7 +70,9 @@ func (d *dispatcher) recordPenalties(target exnode.Depot, outcome copyOutcome, n
 	}
 	if len(outcome.copied) > 0 {
 		d.targetPenalties.clearPenalty(target.Site)
+		d.cutOffTargets.clearPenalty(target.ID)
 	} else if isCutOff && d.config.Resolver.Directory.Get(target.ID).Online {
 		d.targetPenalties.addPenalty(target.Site, now)
+		d.cutOffTargets.addPenalty(target.ID, now)
 	}
 }

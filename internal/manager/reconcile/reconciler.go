@@ -51,6 +51,8 @@ type Reconciler struct {
 	config Config
 	// runningBatches is the set of each *copyBatch, from before its transfer until after its proposal.
 	runningBatches sync.Map
+	// cutOffTargets has the depots whose copy caused a penalty for their site. A firewall may be that of one host.
+	cutOffTargets penaltyTable[exnode.DepotID]
 
 	queueLength       atomic.Int64
 	copiedBytes       prometheus.Counter

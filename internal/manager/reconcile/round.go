@@ -32,6 +32,7 @@ type round struct {
 }
 
 func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
+	d.pool.SetPenalties(d.cutOffTargets.listPenalties(d.pacer.now))
 	penalties := d.readPenalties.listPenalties(d.pacer.now)
 	for _, depot := range current.view.Depots().List() {
 		if slices.Contains(current.silentSites, depot.Site) {
