@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,9 @@ type Backup struct {
 // BackUpCatalog writes a snapshot of the cluster's catalog to path, readable only by its
 // owner. It replaces an existing file only with a complete, verified snapshot.
 func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path string) (Backup, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return Backup{}, fmt.Errorf("%q exists and is not a regular file; a backup is verified before it gets its name", path)
+	}
 	path, err := atomicfile.ResolveLinks(path)
 	if err != nil {
 		return Backup{}, err
