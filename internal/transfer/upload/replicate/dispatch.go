@@ -194,12 +194,26 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 			break
 		}
 	}
+	if err != nil && len(s.config.Policy.ExcludedSites) > 0 && s.countRequiredSites(b) == s.config.Policy.MinReplicas {
+		target, err = s.chooseDespiteExclusions(b, now, request)
+	}
 	// A queue may wait for a slow writer while its link is idle, so refusals must end before the timeout.
 	if !b.refusedAt.IsZero() && (s.idleTime >= maxRefusedTime || b.idleTime >= s.config.Timeout/2) {
 		b.ignoresQueues = true
 	}
 	if b.ignoresQueues {
 		target.MaxQueuedBytes = nil
+	}
+	return target, err
+}
+
+// chooseDespiteExclusions reaches k with excluded sites, as repair does, once b is at all the others.
+func (s *Scheduler) chooseDespiteExclusions(b *batch, now time.Time, request placement.TargetRequest) (placement.Target, error) {
+	relaxed := request
+	relaxed.ExcludedSites, request.Count = b.listSites(), 1
+	target, err := s.pool.ChooseTarget(now, relaxed)
+	if allowed, allowedErr := s.pool.ChooseTarget(now, request); err == nil && allowedErr == nil {
+		return allowed, nil
 	}
 	return target, err
 }
