@@ -30,7 +30,7 @@ type ManagerState string
 // The states. A manager renews leases in all but the last.
 const (
 	ManagerReady        ManagerState = "ready"
-	ManagerRecovering   ManagerState = "recovering" // it has started, and has not caught up
+	ManagerRecovering   ManagerState = "recovering" // it has started, and has not caught up or not matched its upgraded copy
 	ManagerLeaderless   ManagerState = "leaderless"
 	ManagerRenewingOnly ManagerState = "renewing-only" // its storage has failed
 	ManagerUnreachable  ManagerState = "unreachable"
@@ -58,6 +58,8 @@ type ManagerStatus struct {
 	// have running depots that cannot connect to it.
 	OutboundBlockedSites, InboundBlockedSites []string
 	Renewal                                   RenewalStatus
+
+	isDigestUnconfirmed bool
 }
 
 // RenewalStatus tells whether leases are being renewed.
@@ -147,6 +149,9 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 	}
 	if health == nil {
 		return
+	}
+	if m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed(); m.isDigestUnconfirmed && m.State == ManagerReady {
+		m.State = ManagerRecovering
 	}
 	m.Version, m.StorageFault, m.DescriptorLimit = health.GetVersion(), health.GetStorageFault(), int64(health.GetDescriptorLimit())
 	m.DiskFreeBytes, m.DiskSizeBytes, m.DiskReserveBytes = health.GetDiskFreeBytes(), health.GetDiskSizeBytes(), health.GetDiskReserveBytes()

@@ -84,6 +84,9 @@ func (m ManagerStatus) addProblems(problems *problemList, hasLeader bool) {
 	case m.State == ManagerRenewingOnly:
 		problems.addProblem(CheckManagers, "Free space on its disk, or repair the disk. The manager then rejoins by itself.",
 			"%s only renews leases, because %s", m.Name, m.StorageFault)
+	case m.isDigestUnconfirmed && hasLeader:
+		problems.addProblem(CheckManagers, `Wait a minute. If all voters are up and this lasts, stop a manager whose copy is intact, and run "depotfs manager recover --force" there.`,
+			"the upgraded catalog of %s has not matched those of a majority of the voters", m.Name)
 	case m.State != ManagerReady && hasLeader:
 		problems.addProblem(CheckManagers, "Wait for it to catch up. If it does not, check its connections to the other managers.", "%s is %s", m.Name, m.State)
 	case m.DiskFreeBytes < m.DiskReserveBytes:

@@ -24,6 +24,7 @@ func (m *manager) describeHealth() *pb.ManagerHealth {
 		LeasedDepotCount:  int64(renewal.LeasedDepotCount),
 		RenewedDepotCount: int64(renewal.RenewedDepotCount),
 	}
+	health.IsDigestUnconfirmed = m.store.CheckDigestConfirmed() != nil
 	if renewal.RenewedDepotCount > 0 {
 		health.MinLeaseRemainingNanos = new(int64(renewal.MinLeaseRemaining))
 	}

@@ -226,6 +226,7 @@ type ManagerHealth struct {
 	// Sites with an online depot, of which none answers this manager, or none sends it heartbeats.
 	OutboundBlockedSites []string `protobuf:"bytes,11,rep,name=outbound_blocked_sites,json=outboundBlockedSites,proto3" json:"outbound_blocked_sites,omitempty"`
 	InboundBlockedSites  []string `protobuf:"bytes,12,rep,name=inbound_blocked_sites,json=inboundBlockedSites,proto3" json:"inbound_blocked_sites,omitempty"`
+	IsDigestUnconfirmed  bool     `protobuf:"varint,13,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // it refuses requests until its upgraded copy has matched those of a majority
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *ManagerHealth) GetInboundBlockedSites() []string {
 		return x.InboundBlockedSites
 	}
 	return nil
+}
+
+func (x *ManagerHealth) GetIsDigestUnconfirmed() bool {
+	if x != nil {
+		return x.IsDigestUnconfirmed
+	}
+	return false
 }
 
 type RemoveManagerRequest struct {
@@ -809,7 +817,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\vcheckpoints\x18\b \x03(\v2\x1d.depotfs.v1.CatalogCheckpointR\vcheckpoints\"G\n" +
 	"\x11CatalogCheckpoint\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xce\x04\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x82\x05\n" +
 	"\rManagerHealth\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
 	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
@@ -823,7 +831,8 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\n" +
 	" \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x124\n" +
 	"\x16outbound_blocked_sites\x18\v \x03(\tR\x14outboundBlockedSites\x122\n" +
-	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSitesB\x1c\n" +
+	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSites\x122\n" +
+	"\x15is_digest_unconfirmed\x18\r \x01(\bR\x13isDigestUnconfirmedB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"*\n" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +

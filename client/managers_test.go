@@ -1,0 +1,20 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
+)
+
+func TestManagerWithAnUnconfirmedCatalogIsNotReady(t *testing.T) {
+	manager := ManagerStatus{Name: "m1"}
+	manager.applyReply(survey.Reply{Status: &pb.GetGroupStatusResponse{Leader: "m1", Health: &pb.ManagerHealth{IsDigestUnconfirmed: true}}})
+	require.Equal(t, ManagerRecovering, manager.State)
+	require.Equal(t, RoleLeader, manager.Role)
+	problems := ManagerGroup{Managers: []ManagerStatus{manager}, HasLeader: true}.ListProblems()
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].Remedy, "manager recover --force")
+}
