@@ -7,12 +7,26 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-// bandwidthBurst is how much unused time a limited depot may catch up on.
-const bandwidthBurst = 50 * time.Millisecond
+const (
+	// bandwidthBurst is how much unused time a limited depot may catch up on.
+	bandwidthBurst = 50 * time.Millisecond
+	// urgentWeight is how many blocks urgent repair moves for each block of all other requests, while both wait.
+	urgentWeight = 3
+)
+
+// bandwidthClass selects the queue in which a request waits for a bandwidthLimit.
+type bandwidthClass int
+
+const (
+	classNormal bandwidthClass = iota
+	classUrgent                // a manager's copy that does not yield to users
+	classSample                // waits only for the requests that have already reserved tokens
+)
 
 // bandwidthLimit holds one direction of a depot's data to the lender's rate. It does not apply to control
 // requests and progress reports, so renewal never waits behind data. The zero value is no limit.
@@ -21,8 +35,9 @@ type bandwidthLimit struct {
 	// waiters lets one request at a time reserve tokens. The limiter does not return those of a cancelled
 	// reservation that others have followed, so requests that are replaced would use up the whole rate.
 	waiters *semaphore.Weighted
-	// skipsQueue makes this copy of the limit wait only for the requests that have already reserved tokens.
-	skipsQueue bool
+	// urgentWaiters replaces waiters for classUrgent, and admits urgentWeight requests.
+	urgentWaiters *semaphore.Weighted
+	class         bandwidthClass // of this copy of the limit
 }
 
 func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
@@ -30,13 +45,18 @@ func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
 		return bandwidthLimit{}
 	}
 	burstBytes := max(int(float64(bytesPerSecond)*bandwidthBurst.Seconds()), chunk.Size)
-	return bandwidthLimit{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes), waiters: semaphore.NewWeighted(1)}
+	return bandwidthLimit{
+		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes),
+		waiters: semaphore.NewWeighted(1), urgentWaiters: semaphore.NewWeighted(urgentWeight),
+	}
 }
+
+func (l bandwidthLimit) isSet() bool { return l.limiter != nil }
 
 // waitForBytes blocks until byteCount bytes fit the rate, and calls onWait first if they do not fit now.
 func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait func()) error {
-	for ; l.limiter != nil && byteCount > 0; byteCount -= l.limiter.Burst() {
-		if count := min(byteCount, l.limiter.Burst()); !l.limiter.AllowN(time.Now(), count) {
+	for ; l.isSet() && byteCount > 0; byteCount -= exnode.BlockSize {
+		if count := min(byteCount, exnode.BlockSize); !l.limiter.AllowN(time.Now(), count) {
 			onWait()
 			if err := l.waitInOrder(ctx, count); err != nil {
 				return err
@@ -47,11 +67,15 @@ func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait 
 }
 
 func (l bandwidthLimit) waitInOrder(ctx context.Context, byteCount int) error {
-	if !l.skipsQueue {
-		if err := l.waiters.Acquire(ctx, 1); err != nil {
+	waiters := l.waiters
+	if l.class == classUrgent {
+		waiters = l.urgentWaiters
+	}
+	if l.class != classSample {
+		if err := waiters.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer l.waiters.Release(1)
+		defer waiters.Release(1)
 	}
 	return l.limiter.WaitN(ctx, byteCount)
 }
@@ -75,6 +99,6 @@ func (t *transfer) recordSent(byteCount int) error {
 // waitForBandwidth reports the wait as throttling, which the peer does not take for a stall.
 func (t *transfer) waitForBandwidth(limit bandwidthLimit, byteCount int) error {
 	defer t.activity.Store(t.activity.Load())
-	limit.skipsQueue = t.skipsBandwidthQueue
+	limit.class = t.bandwidthClass
 	return limit.waitForBytes(t.ctx, byteCount, func() { t.setActivity(depotclient.ActivityThrottled) })
 }

@@ -24,7 +24,7 @@ func (s *Server) startFetchers(ctx context.Context) {
 		})
 		return fetch.New(fetch.Config{Loader: load, CacheLoader: s.peers, Announce: s.peers.Announce, Site: site, Timeout: sourceTimeout, Network: network})
 	}
-	s.fetcher, s.backgroundFetcher = newFetcher(s.peers.Load), newFetcher(s.peers.LoadInBackground)
+	s.fetcher, s.backgroundFetcher, s.urgentFetcher = newFetcher(s.peers.Load), newFetcher(s.peers.LoadInBackground), newFetcher(s.peers.LoadUrgently)
 }
 
 // loadFunc adapts a function to [fetch.Loader].

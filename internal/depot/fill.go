@@ -23,6 +23,9 @@ import (
 // maxFillSlots bounds what fills hold until they are sealed. A slot is one open file, or chunk.Size bytes of small allocations in memory.
 const maxFillSlots = 2048
 
+// maxUrgentStreams bounds FillRequest.urgent_stream_count.
+const maxUrgentStreams = 128
+
 // loadTracker is a [placement.LoadMeter] for concurrent use.
 type loadTracker struct {
 	mutex         sync.Mutex
@@ -60,14 +63,15 @@ func (t *loadTracker) recordSent(byteCount int) {
 
 // fillCall is the state of one Fill. Its unsealed allocations end with it.
 type fillCall struct {
-	server    *Server
-	request   *pb.FillRequest
-	items     []depotclient.FillItem
-	byteCount int64
-	batch     *store.Batch
-	transfer  *transfer
-	ranges    []fetch.Range // by item; zero unless it is pulled
-	caller    string
+	server      *Server
+	request     *pb.FillRequest
+	items       []depotclient.FillItem
+	byteCount   int64
+	batch       *store.Batch
+	transfer    *transfer
+	ranges      []fetch.Range // by item; zero unless it is pulled
+	caller      string
+	streamCount int // see fetch.Range.StreamCount
 	// storingCount is the number of pulled blocks that wait for this depot's disk or rate limits.
 	storingCount atomic.Int32
 	// missingBytes is guarded by the mutex of the server's loadTracker.
@@ -91,10 +95,15 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	}
 	ctx, reportBlock, stopTimeout := withIdleTimeouts(ctx, request)
 	defer stopTimeout()
-	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
-	defer call.transfer.end()
+	call.batch = s.store.NewBatch(request.Tag)
 	// A manager's copy that does not yield is an urgent repair, which must not get one share among all the users' streams.
-	call.transfer.skipsBandwidthQueue = !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager
+	if !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager {
+		call.transfer = s.traffic.beginUrgentTransfer(ctx, s.metrics.receivedBytes)
+		call.streamCount = int(min(request.UrgentStreamCount, maxUrgentStreams, uint32(transport.GetDescriptorShare()/4)))
+	} else {
+		call.transfer = s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
+	}
+	defer call.transfer.end()
 	sendProgress := func(progress *pb.DepotProgress) {
 		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()}) // a failure also ends ctx
 	}
@@ -197,7 +206,7 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 		if hasFill = true; len(item.Sources) > 0 {
 			c.ranges[index] = fetch.Range{
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
-				SharesSources: !c.request.Background,
+				SharesSources: !c.request.Background, StreamCount: c.streamCount,
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 					c.storingCount.Add(1)
 					defer c.storingCount.Add(-1)
@@ -218,7 +227,7 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 	s.load.addWaits(1)
 	defer s.load.addWaits(-1)
 	limit := s.traffic.inbound
-	limit.skipsQueue = transfer.skipsBandwidthQueue
+	limit.class = transfer.bandwidthClass
 	if err := limit.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
 		return err
 	}
@@ -228,7 +237,7 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 // receiveBlocks returns once every item is complete or has failed, or ctx ends.
 func (c *fillCall) receiveBlocks(ctx context.Context, pulled []*fetch.Range) {
 	c.transfer.setActivity(depotclient.ActivityReceiving)
-	c.server.getFetcher(c.request.Background).Fetch(ctx, pulled)
+	c.getFetcher().Fetch(ctx, pulled)
 	if len(pulled) == 0 {
 		select {
 		case <-c.isComplete:
@@ -237,11 +246,15 @@ func (c *fillCall) receiveBlocks(ctx context.Context, pulled []*fetch.Range) {
 	}
 }
 
-func (s *Server) getFetcher(isBackground bool) *fetch.Fetcher {
-	if isBackground {
-		return s.backgroundFetcher
+func (c *fillCall) getFetcher() *fetch.Fetcher {
+	switch {
+	case c.request.Background:
+		return c.server.backgroundFetcher
+	case c.transfer.bandwidthClass == classUrgent:
+		return c.server.urgentFetcher
+	default:
+		return c.server.fetcher
 	}
-	return s.fetcher
 }
 
 // sealItems commits the batch, and returns the last message.

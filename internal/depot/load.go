@@ -36,11 +36,10 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	}
 	load := loadResponse{
 		reader:   s.store.NewReader(),
-		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
+		transfer: s.beginLoadTransfer(request, items),
 		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
-	load.transfer.skipsBandwidthQueue = isManagerSample(transport.GetPeer(request.Context()), items)
 	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
 		load.link = &s.load
 	}
@@ -60,6 +59,19 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	}
 	declareBufferedLength(writer, load.output)
 	return nil
+}
+
+// beginLoadTransfer accepts the parameter urgent only from a depot, which sets it only for a manager's copy.
+func (s *Server) beginLoadTransfer(request *http.Request, items []wire.LoadItem) *transfer {
+	peer, query := transport.GetPeer(request.Context()), request.URL.Query()
+	if peer.Role == identity.RoleDepot && query.Get("urgent") == "true" {
+		return s.traffic.beginUrgentTransfer(request.Context(), s.metrics.readBytes)
+	}
+	started := s.traffic.beginTransfer(request.Context(), query.Get("background") == "true", s.metrics.readBytes)
+	if isManagerSample(peer, items) {
+		started.bandwidthClass = classSample
+	}
+	return started
 }
 
 // isManagerSample reports whether a manager asks for one block. It treats a depot as offline if that is always late.
@@ -116,8 +128,13 @@ func (l loadResponse) writeItem(item wire.LoadItem) error {
 }
 
 func (l loadResponse) writeSection(section *io.SectionReader) error {
+	// Under a bandwidth limit each block is sent as soon as it has passed the queue, because readers take a long silence for a failure.
+	isLimited, maxLength := l.transfer.shaper.outbound.isSet(), section.Size()
+	if isLimited {
+		maxLength = exnode.BlockSize
+	}
 	for offset := int64(0); offset < section.Size(); {
-		data, err := l.output.ReserveBlocks(section.Size() - offset)
+		data, err := l.output.ReserveBlocks(min(section.Size()-offset, maxLength))
 		if err != nil {
 			return err
 		}
@@ -136,6 +153,11 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 		}
 		if l.link != nil {
 			l.link.recordSent(len(data))
+		}
+		if isLimited && l.output.Buffered() >= exnode.BlockSize {
+			if err := l.output.Flush(); err != nil {
+				return err
+			}
 		}
 		offset += int64(len(data))
 	}

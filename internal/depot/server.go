@@ -59,8 +59,8 @@ type Server struct {
 	peers     *depotclient.Client
 	traffic   trafficShaper
 	load      loadTracker
-	// The engines that read from other depots, for users and for repair.
-	fetcher, backgroundFetcher *fetch.Fetcher
+	// The engines that read from other depots, for users, for copies that yield to users, and for urgent repair.
+	fetcher, backgroundFetcher, urgentFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.
 	compression compression.Policy
 	metrics     metrics

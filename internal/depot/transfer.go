@@ -25,8 +25,7 @@ type transfer struct {
 	unpacedBytes   int
 	processedBytes atomic.Int64
 	activity       atomic.Int32
-
-	skipsBandwidthQueue bool
+	bandwidthClass bandwidthClass
 }
 
 // beginTransfer returns a transfer, which the caller must end.
@@ -39,8 +38,18 @@ func (s *trafficShaper) beginTransfer(ctx context.Context, isBackground bool, by
 	return t
 }
 
+// beginUrgentTransfer is beginTransfer for a manager's copy that does not yield to users.
+func (s *trafficShaper) beginUrgentTransfer(ctx context.Context, byteCounter prometheus.Counter) *transfer {
+	s.addUrgentTransfers(1)
+	t := &transfer{ctx: ctx, shaper: s, byteCounter: byteCounter, bandwidthClass: classUrgent}
+	t.setActivity(depotclient.ActivityDisk)
+	return t
+}
+
 func (t *transfer) end() {
-	if !t.isBackground {
+	if t.bandwidthClass == classUrgent {
+		t.shaper.addUrgentTransfers(-1)
+	} else if !t.isBackground {
 		t.shaper.addUserTransfers(-1)
 	}
 }

@@ -3,9 +3,11 @@ package depot
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,54 +24,162 @@ import (
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
-func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
+// limitedFixture is a depot with a bandwidth limit that holds one allocation.
+type limitedFixture struct {
+	t         *testing.T
+	ctx       context.Context
+	authority *identity.Authority
+	server    *Server
+	replica   exnode.Replica
+	data      []byte
+}
+
+func newLimitedFixture(t *testing.T, blockCount int) *limitedFixture {
 	t.Parallel()
-	authority := identitytest.NewAuthority(t)
-	newDialer := func(role identity.Role) transport.Dialer {
-		return transport.Dialer{Credentials: identitytest.Issue(t, authority, role, string(role), "site-01")}
-	}
-	server, err := Open(Config{
+	f := &limitedFixture{t: t, authority: identitytest.NewAuthority(t), data: make([]byte, blockCount*exnode.BlockSize)}
+	var err error
+	f.server, err = Open(Config{
 		Directory: t.TempDir(), Capacity: 1 << 20, MaxLease: time.Hour, MaxRate: 1e6,
-		Dialer: newDialer(identity.RoleDepot), Revocations: &identity.Revocations{}, Logger: slog.New(slog.DiscardHandler),
+		Dialer: f.newDialer(identity.RoleDepot), Revocations: &identity.Revocations{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	defer server.Close()
+	t.Cleanup(f.server.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var serving sync.WaitGroup
-	defer serving.Wait()
+	t.Cleanup(serving.Wait)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	serving.Go(func() { _ = server.Serve(ctx, listener) })
-	client := depotclient.New(newDialer(identity.RoleManager))
-	defer client.Close()
-	depot := exnode.Depot{ID: server.GetStatus().ID, Site: "site-01", Address: listener.Addr().String()}
-	key, block := exnode.NewManageKey(), make([]byte, exnode.BlockSize)
-	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: exnode.BlockSize, Body: bytes.NewReader(block)}
-	_, err = client.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
+	t.Cleanup(cancel)
+	serving.Go(func() { _ = f.server.Serve(ctx, listener) })
+	key := exnode.NewManageKey()
+	f.ctx, f.replica = ctx, exnode.Replica{Depot: exnode.Depot{ID: f.server.GetStatus().ID, Site: "site-01", Address: listener.Addr().String()}, ReadKey: key.ReadKey()}
+	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: int64(len(f.data)), Body: bytes.NewReader(f.data)}
+	_, err = f.newClient(identity.RoleManager).Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{f.replica.Depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
 	require.NoError(t, err)
-	require.True(t, server.traffic.inbound.waiters.TryAcquire(1)) // so the queue never advances
+	return f
+}
+
+func (f *limitedFixture) newDialer(role identity.Role) transport.Dialer {
+	return transport.Dialer{Credentials: identitytest.Issue(f.t, f.authority, role, string(role), "site-01")}
+}
+
+func (f *limitedFixture) newClient(role identity.Role) *depotclient.Client {
+	client := depotclient.New(f.newDialer(role))
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+// blockQueue takes all tokens of limit, and keeps its normal queue from advancing.
+func (f *limitedFixture) blockQueue(limit bandwidthLimit) {
+	require.True(f.t, limit.waiters.TryAcquire(1))
 	for range 4 {
-		server.traffic.inbound.limiter.ReserveN(time.Now(), chunk.Size)
+		limit.limiter.ReserveN(time.Now(), chunk.Size)
 	}
+}
 
-	results, err := client.Fill(ctx, depotclient.FillRequest{Target: depot, IdleTimeout: time.Minute, CallOptions: depotclient.CallOptions{StallTimeout: time.Minute}, Items: []depotclient.FillItem{{
-		Key: exnode.NewManageKey().WriteKey(), Length: exnode.BlockSize, Digest: exnode.ComputeDigest(block), Sources: []exnode.Replica{{Depot: depot, ReadKey: key.ReadKey()}},
-	}}})
+// requireUrgentCopy has the depot copy its allocation from itself.
+func (f *limitedFixture) requireUrgentCopy() {
+	results, err := f.newClient(identity.RoleManager).Fill(f.ctx, depotclient.FillRequest{
+		Target: f.replica.Depot, IdleTimeout: time.Minute, CallOptions: depotclient.CallOptions{StallTimeout: time.Minute},
+		Items: []depotclient.FillItem{{Key: exnode.NewManageKey().WriteKey(), Length: int64(len(f.data)), Digest: exnode.ComputeDigest(f.data), Sources: []exnode.Replica{f.replica}}},
+	})
+	require.NoError(f.t, err)
+	require.NoError(f.t, results[0].Err)
+}
+
+func TestUrgentRepairIsStoredAheadOfTheBandwidthQueue(t *testing.T) {
+	f := newLimitedFixture(t, 1)
+	f.blockQueue(f.server.traffic.inbound)
+	f.requireUrgentCopy()
+}
+
+func TestUrgentRepairIsLoadedAheadOfTheBandwidthQueue(t *testing.T) {
+	f := newLimitedFixture(t, 1)
+	f.blockQueue(f.server.traffic.outbound)
+	f.requireUrgentCopy()
+}
+
+func TestUserCannotMarkALoadAsUrgent(t *testing.T) {
+	f := newLimitedFixture(t, 1)
+	require.True(t, f.server.traffic.outbound.urgentWaiters.TryAcquire(urgentWeight))
+	for range 4 {
+		f.server.traffic.outbound.limiter.ReserveN(time.Now(), chunk.Size)
+	}
+	item := depotclient.LoadItem{Key: f.replica.ReadKey, Length: exnode.BlockSize, Digest: exnode.ComputeDigest(f.data), BlockCount: 1}
+
+	_, err := f.newClient(identity.RoleUser).LoadUrgently(f.ctx, f.replica.Depot, []depotclient.LoadItem{item}, func(int, int64, []byte) error { return nil })
 
 	require.NoError(t, err)
-	require.NoError(t, results[0].Err)
+}
+
+func TestLimitedLoadSendsEachBlockBeforeItWaitsForTheNext(t *testing.T) {
+	f := newLimitedFixture(t, 4)
+	f.server.traffic.outbound.limiter.SetLimit(1)
+	f.server.traffic.outbound.limiter.ReserveN(time.Now(), 2*exnode.BlockSize)
+	item := depotclient.LoadItem{Key: f.replica.ReadKey, Length: int64(len(f.data)), Digest: exnode.ComputeDigest(f.data), BlockCount: 4}
+	errDelivered := errors.New("a block was delivered")
+
+	_, err := f.newClient(identity.RoleUser).Load(f.ctx, f.replica.Depot, []depotclient.LoadItem{item}, func(int, int64, []byte) error { return errDelivered })
+
+	require.ErrorIs(t, err, errDelivered)
+}
+
+func TestUrgentRepairAndUsersDivideTheBandwidthLimit(t *testing.T) {
+	const maxRate, duration = 6e6, time.Minute
+	for _, test := range []struct {
+		urgentCount, userCount int
+		expectedUserShare      float64
+	}{{urgentWeight, 100, 0.25}, {100, 1, 0.25}, {0, 100, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			shaper, counter := &trafficShaper{outbound: newBandwidthLimit(maxRate)}, prometheus.NewCounter(prometheus.CounterOpts{})
+			var urgentBytes, userBytes atomic.Int64
+			var group sync.WaitGroup
+			for range test.urgentCount {
+				group.Go(func() {
+					for repair := shaper.beginUrgentTransfer(ctx, counter); repair.recordSent(exnode.BlockSize) == nil; {
+						urgentBytes.Add(exnode.BlockSize)
+					}
+				})
+			}
+			for range test.userCount {
+				group.Go(func() {
+					for user := shaper.beginTransfer(ctx, false, counter); user.recordSent(exnode.BlockSize) == nil; {
+						userBytes.Add(exnode.BlockSize)
+					}
+				})
+			}
+			group.Wait()
+			require.InEpsilon(t, test.expectedUserShare*maxRate, float64(userBytes.Load())/duration.Seconds(), 0.05)
+			require.InEpsilon(t, maxRate, float64(urgentBytes.Load()+userBytes.Load())/duration.Seconds(), 0.05)
+		})
+	}
+}
+
+func TestUrgentTransfersCountAsOneUserTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
+		first, second := shaper.beginUrgentTransfer(t.Context(), counter), shaper.beginUrgentTransfer(t.Context(), counter)
+		require.Equal(t, 1, shaper.getRecentUserCount())
+		first.end()
+		time.Sleep(peakWindow)
+		require.Equal(t, 1, shaper.getRecentUserCount())
+		second.end()
+		time.Sleep(peakWindow)
+		require.Zero(t, shaper.getRecentUserCount())
+	})
 }
 
 func TestUploadsYieldToAnUrgentRepairThatReceivesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
-		repair, upload := shaper.beginTransfer(t.Context(), false, counter), shaper.beginTransfer(t.Context(), false, counter)
-		repair.skipsBandwidthQueue = true
+		repair, upload := shaper.beginUrgentTransfer(t.Context(), counter), shaper.beginTransfer(t.Context(), false, counter)
+		defer repair.end()
 		startedAt := time.Now()
 		for range 1000 {
 			require.NoError(t, upload.recordReceived(chunk.Size))
 		}
-		knownbug.ExpectFailure(t, time.Since(startedAt) > 0, "without a bandwidth limit, uploads never yield a saturated link to a late repair")
+		knownbug.ExpectFailure(t, time.Since(startedAt) > 0, "without a bandwidth limit, uploads never yield a saturated link to a late repair whose streams make no progress")
 	})
 }

@@ -94,11 +94,16 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
 	a.isInOnBlock, a.onBlockTime = false, a.onBlockTime+time.Since(a.lastBlockAt)
+	if a.job.extraAttemptLimit++; a.isLimitedByReceiver() {
+		a.job.extraAttemptLimit = 0
+	}
 	if err != nil {
 		a.job.failRange(request.task.origin, err)
 	}
 	return nil
 }
+
+func (a *attempt) isLimitedByReceiver() bool { return 2*a.onBlockTime > time.Since(a.startedAt) }
 
 func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew bool) {
 	a.job.mutex.Lock()
@@ -121,12 +126,15 @@ func (a *attempt) checkProgress() {
 	delay := a.stream.AssessDelay()
 	if a.source.kind == kindSiteCache {
 		delay = a.assessSiteCacheDelay()
-	} else if a.isInOnBlock || 2*a.onBlockTime > time.Since(a.startedAt) {
+	} else if a.isInOnBlock || a.isLimitedByReceiver() {
 		delay = link.Delay{}
 	}
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
 	a.isSilent, a.wasLate = a.isSilent || a.isLate && delay.IsSilent, a.wasLate || a.isLate
+	if a.isLate {
+		a.job.extraAttemptLimit = 0
+	}
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
 	if !a.isCancelled && (a.receivedBytes < a.expectedBytes || a.isSilent) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
 		a.isCancelled = true

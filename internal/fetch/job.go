@@ -17,6 +17,8 @@ const (
 	minSharedAttempts, maxSharedStreams = 2, 16
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
+	// minCompetingUnit is the smallest request into which Range.StreamCount divides a job.
+	minCompetingUnit = 256 << 10
 )
 
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
@@ -36,6 +38,9 @@ type job struct {
 	// idleTime is the time since the last new byte. It counts ticks, so that
 	// suspending this process does not use up the timeout.
 	idleTime time.Duration
+	// extraAttemptLimit is the number of blocks since an attempt was last late or limited by OnBlock, when further streams only add load.
+	// It starts at zero, because on a slow link many streams would delay the first block beyond its timeout.
+	extraAttemptLimit int
 
 	retryCount  int
 	nextRetryAt time.Time
@@ -61,6 +66,8 @@ func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 func (j *job) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	j.runningJobCount.Add(1)
+	defer j.runningJobCount.Add(-1)
 	j.announceTasks(ctx)
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
@@ -183,10 +190,14 @@ func (j *job) getMaxSharedAttempts() (attemptCount int) {
 }
 
 func (j *job) chooseUnit() int64 {
+	unit := j.flow.ChooseUnit(j.unstartedBytes.Load())
 	if j.isSharingSources() {
-		return min(max(j.flow.ChooseUnit(j.unstartedBytes.Load()), minSharedUnit), MaxRequestBytes)
+		unit = max(unit, minSharedUnit)
 	}
-	return min(j.flow.ChooseUnit(j.unstartedBytes.Load()), MaxRequestBytes)
+	if streamCount := j.tasks[0].StreamCount; streamCount > minSharedAttempts {
+		unit = min(unit, max(j.unstartedBytes.Load()/int64(streamCount), minCompetingUnit))
+	}
+	return min(unit, MaxRequestBytes)
 }
 
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
@@ -194,6 +205,9 @@ func (j *job) chooseUnit() int64 {
 func (j *job) hasRoomForAttempt() bool {
 	if j.flow.IsPaced() {
 		return false
+	}
+	if j.hasRoomForExtraAttempt() {
+		return true
 	}
 	count, byteCount := 0, int64(0)
 	for _, attempt := range j.attempts {
@@ -205,6 +219,12 @@ func (j *job) hasRoomForAttempt() bool {
 		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
+}
+
+// hasRoomForExtraAttempt divides Range.StreamCount evenly among the running jobs, so that none looks slow beside the others.
+func (j *job) hasRoomForExtraAttempt() bool {
+	streamCount := j.tasks[0].StreamCount
+	return len(j.attempts) < min(minSharedAttempts+j.extraAttemptLimit, streamCount/int(j.runningJobCount.Load())) && j.flow.CountStreams() < streamCount
 }
 
 // startAttempt picks a depot for the first choice, adds other choices that the

@@ -61,6 +61,11 @@ func (c *Client) LoadInBackground(ctx context.Context, depot exnode.Depot, items
 	return c.loadFromPath(ctx, depot, wire.LoadPath+"?background=true", items, deliver)
 }
 
+// LoadUrgently is like Load, but a depot with a bandwidth limit prefers it to user transfers if the caller is a depot.
+func (c *Client) LoadUrgently(ctx context.Context, depot exnode.Depot, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
+	return c.loadFromPath(ctx, depot, wire.LoadPath+"?urgent=true", items, deliver)
+}
+
 // Ping returns nil if depot answers an empty load, for which the caller needs no certificate.
 func (c *Client) Ping(ctx context.Context, depot exnode.Depot) error {
 	_, err := c.LoadInBackground(ctx, depot, nil, nil)

@@ -35,7 +35,9 @@ var errNoCopyProgress = fmt.Errorf("%w: the copy made no progress", depotclient.
 // copyBatch is the copies that one depot makes for one request.
 type copyBatch struct {
 	target       placement.Candidate
-	isBackground bool // yield to user transfers on every depot
+	isBackground bool   // yield to user transfers on every depot
+	streamCount  uint32 // see startUrgentBatch
+	isBehind     bool   // see urgency
 	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
 	isTrial     bool
 	isSlow      bool            // see checkCopyRate
@@ -50,9 +52,10 @@ type copyBatch struct {
 }
 
 type copyItem struct {
-	task    task
-	extent  catalog.Extent   // with only the replicas to read
-	sources []exnode.Replica // the same replicas
+	task     task
+	deadline time.Time        // see urgency
+	extent   catalog.Extent   // with only the replicas to read
+	sources  []exnode.Replica // the same replicas
 	// targetKey is new for each attempt, so no delayed free can match the copy.
 	targetKey exnode.ManageKey
 }
@@ -72,6 +75,7 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
+	request.UrgentStreamCount = batch.streamCount
 	request.StartedIdleTimeout = batch.progressTimeout / 4 * 3 // so that the target reports silent sources before it is blamed itself
 	results, err := fillUnlessStalled(ctx, r.config.Depots, request, max(batch.progressTimeout, 2*options.StallTimeout))
 	if connect.CodeOf(err) == connect.CodeUnimplemented {

@@ -36,7 +36,7 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if batch == nil {
 		return "", attemptDeferred
 	}
-	item := copyItem{task: newTask(extent, pace.priority), extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
+	item := copyItem{task: newTask(extent, pace.priority), deadline: pace.deadline, extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
 	for _, index := range sourceIndexes {
 		item.sources = append(item.sources, exnode.Replica{Depot: extent.resolved[index].Depot, ReadKey: extent.Replicas[index].Key.ReadKey()})
 	}
@@ -93,13 +93,13 @@ func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement
 	}
 }
 
-// chooseBatchOrOvertake is chooseBatch, but lets a repair stop yielding to users if the windows are full or its deadline has passed.
+// chooseBatchOrOvertake is chooseBatch, but lets a repair stop yielding to users if the windows are full, its deadline has passed, or the site is behind.
 func (r *round) chooseBatchOrOvertake(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency, mayShare bool) *copyBatch {
 	hasBusySource := slices.ContainsFunc(sourceIndexes, func(index int) bool { return r.pacer.isBusy(extent.resolved[index].Depot.Site) })
 	contestedSites := slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.mayOvertakeUsers(site, hasBusySource, pace) })
-	if r.pacer.now.After(pace.deadline) {
-		sites = exnode.SubtractSites(sites, contestedSites)
-	}
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool {
+		return slices.Contains(contestedSites, site) && (r.pacer.now.After(pace.deadline) || r.pacer.now.Before(r.pacer.getLink(site).behindUntil))
+	})
 	batch := r.chooseBatch(sites, extent.Length, pace, mayShare)
 	if batch == nil && len(contestedSites) > 0 {
 		pace.isBehind = true
@@ -121,7 +121,7 @@ func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency, may
 	if err != nil {
 		return nil
 	}
-	batch := &copyBatch{target: targets[0], isBackground: pace.isBackground(), lease: r.snapshot.view.Settings().GetUnlistedLease()}
+	batch := &copyBatch{target: targets[0], isBackground: pace.isBackground(), isBehind: pace.isBehind, lease: r.snapshot.view.Settings().GetUnlistedLease()}
 	batch.progressTimeout = r.snapshot.view.Settings().RepairWindow / graceDivisor
 	batch.isTrial = slices.Contains(r.snapshot.space.penalizedSites, batch.target.Site)
 	r.copies = append(r.copies, batch)

@@ -156,20 +156,18 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	var countedBytes atomic.Int64
 	recordProgress := func(receivedBytes int64) { link.recordReceived(receivedBytes - countedBytes.Swap(receivedBytes)) }
 	options := depotclient.CallOptions{Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings), OnProgress: recordProgress}
+	finishUrgentBatch := d.pacer.startUrgentBatch(batch)
 	d.runningBatches.Store(batch, nil)
 	d.jobs.Go(func() {
 		defer d.runningBatches.Delete(batch)
 		startedAt := time.Now()
-		stopChecks := wait.RunPeriodically(windowTime, func() {
-			d.postEvent(ctx, func() { d.checkCopyRate(batch, countedBytes.Load(), time.Since(startedAt)) })
-		})
-		transfer := d.transferBatch(ctx, batch, options)
-		stopChecks()
+		transfer := d.transferWithChecks(ctx, batch, options, &countedBytes)
 		if len(transfer.copied) == len(batch.items) {
 			recordProgress(batch.cost)
 		}
 		d.postEvent(ctx, func() {
 			link.queuedCost.Add(countedBytes.Load() - batch.cost)
+			finishUrgentBatch()
 			d.finishSourceTrial(batch)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 			if batch.isTrial {
@@ -198,6 +196,27 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
 		})
 	})
+}
+
+// transferWithChecks is transferBatch with a periodic check of the rate of receivedBytes, which may cancel it.
+func (d *dispatcher) transferWithChecks(ctx context.Context, batch *copyBatch, options depotclient.CallOptions, receivedBytes *atomic.Int64) copyOutcome {
+	startedAt := time.Now()
+	transferCtx, cancelTransfer := context.WithCancel(ctx)
+	defer cancelTransfer()
+	defer wait.RunPeriodically(windowTime, func() {
+		d.postEvent(ctx, func() {
+			if d.pacer.checkYieldingBatch(batch, receivedBytes.Load(), time.Since(startedAt)) {
+				cancelTransfer()
+			} else {
+				d.checkCopyRate(batch, receivedBytes.Load(), time.Since(startedAt))
+			}
+		})
+	})()
+	outcome := d.transferBatch(transferCtx, batch, options)
+	if transferCtx.Err() != nil { // no depot is at fault
+		return copyOutcome{copied: outcome.copied, copiedBytes: outcome.copiedBytes}
+	}
+	return outcome
 }
 
 func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, depots *catalog.DepotTable) {

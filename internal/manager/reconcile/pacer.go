@@ -49,6 +49,11 @@ type siteLink struct {
 	queuedCost, newCost atomic.Int64 // not yet received; received since the last update
 	recentCost          float64      // a sum that decays over windowTime
 	busyUntil           time.Time
+	userTransferCount   int
+	// urgentBatchCounts has, by target, the running batches that use the link and are behind.
+	urgentBatchCounts map[exnode.DepotID]int
+	// Until behindUntil no repair to the site yields to users, because one that did has been restarted.
+	behindUntil time.Time
 	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
 	queuedSince time.Time
 	sampledCost int64
@@ -78,7 +83,10 @@ func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
 
 func (p *pacer) getLink(site exnode.Site) *siteLink {
 	if p.sites[site] == nil {
-		p.sites[site] = &siteLink{inbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize), outbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize)}
+		p.sites[site] = &siteLink{
+			inbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize), outbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize),
+			urgentBatchCounts: map[exnode.DepotID]int{},
+		}
 	}
 	return p.sites[site]
 }
@@ -95,6 +103,7 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 	p.samples.Store(&samples)
 	p.now, p.bytesPerSite = now, backlogBytes/int64(max(len(userTransfers), 1))
 	for site, transferCount := range userTransfers {
+		p.getLink(site).userTransferCount = transferCount
 		if transferCount > 0 {
 			p.getLink(site).busyUntil = now.Add(busyHoldTime)
 		}
@@ -145,6 +154,9 @@ func (p *pacer) mayOvertakeUsers(target exnode.Site, hasBusySource bool, work ur
 	link := p.getLink(target)
 	if !work.isBackground() || !work.priority.isRepair() || work.deadline.IsZero() || !hasBusySource && !p.isBusy(target) {
 		return false
+	}
+	if p.now.Before(link.behindUntil) {
+		return true
 	}
 	for _, other := range p.sites {
 		if other.recentCost > slowSiteFactor*link.recentCost {

@@ -54,9 +54,13 @@ func (d *dispatcher) recordCopyRate(target exnode.Site, outcome copyOutcome, dur
 	}
 }
 
+func (b *copyBatch) estimateRemainingSeconds(receivedBytes int64, duration time.Duration) float64 {
+	return duration.Seconds() * float64(b.byteCount-receivedBytes) / float64(max(receivedBytes, 1))
+}
+
 // hasSlowTarget reports whether a repair batch has run for its progressTimeout, needs as long again, and would be much faster elsewhere or is due for a probe.
 func (d *dispatcher) hasSlowTarget(batch *copyBatch, receivedBytes int64, duration time.Duration) bool {
-	remainingSeconds := duration.Seconds() * float64(batch.byteCount-receivedBytes) / float64(max(receivedBytes, 1))
+	remainingSeconds := batch.estimateRemainingSeconds(receivedBytes, duration)
 	if min(duration.Seconds(), remainingSeconds) < max(batch.progressTimeout, minSlowCopyTime).Seconds() {
 		return false
 	}

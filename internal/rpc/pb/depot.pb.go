@@ -992,10 +992,12 @@ type FillRequest struct {
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
 	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
-	Relay         bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	WriterRate    int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relay      bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	WriterRate int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
+	// For a manager's call without background: the depot may run up to this many loads for all such calls together.
+	UrgentStreamCount uint32 `protobuf:"varint,41,opt,name=urgent_stream_count,json=urgentStreamCount,proto3" json:"urgent_stream_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FillRequest) Reset() {
@@ -1101,6 +1103,13 @@ func (x *FillRequest) GetRelay() bool {
 func (x *FillRequest) GetWriterRate() int64 {
 	if x != nil {
 		return x.WriterRate
+	}
+	return 0
+}
+
+func (x *FillRequest) GetUrgentStreamCount() uint32 {
+	if x != nil {
+		return x.UrgentStreamCount
 	}
 	return 0
 }
@@ -2105,7 +2114,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xa0\x06\n" +
+	"leaseNanos\"\xd0\x06\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2122,7 +2131,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1f\n" +
 	"\vwriter_rate\x18\n" +
 	" \x01(\x03R\n" +
-	"writerRate\x1aK\n" +
+	"writerRate\x12.\n" +
+	"\x13urgent_stream_count\x18) \x01(\rR\x11urgentStreamCount\x1aK\n" +
 	"\vSourceDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
