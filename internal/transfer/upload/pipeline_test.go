@@ -82,8 +82,12 @@ func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {
 }
 
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "99999999999999999999999"} {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "99999999999999999999999"} {
 		f.Add(content)
+	}
+	isStatus := func(text string) bool {
+		number, _ := strconv.Atoi(text)
+		return number > 0 && number < 1000 && strconv.Itoa(number) == text
 	}
 	f.Fuzz(func(t *testing.T, content string) {
 		content = content[:min(len(content), maxStatusLength)]
@@ -92,12 +96,19 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 		hasEnded, err := untilFile(path).readStatus()
 		text := strings.TrimSpace(strings.TrimPrefix(content, "\ufeff"))
 		status, isInteger := new(big.Int).SetString(text, 10)
-		isList, hasFailure := true, false
-		for field := range strings.FieldsSeq(text) {
-			isList = isList && strings.Trim(field, "0123456789:") == ""
-			for _, code := range []string{strings.TrimSuffix(field, ":0"), strings.TrimPrefix(field, "0:")} {
-				number, _ := strconv.Atoi(code)
-				hasFailure = hasFailure || number > 0 && number < 1000 && strconv.Itoa(number) == code
+		isList, hasFailure := strings.Trim(text, ",") == text, false
+		for field := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
+			unsigned := strings.TrimPrefix(field, "-")
+			isList = isList && unsigned != "" && strings.Trim(unsigned, "0123456789:") == ""
+			code, signal, isPair := strings.Cut(field, ":")
+			_, timeErr := time.Parse("15:04", field)
+			switch {
+			case !isPair:
+				hasFailure = hasFailure || isStatus(strings.TrimLeft(unsigned, "0"))
+			case code == "0":
+				hasFailure = hasFailure || isStatus(signal)
+			case len(code) != 2 || timeErr != nil:
+				hasFailure = hasFailure || isStatus(code) && signal != "" && len(signal) <= 2 && !strings.Contains(signal, ":")
 			}
 		}
 		require.True(t, hasEnded)

@@ -21,9 +21,11 @@ var (
 	// failurePattern matches a nonzero integer.
 	failurePattern = regexp.MustCompile(`^[+-]?0*[1-9][0-9]*$`)
 	// numberListPattern matches a list such as the statuses of the steps of a job.
-	numberListPattern = regexp.MustCompile(`^[0-9: ]+$`)
-	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID or time of day.
-	listedFailurePattern = regexp.MustCompile(`(^| )([1-9][0-9]{0,2}(:0)?|0:[1-9][0-9]{0,2})( |$)`)
+	numberListPattern = regexp.MustCompile(`^-?[0-9:]+([, ]+-?[0-9:]+)*$`)
+	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID.
+	listedFailurePattern = regexp.MustCompile(`(^|[, ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([, ]|$)`)
+	// timeOfDayPattern matches what "date +%H:%M" writes from 10:00 on. Earlier times begin with a zero, as no status does.
+	timeOfDayPattern = regexp.MustCompile(`\b(1[0-9]|2[0-3]):[0-5][0-9]\b`)
 )
 
 // untilFile is the local path of the file that ends a watch. It is empty if there is none.
@@ -47,7 +49,7 @@ func (f untilFile) readStatus() (hasEnded bool, _ error) {
 		return true, fmt.Errorf("%w, as far as is known: %w", errRunFailed, err)
 	}
 	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); failurePattern.MatchString(status) ||
-		numberListPattern.MatchString(status) && listedFailurePattern.MatchString(status) {
+		numberListPattern.MatchString(status) && listedFailurePattern.MatchString(timeOfDayPattern.ReplaceAllString(status, ":")) {
 		return true, fmt.Errorf("%w: %s holds the status %.20s; what it wrote is saved, and stays unfinished", errRunFailed, f, status)
 	}
 	return true, nil
