@@ -109,3 +109,26 @@ func testDirectoryTakesNameOfRemovedFile(t *testing.T, user harness.User) {
 	run.endWatch(run.startWatch())
 	require.Regexp(t, `^map\[out1.~\d+~:only copy out1/data:data\]$`, fmt.Sprint(downloadFiles(t, user, run.remotePath)))
 }
+
+func testExchangedDirectoriesKeepTheirOwnFiles(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/exchanged-directories")
+	watch := run.startWatch()
+	cycles := [][]string{{"chk", "chk_new"}, {"old", "middle", "new"}, {"state.0", "state.1"}}
+	for _, cycle := range cycles {
+		for _, directory := range cycle {
+			run.writeAndWait(directory+"/Header", directory+"/level/data_"+directory, directory+"/level_"+directory+"/data")
+		}
+	}
+	run.changeWithinOneScan(watch, func() {
+		for _, cycle := range cycles {
+			vacated := "exchanging"
+			for _, directory := range cycle {
+				run.renameEntry(directory, vacated)
+				vacated = directory
+			}
+			run.renameEntry("exchanging", vacated)
+		}
+	})
+	run.endWatch(watch)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}

@@ -110,6 +110,7 @@ func TestWatch(t *testing.T) {
 		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
 		"output leaves a private staging directory":           testOutputLeavesPrivateStagingDirectory,
 		"directory takes the name of a removed file":          testDirectoryTakesNameOfRemovedFile,
+		"exchanged directories keep their own files":          testExchangedDirectoriesKeepTheirOwnFiles,
 		"similar name is no rename":                           testSimilarNameIsNoRename,
 		"name moves no directory of an active upload":         testNameMovesNoDirectoryOfActiveUpload,
 		"moved file joins an existing directory":              testMovedFileJoinsExistingDirectory,

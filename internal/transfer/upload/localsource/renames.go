@@ -24,6 +24,8 @@ type RenameFinder struct {
 	goneDirectories, newDirectories map[string]uint64 // the inode by the path
 	renames                         map[string]string // the new path by the old
 	order                           []string          // of the old paths
+	// childRenames has, by the old path of a renamed directory, the renames of the entries in it.
+	childRenames map[string][]Rename
 }
 
 type goneEntry struct {
@@ -34,7 +36,10 @@ type goneEntry struct {
 
 // NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
 func NewRenameFinder() *RenameFinder {
-	return &RenameFinder{goneFiles: map[fingerprint.Identity]goneEntry{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
+	return &RenameFinder{
+		goneFiles: map[fingerprint.Identity]goneEntry{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{},
+		renames: map[string]string{}, childRenames: map[string][]Rename{},
+	}
 }
 
 // AddGone records that an entry has left relativePath. Of a directory's identity only the inode counts.
@@ -59,6 +64,9 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 	} else if gone, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked && (gone.changeTime == 0 || readBirthTime(entry.Path) <= gone.changeTime) {
 		oldPath := gone.relativePath
 		for path.Base(oldPath) == path.Base(newPath) && f.mayBeSameDirectory(GetParent(oldPath), GetParent(newPath)) {
+			if _, isReused := f.goneDirectories[GetParent(newPath)]; isReused { // otherwise the directory is in no cycle
+				f.childRenames[GetParent(oldPath)] = append(f.childRenames[GetParent(oldPath)], Rename{oldPath, newPath})
+			}
 			oldPath, newPath = GetParent(oldPath), GetParent(newPath)
 		}
 		f.addRename(oldPath, newPath)
@@ -106,12 +114,33 @@ func (f *RenameFinder) addRename(oldPath, newPath string) {
 	}
 }
 
-// TakeRenames returns the renames in an order in which each path is left before it is used again. It omits exchanges, which have no such order.
+// splitCycles replaces the renames of each cycle, such as an exchange, by those of the entries in its directories.
+func (f *RenameFinder) splitCycles() {
+	isVisited := map[string]bool{}
+	for index := 0; index < len(f.order); index++ { //nolint:intrange // addRename appends to f.order
+		var chain []string
+		current := f.order[index]
+		for ; f.renames[current] != "" && !isVisited[current]; current = f.renames[current] {
+			chain, isVisited[current] = append(chain, current), true
+		}
+		if start := slices.Index(chain, current); start >= 0 {
+			for _, oldPath := range chain[start:] {
+				delete(f.renames, oldPath)
+				for _, child := range f.childRenames[oldPath] {
+					f.addRename(child.OldPath, child.NewPath)
+				}
+			}
+		}
+	}
+}
+
+// TakeRenames returns the renames in an order in which each path is left before it is used again. It omits files in a cycle, which has no such order.
 func (f *RenameFinder) TakeRenames() (renames []Rename) {
+	f.splitCycles()
 	taken := map[string]string{}
 	var takeRename func(oldPath string)
 	takeRename = func(oldPath string) {
-		if newPath, isFound := f.renames[oldPath]; isFound && f.renames[newPath] != oldPath {
+		if newPath, isFound := f.renames[oldPath]; isFound {
 			delete(f.renames, oldPath)
 			takeRename(newPath)
 			taken[oldPath] = newPath
