@@ -73,7 +73,19 @@ func (d *dispatcher) hasSlowTarget(batch *copyBatch, receivedBytes int64, durati
 			return false
 		}
 	}
-	return slices.ContainsFunc(batch.items, func(item copyItem) bool { return item.task.priority.isRepair() })
+	return slices.ContainsFunc(batch.items, func(item copyItem) bool { return item.task.priority.isRepair() }) || d.hasFallenBelowK(batch)
+}
+
+// hasFallenBelowK reports whether an extent of batch is below k now, whatever its priority was when the batch began.
+func (d *dispatcher) hasFallenBelowK(batch *copyBatch) bool {
+	view := d.config.Catalog.OpenLocalView()
+	defer view.Close()
+	current := newSnapshot(view, d.config.Resolver)
+	defer current.Close()
+	return slices.ContainsFunc(batch.items, func(item copyItem) bool {
+		extent, _ := current.readExtent(item.task.ExtentID) // the scanners log the error
+		return extent != nil && planExtent(extent).isBelowK()
+	})
 }
 
 // checkCopyRate turns a running batch with a slow target into a trial, and keeps the target's site penalized while it runs.
