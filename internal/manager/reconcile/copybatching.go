@@ -49,6 +49,7 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if isSourceTrial {
 		r.startSourceTrial(source, batch)
 	}
+	r.pacer.getBatchQueue(batch).queuedCost.Add(getCopyCost(extent.Length))
 	return batch.target.Site, attemptStarted
 }
 
@@ -112,12 +113,19 @@ func (r *round) chooseBatchOrOvertake(extent *extentState, sourceIndexes []int, 
 func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency, mayShare bool) *copyBatch {
 	for _, batch := range r.copies {
 		if mayShare && batch.trialSource == nil && batch.cost+getCopyCost(length) <= maxBatchCost && batch.isBackground == pace.isBackground() &&
-			slices.Contains(sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, length) && r.pacer.admitsTarget(batch.target.Site, pace, 1) {
+			slices.Contains(sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, length) &&
+			r.pacer.admitsTarget(batch.target.Site, pace, 1) && r.pacer.admitsDepot(batch.target.Depot, pace, 1) {
 			return batch
 		}
 	}
 	sites = slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.admitsTarget(site, pace, openingShare) })
-	targets, err := r.pool.Choose(r.newPlacementRequest(length, sites))
+	request := r.newPlacementRequest(length, sites)
+	isReady := request.IsUsable
+	request.IsUsable = func(id exnode.DepotID) bool {
+		depot, _ := r.snapshot.view.Depots().GetByID(id)
+		return isReady(id) && r.pacer.admitsDepot(depot.Depot, pace, openingShare)
+	}
+	targets, err := r.pool.Choose(request)
 	if err != nil {
 		return nil
 	}

@@ -154,7 +154,13 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	}
 	charge, link := d.charges.addCharge(batch.target.ID, batch.byteCount), d.pacer.getLink(batch.target.Site)
 	var countedBytes atomic.Int64
-	recordProgress := func(receivedBytes int64) { link.recordReceived(receivedBytes - countedBytes.Swap(receivedBytes)) }
+	queue := d.pacer.getBatchQueue(batch)
+	recordProgress := func(receivedBytes int64) {
+		cost := receivedBytes - countedBytes.Swap(receivedBytes)
+		link.recordReceived(cost)
+		queue.queuedCost.Add(-cost)
+		queue.newCost.Add(cost)
+	}
 	options := depotclient.CallOptions{Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings), OnProgress: recordProgress}
 	finishUrgentBatch := d.pacer.startUrgentBatch(batch)
 	d.runningBatches.Store(batch, nil)
@@ -167,6 +173,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		}
 		d.postEvent(ctx, func() {
 			link.queuedCost.Add(countedBytes.Load() - batch.cost)
+			queue.queuedCost.Add(countedBytes.Load() - batch.cost)
 			finishUrgentBatch()
 			d.finishSourceTrial(batch)
 			d.pool.FinishTransfer(batch.target.ID, 0)

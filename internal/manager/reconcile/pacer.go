@@ -57,6 +57,8 @@ type siteLink struct {
 	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
 	queuedSince time.Time
 	sampledCost int64
+	depots      map[exnode.DepotID]*depotQueue
+	laggingCost int64 // see updateDepots
 	// A direction admits a copy while its bucket is full.
 	inbound, outbound *rate.Limiter
 }
@@ -98,6 +100,7 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 	for site, link := range p.sites {
 		newCost := link.newCost.Swap(0)
 		link.recentCost = link.recentCost*decay + float64(newCost)
+		link.updateDepots(decay)
 		samples[site] = link.updateSample(now, newCost)
 	}
 	p.samples.Store(&samples)
@@ -136,7 +139,16 @@ func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
 // admitsTarget reports whether site may receive another copy now, within windowShare of its window.
 func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
 	link := p.getLink(site)
-	window := max(link.recentCost, minWindowCost)
+	queuedCost := link.queuedCost.Load()
+	if work.priority.isRepair() {
+		queuedCost -= link.laggingCost
+	}
+	return float64(queuedCost) < windowShare*p.computeWindow(site, link.recentCost, work) && (!p.isPaced(site, work) || p.isDue(link.inbound))
+}
+
+// computeWindow returns the window of site, or of one of its depots, that has received recentCost.
+func (p *pacer) computeWindow(site exnode.Site, recentCost float64, work urgency) float64 {
+	window := max(recentCost, minWindowCost)
 	switch {
 	case work.isBehind:
 		window *= behindWindowFactor
@@ -145,7 +157,7 @@ func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64
 	case !work.priority.isRepair() && p.isBusy(site):
 		window = minWindowCost / 4
 	}
-	return float64(link.queuedCost.Load()) < windowShare*window && (!p.isPaced(site, work) || p.isDue(link.inbound))
+	return window
 }
 
 // mayOvertakeUsers reports whether a repair that finds no room in target's window may compete with users as their equal.
