@@ -13,6 +13,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode"
 	"weak"
 
 	"github.com/stretchr/testify/require"
@@ -112,6 +113,7 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 			}
 		}
 		require.True(t, hasEnded)
-		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure, errors.Is(err, errRunFailed))
+		isFailureText := strings.ContainsFunc(text, unicode.IsLetter) && failureTextPattern.MatchString(strings.Join(strings.Fields(text), " "))
+		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure || isFailureText, errors.Is(err, errRunFailed))
 	})
 }

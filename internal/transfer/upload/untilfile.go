@@ -26,12 +26,15 @@ var (
 	listedFailurePattern = regexp.MustCompile(`(^|[, ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([, ]|$)`)
 	// timeOfDayPattern matches what "date +%H:%M" writes from 10:00 on. Earlier times begin with a zero, as no status does.
 	timeOfDayPattern = regexp.MustCompile(`\b(1[0-9]|2[0-3]):[0-5][0-9]\b`)
+	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or any text with one of Slurm's states of a failed job, which sacct may truncate.
+	failureTextPattern = regexp.MustCompile(`^(?i:fail(ed|ure)?|error|timeout|cancell?ed|(exit|(exit|return)[ _]?(code|status)|rc|status)[ :=]+-?0*[1-9][0-9]{0,2}(:[0-9]+)?)$|` +
+		`(^|[ |])(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|PREEMPTED|DEADLINE)([ |+]|$)`)
 )
 
 // untilFile is the local path of the file that ends a watch. It is empty if there is none.
 type untilFile string
 
-// readStatus reports whether the file exists. It fails with errRunFailed if the file holds a nonzero integer, or a list of numbers with a nonzero status, or may hold one.
+// readStatus reports whether the file exists. It fails with errRunFailed if the file holds a nonzero integer, a list of numbers with a nonzero status or a failure in words, or may hold one.
 func (f untilFile) readStatus() (hasEnded bool, _ error) {
 	if _, err := os.Lstat(string(f)); err != nil {
 		return false, nil //nolint:nilerr // the run goes on until the file is seen
@@ -48,7 +51,7 @@ func (f untilFile) readStatus() (hasEnded bool, _ error) {
 	if err != nil {
 		return true, fmt.Errorf("%w, as far as is known: %w", errRunFailed, err)
 	}
-	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); failurePattern.MatchString(status) ||
+	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); failurePattern.MatchString(status) || failureTextPattern.MatchString(status) ||
 		numberListPattern.MatchString(status) && listedFailurePattern.MatchString(timeOfDayPattern.ReplaceAllString(status, ":")) {
 		return true, fmt.Errorf("%w: %s holds the status %.20s; what it wrote is saved, and stays unfinished", errRunFailed, f, status)
 	}
