@@ -55,6 +55,22 @@ func ReadBootClock() (BootID, time.Duration) {
 	return readBootID(), time.Duration(uptime.Nano())
 }
 
+// ReadWallClockOffset returns the wall clock less the monotonic clock, or zero if that is unknown. It is exactly
+// the same in all processes of one kernel and time namespace, and changes only at a clock step or a suspension.
+func ReadWallClockOffset() time.Duration {
+	// The coarse clocks advance together at each tick, so their difference is exact between two ticks.
+	const attemptLimit = 16
+	for range attemptLimit {
+		var before, wall, after unix.Timespec
+		err := errors.Join(unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &before),
+			unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &wall), unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &after))
+		if err == nil && before == after {
+			return time.Duration(wall.Nano() - before.Nano())
+		}
+	}
+	return 0
+}
+
 // restoreDefaultAction bypasses the Go runtime, which answers SIGQUIT with a stack dump, and restores an ignored SIGINT as ignored.
 func restoreDefaultAction(signal syscall.Signal) {
 	const signalSetSize = 8

@@ -21,4 +21,7 @@ func DropCache(*os.File, int64, int64) {}
 // ReadBootClock reports an unknown boot.
 func ReadBootClock() (BootID, time.Duration) { return BootID{}, 0 }
 
+// ReadWallClockOffset reports an unknown offset.
+func ReadWallClockOffset() time.Duration { return 0 }
+
 func restoreDefaultAction(received syscall.Signal) { signal.Reset(received) }

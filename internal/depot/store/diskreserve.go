@@ -92,10 +92,21 @@ func (r *diskReserve) endWrite(byteCount int64) {
 	r.pendingBytes -= byteCount
 }
 
-// computeFileSystemID tells a device from those of other hosts with the same number.
-func computeFileSystemID(boot platform.BootID, device uint64) uint64 {
-	hostname, _ := os.Hostname() // needed only on a platform without a boot ID
+// computeFileSystemID tells a device from those of other kernels with the same number. The containers of one kernel have
+// different host names, so hostname counts only if boot or wallClockOffset is unknown. Virtual machines that were
+// cloned while running have the same boot ID, and differ in wallClockOffset once either has set its clock.
+func computeFileSystemID(boot platform.BootID, wallClockOffset time.Duration, hostname string, device uint64) uint64 {
+	if boot != (platform.BootID{}) && wallClockOffset != 0 {
+		hostname = ""
+	}
 	hash := fnv.New64a()
-	_, _ = fmt.Fprintln(hash, hostname, boot, device)
+	_, _ = fmt.Fprintln(hash, hostname, boot, int64(wallClockOffset), device)
 	return hash.Sum64()
+}
+
+// readFileSystemID is not cached, because a clock step changes the result for every store of the kernel.
+func (s *Store) readFileSystemID() uint64 {
+	boot, _ := platform.ReadBootClock()
+	hostname, _ := os.Hostname()
+	return computeFileSystemID(boot, platform.ReadWallClockOffset(), hostname, s.directoryID.Device)
 }

@@ -18,7 +18,7 @@ func (s *Store) recoverState() (err error) {
 	if err := cmp.Or(err, s.directory.loadManifest()); err != nil {
 		return err
 	}
-	s.directoryID, s.fileSystemID = info.ID, computeFileSystemID(s.readMachineTime().boot, info.ID.Device)
+	s.directoryID = info.ID
 	if s.journal, err = journal.Open(s.directory, s.config.Directory); err != nil {
 		return err
 	}

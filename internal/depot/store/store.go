@@ -65,7 +65,6 @@ type Store struct {
 	config          Config
 	directory       *dataDirectory
 	directoryID     disk.FileID
-	fileSystemID    uint64
 	metadataIDs     atomic.Pointer[metadataIDs]
 	clock           leaseClock
 	readMachineTime func() machineTime
@@ -186,7 +185,7 @@ type Usage struct {
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	usableBytes := s.reserve.readUsableBytes()
+	usableBytes, fileSystemID := s.reserve.readUsableBytes(), s.readFileSystemID()
 	diskFreeBytes := usableBytes + s.reserve.getCacheSize()
 	switch fault := s.writeCheck.fault.Load(); {
 	case s.directory.stalledWriteCount.Load() > 0:
@@ -211,7 +210,7 @@ func (s *Store) GetUsage() Usage {
 		DeficitBytes:    min(max(0, -diskFreeBytes, s.usedBytes-s.config.Capacity), s.usedBytes),
 		HasStalledRead:  s.stalledReadCount.Load() > 0,
 
-		FileSystemID: s.fileSystemID, FileSystemFreeBytes: usableBytes,
+		FileSystemID: fileSystemID, FileSystemFreeBytes: usableBytes,
 	}
 }
 
