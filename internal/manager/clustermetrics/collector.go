@@ -23,7 +23,7 @@ var (
 	repairBacklogBytes     = newDescription("cluster_repair_backlog_bytes", "Bytes to copy until every readable extent is at k.")
 	lapsedLeases           = newDescription("cluster_lapsed_leases_total", "Replicas ever lost to an expired lease.")
 	catalogHeld            = newDescription("cluster_catalog_held", "1 while a restored or recovered catalog frees no space.")
-	roomShortage           = newDescription("cluster_repair_room_shortage", "1 while the stored data could not be repaired after the loss of k - 1 sites.")
+	roomShortage           = newDescription("cluster_repair_room_shortage", "1 while the stored data lacks the space for repair after a loss of sites, or outages have left only k sites.")
 	uploadsRefused         = newDescription("cluster_uploads_refused", "1 while an upload of 1 GiB, or less in a small pool, would be refused for lack of depot space or sites.")
 	admissibleBytes        = newDescription("cluster_admissible_bytes", "Size of the largest upload that would be admitted at the default k.")
 	statusAge              = newDescription("cluster_status_age_seconds", "Age of the other depotfs_cluster metrics.")
@@ -90,7 +90,8 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value int64, labelValues ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labelValues...)
 	}
-	for site, totals := range sumBySite(c.config.ListDepots()) {
+	sites := sumBySite(c.config.ListDepots())
+	for site, totals := range sites {
 		sendGauge(siteDepots, totals.depotCount, site)
 		sendGauge(siteOnlineDepots, totals.onlineCount, site)
 		sendGauge(siteUnusableDepots, totals.unusableCount, site)
@@ -104,7 +105,7 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(repairBacklogBytes, status.GetRepairBacklogBytes())
 		indicator := map[bool]int64{true: 1}
 		sendGauge(catalogHeld, indicator[status.GetHeld()])
-		sendGauge(roomShortage, indicator[status.GetRepair().GetRoomShortage() != ""])
+		sendGauge(roomShortage, indicator[status.GetRepair().GetRoomShortage() != "" || hasLostSpareSites(status.GetStatusResponse, sites)])
 		sendGauge(admissibleBytes, status.GetRepair().GetAdmissibleBytes())
 		sendGauge(uploadsRefused, indicator[status.GetRepair().GetUploadRefusal() != ""])
 		metrics <- prometheus.MustNewConstMetric(lapsedLeases, prometheus.CounterValue, float64(status.GetLapsedLeases()))
@@ -123,6 +124,18 @@ func (c *Collector) waitForUpdate() {
 	case <-done:
 	case <-timeout:
 	}
+}
+
+// hasLostSpareSites reports whether outages have left at most k of more than k sites. Admission then
+// requires no room for repair, as in a cluster of k sites, but no further loss could be repaired.
+func hasLostSpareSites(status *pb.GetStatusResponse, sites map[string]siteTotals) bool {
+	usableCount, replicaCount := 0, int(status.GetSettings().GetDefaultReplicas())
+	for _, totals := range sites {
+		if totals.capacityBytes > 0 {
+			usableCount++
+		}
+	}
+	return status.GetFiles() > 0 && usableCount <= replicaCount && replicaCount < len(sites)
 }
 
 type siteTotals struct{ depotCount, onlineCount, capacityBytes, freeBytes, unusableCount int64 }

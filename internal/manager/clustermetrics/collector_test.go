@@ -2,6 +2,7 @@ package clustermetrics
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -18,7 +19,7 @@ const damageAge = 7 * time.Second
 // startCollector returns a function that scrapes a collector whose nth status has n lost extents.
 func startCollector(t *testing.T, statusDuration time.Duration) (scrapeGauges func() map[string]float64) {
 	var callCount int64
-	collector := New(Config{
+	return startCollectorWithConfig(t, Config{
 		GetStatus: func(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 			select {
 			case <-time.After(statusDuration):
@@ -30,6 +31,10 @@ func startCollector(t *testing.T, statusDuration time.Duration) (scrapeGauges fu
 		ListDepots: func() []*pb.DepotInfo { return nil },
 		Logger:     slog.New(slog.DiscardHandler),
 	})
+}
+
+func startCollectorWithConfig(t *testing.T, config Config) (scrapeGauges func() map[string]float64) {
+	collector := New(config)
 	go collector.Run(t.Context())
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector)
@@ -76,4 +81,24 @@ func TestSiteTotalsOmitUnusableSpace(t *testing.T) {
 		newDepot("offline", false, false), newDepot("retired", false, true),
 	})
 	require.Equal(t, map[string]siteTotals{"mixed": {3, 2, 100, 40, 1}, "offline": {depotCount: 1}}, totals)
+}
+
+func TestRoomShortageIncludesTheOutageOfEverySpareSite(t *testing.T) {
+	for _, test := range []struct{ siteCount, onlineCount, fileCount, expected int64 }{
+		{6, 4, 1, 0}, {6, 3, 1, 1}, {4, 3, 1, 1}, {3, 3, 1, 0}, {6, 3, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var depots []*pb.DepotInfo
+			for index := range test.siteCount {
+				depots = append(depots, &pb.DepotInfo{Depot: &pb.Depot{Site: fmt.Sprint(index)}, Online: index < test.onlineCount, CapacityBytes: 100})
+			}
+			scrapeGauges := startCollectorWithConfig(t, Config{
+				GetStatus: func(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+					return &pb.GetStatusResponse{Settings: &pb.Settings{DefaultReplicas: 3}, Files: test.fileCount}, nil
+				},
+				ListDepots: func() []*pb.DepotInfo { return depots },
+			})
+			require.EqualValues(t, test.expected, scrapeGauges()["depotfs_cluster_repair_room_shortage"], "%+v", test)
+		})
+	}
 }
