@@ -40,7 +40,7 @@ Each trial ran once unless it gives a count, so "not reproduced" is weak evidenc
 | No leader under a bulk load | Six concurrent uploads of 50,000 files each, with L = 9 s | Not reproduced: all ended in 28 s. 50 million allocations were not tried |
 | A `put` times out in a manager's queue | The same | Not reproduced. Millions of files were not tried |
 | No leader after a partition that ends just after `node revoke` | Cut off two to four of five managers, with and without `manager recover`, and removed and revoked one to four of them: 8 variants | Not reproduced: each had a leader 20 s later |
-| No majority of digests after an upgrade from format 1 | Not run | The catalog then stops until `manager recover --force`, as the upgrade steps say |
+| No majority of digests after an upgrade from format 1 | Killed three managers of the first release under load, and replayed each copy to the same index | Copies that migrate at different indexes have equal entries, files and uploads. Only the tables with directory IDs differ. If all three do, the catalog then stops until `manager recover --force`, as the upgrade steps say |
 | `import` never ends | `--timeout 10s` with extents only on two wiped depots, 5 times | Not reproduced: exit 5 in 11 to 14 s |
 | A watch never frees scratch for openPMD's layout | Not run | Unchanged: nothing in that layout shows that an output is finished, so it needs `--by-age` |
 | Trims and augments time out behind a slow disk | One site cut off, another's syncs delayed by 5 s, and 36 of each with `--timeout 20s` | Not reproduced. The slowest took 20.2 s |
