@@ -15,6 +15,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Files that earlier releases saved without an MD5 need `depotfs checksum` before `rclone move --checksum`.
 - An [abandoned PUT](bugs/s3-abandoned-put-overwrites-later-write.md) still commits if a manager has already proposed it.
 - A copy of a file whose source was removed, as by `aws s3 mv`, is not an only copy. An overwrite sends it to the trash, not to `NAME.~VERSION~`.
+- Containers with different time offsets, or that see one disk under different device numbers, each count all of its free space.
 
 ## Could answer wrongly, or miss damage
 
@@ -27,6 +28,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - In the mount and the gateway, dask misses the mark of a Parquet dataset with plain subdirectories whose first 256 entries have no Parquet file.
 - If a watch overwrites an only copy in its last pass while an earlier job confirms its removed sources, the output can read as whole until that pass ends.
 - `--exclude` does not match a directory that is an argument, as documented (seen). Matching it would make `put run1 /r/ --exclude 'run*'` save nothing.
+- `status` says that no manager renews the leases of an older depot that has not learned a new `--address`, although they are renewed (seen).
 
 ## Could leak
 
@@ -41,7 +43,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Depots at two sites that falsely report a later epoch stop the managers from serving, `node revoke` included.
 - The recall of read leases and the registration of depots are outside the limit on a command's work.
 - A restore stops withdrawing a reader's added replicas at half of that limit, and leaves the rest charged.
-- `drain` admits by k alone, so replicas above k may be evicted.
 - After any restore or recovery, the first replacement of each file that was saved from a local source [leaves `NAME.~VERSION~`](bugs/restore-unprotects-only-copies.md). That may confuse readers of whole directories, such as Parquet's.
 - A host of another user, which may not close the first host's mark, leaves an output unfinished until a watch ends.
 - Mass renames under a watch took 2 to 4 times as long as on feb0db8.
@@ -53,3 +54,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - With `--bwlimit 2MB`, a revoked `get` of 40 MiB took 52 s to exit (seen).
 - A killed file-by-file `trash restore` cannot be continued while the trash also has an earlier whole tree of that path.
 - Depots whose syncs take seconds go offline, so a repair that can go only to them waits.
+- Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.

@@ -163,6 +163,18 @@ func TestDrainThatLeavesNoRoomIsRefused(t *testing.T) {
 	require.NotContains(t, f.MustRun("depots").Stdout, "draining")
 }
 
+func TestDrainThatLeavesNoRoomForAddedReplicasIsRefused(t *testing.T) {
+	f := startSpaceFixture(t, 100, 100, 100, 100, 100, 100, 20)
+	f.preparePut("/run", 30).Run().RequireExitCode(0)
+	f.MustRun("augment", "/run", "--replicas", "6")
+
+	require.Contains(t, f.Run("drain", "site-01", "--timeout", "5s").RequireExitCode(4).Stderr, "trim")
+
+	require.NotContains(t, f.MustRun("depots").Stdout, "draining")
+	f.MustRun("trim", "/run", "--replicas", "5")
+	f.MustRun("drain", "site-01")
+}
+
 func TestSymlinksCountAgainstTheQuota(t *testing.T) {
 	f := startSpaceFixture(t, 100, 100, 100)
 	source := t.TempDir()

@@ -107,6 +107,18 @@ func (p Pool) CheckSites() error {
 	return cmp.Or(p.CheckPlacement(), p.checkRepair(SumDemands(p.Stored, p.Reserved)))
 }
 
+// CheckAddedReplicas returns an error that says why, unless the data that is already admitted fits on p.Sites at its
+// target counts and pins. A pin to a site that is not among them does not count.
+func (p Pool) CheckAddedReplicas() error {
+	total := SumDemands(p.Stored, p.Reserved)
+	for _, pinned := range slices.Sorted(maps.Keys(total.Pins)) {
+		if err := p.checkPin(pinned, total.Pins[pinned]); err != nil {
+			return err
+		}
+	}
+	return p.checkTargets(total, false)
+}
+
 // CheckPlacement is like CheckSites, but requires no room for repair.
 func (p Pool) CheckPlacement() error {
 	total := SumDemands(p.Stored, p.Reserved)

@@ -127,3 +127,14 @@ func TestRefusalGivesTheSmallestOfUnequalSites(t *testing.T) {
 	require.NotContains(t, newPool(1<<20, 1<<20, 1<<20).CheckUpload(policy, 2<<20).Error(), "smallest")
 	require.Error(t, newPool().CheckUpload(policy, 1))
 }
+
+func TestAddedReplicasMustFitOnTheRemainingSites(t *testing.T) {
+	pinTo := func(site exnode.Site) exnode.Policy {
+		return exnode.Policy{MinReplicas: 3, TargetReplicas: 3, PinnedSites: []exnode.Site{site}}
+	}
+	pool := newPool(20, 100, 100, 100, 100)
+	require.ErrorContains(t, pool.withStored(pinTo("0"), 30).CheckAddedReplicas(), "pinned to site 0")
+	require.Error(t, pool.withStored(newPolicy(3, 5), 30).CheckAddedReplicas())
+	require.NoError(t, pool.withStored(pinTo("drained"), 30).CheckAddedReplicas())
+	require.NoError(t, pool.withStored(newPolicy(3, 6), 20).CheckAddedReplicas())
+}

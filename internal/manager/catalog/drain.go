@@ -61,6 +61,9 @@ func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
 		if err := pool.CheckSites(); err != nil {
 			return fmt.Errorf("the other depots cannot take over: %w", err)
 		}
+		if err := pool.CheckAddedReplicas(); err != nil && !t.predatesFormat(4) {
+			return fmt.Errorf("the other depots cannot take over the replicas above k, so trim some first: %w", err)
+		}
 		return nil
 	})
 }
