@@ -25,6 +25,9 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	}
 	// Users' traffic may have caused the penalty. The site's one copy must not yield to it while all others wait.
 	pace.isBehind = pace.priority.isRepair() && slices.Contains(r.snapshot.space.penalizedSites, sites[0]) && r.pacer.isBusy(sites[0])
+	if pace.priority.isRepair() && pace.isBackground() {
+		pace.isBehind = r.pacer.isRestarted(extent.ExtentID)
+	}
 	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
 		return "", attemptDeferred
 	}

@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 // urgentStreamsPerUser is how many streams the copies that are behind get for each user transfer at a site. TCP divides
 // a full link by streams, so they get about two thirds of it whatever its capacity, and no user transfer is paused.
 const urgentStreamsPerUser = 2
+
+// maxRestartedExtents is the extents of 64 full batches of the smallest cost.
+const maxRestartedExtents = 64 * maxBatchCost / minCopyCost
 
 func (b *copyBatch) listSourceSites() []exnode.Site {
 	var sites []exnode.Site
@@ -43,20 +47,34 @@ func (p *pacer) startUrgentBatch(batch *copyBatch) (finish func()) {
 	}
 }
 
-// checkYieldingBatch reports whether a running repair must be cancelled, because it yields to users and would need longer
-// than its progressTimeout. It then marks the target's site as behind, so that the next attempt does not yield.
+// checkYieldingBatch reports whether a running repair must be cancelled, because it yields to users, is less than half complete,
+// and would need longer than its progressTimeout and miss its deadline. It then marks the batch's extents and its target's
+// site as behind, so that the next attempt does not yield at any site, and is not cancelled.
 func (p *pacer) checkYieldingBatch(batch *copyBatch, receivedBytes int64, duration time.Duration) bool {
-	timeout := max(batch.progressTimeout, minSlowCopyTime)
-	if !batch.isBackground || batch.isTrial || duration < timeout/2 || batch.estimateRemainingSeconds(receivedBytes, duration) < timeout.Seconds() {
+	timeout, remainingSeconds := max(batch.progressTimeout, minSlowCopyTime), batch.estimateRemainingSeconds(receivedBytes, duration)
+	if !batch.isBackground || batch.isTrial || duration < timeout/2 || remainingSeconds < max(timeout, duration).Seconds() {
 		return false
 	}
 	hasBusySource := slices.ContainsFunc(batch.listSourceSites(), p.isBusy)
-	mayOvertake := func(item copyItem) bool {
-		return p.mayOvertakeUsers(batch.target.Site, hasBusySource, urgency{priority: item.task.priority, deadline: item.deadline})
+	needsRestart := func(item copyItem) bool {
+		// The repair window ends a quarter of its length after the deadline. If users are not the cause, a restart only adds duration.
+		lateSeconds, reserve := remainingSeconds-time.Until(item.deadline).Seconds(), graceDivisor*batch.progressTimeout/4
+		needsReserve := lateSeconds <= reserve.Seconds() && lateSeconds+duration.Seconds() > reserve.Seconds()
+		return lateSeconds > 0 && !needsReserve && p.mayOvertakeUsers(batch.target.Site, hasBusySource, urgency{priority: item.task.priority, deadline: item.deadline})
 	}
-	if !slices.ContainsFunc(batch.items, mayOvertake) {
+	if !slices.ContainsFunc(batch.items, needsRestart) {
 		return false
 	}
-	p.getLink(batch.target.Site).behindUntil = time.Now().Add(graceDivisor * timeout)
+	behindUntil := time.Now().Add(graceDivisor * timeout)
+	p.getLink(batch.target.Site).behindUntil = behindUntil
+	for _, item := range batch.items {
+		p.restartedExtents.Add(item.task.ExtentID, behindUntil)
+	}
 	return true
+}
+
+// isRestarted reports whether checkYieldingBatch has cancelled a copy of the extent within the last repair window.
+func (p *pacer) isRestarted(id catalog.ExtentID) bool {
+	behindUntil, _ := p.restartedExtents.Peek(id)
+	return p.now.Before(behindUntil)
 }

@@ -5,9 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 const (
@@ -40,6 +42,8 @@ type pacer struct {
 	bytesPerSite int64       // the repair backlog, if it were spread evenly
 	backlog      siteBacklog // as of the last complete scans
 	sites        map[exnode.Site]*siteLink
+	// restartedExtents has the time until which each extent is behind. See checkYieldingBatch.
+	restartedExtents *simplelru.LRU[catalog.ExtentID, time.Time]
 	// samples is replaced by each update. Any goroutine may read it, with getSamples.
 	samples atomic.Pointer[map[exnode.Site]linkSample]
 }
@@ -81,7 +85,10 @@ func (l *siteLink) updateSample(now time.Time, newCost int64) linkSample {
 	return linkSample{cost: l.sampledCost, duration: now.Sub(l.queuedSince)}
 }
 
-func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
+func newPacer() *pacer {
+	restartedExtents, _ := simplelru.NewLRU[catalog.ExtentID, time.Time](maxRestartedExtents, nil) // fails only for a size below 1
+	return &pacer{sites: map[exnode.Site]*siteLink{}, restartedExtents: restartedExtents}
+}
 
 func (p *pacer) getLink(site exnode.Site) *siteLink {
 	if p.sites[site] == nil {
