@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestFollowerKeepsTheShardsOfADepotOutage(t *testing.T) {
@@ -48,4 +49,26 @@ func TestFollowerKeepsTheShardsOfAnOutageWhileTheLeaderMayBeReadingThem(t *testi
 	require.Equal(t, 22, getFirstPeriodAt(22))
 	require.Equal(t, 1000, getFirstPeriodAt(1000), "the repair window has shrunk")
 	require.Equal(t, 5, getFirstPeriodAt(5), "the repair window has grown")
+}
+
+func TestNewLeaderKeepsTheBacklogOfASlowDisk(t *testing.T) {
+	for name, followerPeriods := range map[string][]uint64{"running follower": {10, 11, 12}, "restarted follower": {12}} {
+		t.Run(name, func(t *testing.T) {
+			logger := slog.New(slog.DiscardHandler)
+			config := Config{Resolver: &renewal.Resolver{Directory: directory.New(logger, &identity.Revocations{})}, Logger: logger}
+			leader, follower := New(config), New(config)
+			depot := catalog.Depot{Number: 1, Depot: exnode.Depot{ID: exnode.NewDepotID()}}
+			leader.getTasks(depot.Number).cycle.isRunning.Store(true) // the read of the first shard does not end
+
+			for _, periodNumber := range []uint64{10, 11, 12} {
+				leader.scheduleDepot(t.Context(), &sync.WaitGroup{}, depot, cycle{periodNumber: periodNumber, shardCount: 8}, true, true)
+			}
+			for _, periodNumber := range followerPeriods {
+				follower.scheduleDepot(t.Context(), &sync.WaitGroup{}, depot, cycle{periodNumber: periodNumber, shardCount: 8}, false, false)
+			}
+
+			require.EqualValues(t, 10, leader.getTasks(depot.Number).firstPeriod.Load())
+			knownbug.ExpectFailure(t, follower.getTasks(depot.Number).firstPeriod.Load() <= 10, "a new leader skips the audit shards that a slow disk has delayed")
+		})
+	}
 }
