@@ -70,6 +70,9 @@ func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Sett
 	return conditionFailed
 }
 
+// getRepairReserve returns the part of the repair window that follows a repair's deadline.
+func getRepairReserve(window time.Duration) time.Duration { return max(window/4, minRetryTime) }
+
 // getRepairDeadline allows 3/4 of the repair window from the start of the
 // extent's oldest outage, and leaves at least minRetryTime. While space is short it allows 1/4,
 // because room may have to be made several times in turn. Damage of any other kind
@@ -88,7 +91,7 @@ func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 		return time.Time{}
 	}
 	window := s.view.Settings().RepairWindow
-	allowance := window - max(window/4, minRetryTime)
+	allowance := window - getRepairReserve(window)
 	if len(s.space.reservedSites) > 0 {
 		allowance = min(allowance, window/4)
 	}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -25,8 +26,8 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	}
 	// Users' traffic may have caused the penalty. The site's one copy must not yield to it while all others wait.
 	pace.isBehind = pace.priority.isRepair() && slices.Contains(r.snapshot.space.penalizedSites, sites[0]) && r.pacer.isBusy(sites[0])
-	if pace.priority.isRepair() && pace.isBackground() {
-		pace.isBehind = r.pacer.isRestarted(extent.ExtentID)
+	if pace.priority.isRepair() && pace.isBackground() && r.pacer.isRestarted(extent.ExtentID) {
+		pace.isBehind, pace.deadline = true, time.Time{} // not paced, because the cancelled copy has been charged to the rates
 	}
 	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
 		return "", attemptDeferred

@@ -57,9 +57,9 @@ func (p *pacer) checkYieldingBatch(batch *copyBatch, receivedBytes int64, durati
 	}
 	hasBusySource := slices.ContainsFunc(batch.listSourceSites(), p.isBusy)
 	needsRestart := func(item copyItem) bool {
-		// The repair window ends a quarter of its length after the deadline. If users are not the cause, a restart only adds duration.
-		lateSeconds, reserve := remainingSeconds-time.Until(item.deadline).Seconds(), graceDivisor*batch.progressTimeout/4
-		needsReserve := lateSeconds <= reserve.Seconds() && lateSeconds+duration.Seconds() > reserve.Seconds()
+		// If users are not the cause, a restart only costs duration. Twice that allows for errors of the estimate.
+		lateSeconds, reserve := remainingSeconds-time.Until(item.deadline).Seconds(), getRepairReserve(graceDivisor*batch.progressTimeout)
+		needsReserve := lateSeconds <= reserve.Seconds() && lateSeconds+2*duration.Seconds() > reserve.Seconds()
 		return lateSeconds > 0 && !needsReserve && p.mayOvertakeUsers(batch.target.Site, hasBusySource, urgency{priority: item.task.priority, deadline: item.deadline})
 	}
 	if !slices.ContainsFunc(batch.items, needsRestart) {

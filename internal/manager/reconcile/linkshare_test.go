@@ -87,6 +87,19 @@ func TestRestartedRepairDoesNotYieldAtAnotherSite(t *testing.T) {
 	require.True(t, repeated[0].isBehind)
 }
 
+func TestRestartedRepairIsNotPacedAgain(t *testing.T) {
+	f, d, slow := startYieldingRepair(t)
+	require.True(t, d.pacer.checkYieldingBatch(slow, slow.byteCount/10, minSlowCopyTime))
+	d.releaseCopy(slow.items[0].task.ExtentID)
+
+	repeated := f.planRound(d).copies
+
+	require.Len(t, repeated, 1)
+	item := repeated[0].items[0]
+	d.pacer.now = slow.items[0].deadline.Add(-time.Second)
+	require.False(t, d.pacer.isPaced("site-01", urgency{priority: item.task.priority, deadline: item.deadline}))
+}
+
 func TestYieldingRepairIsRestartedOnlyIfItIsLateAndLosesLittle(t *testing.T) {
 	const repairWindow = 80 * time.Hour
 	_, d, batch := startYieldingRepair(t)
@@ -100,6 +113,7 @@ func TestYieldingRepairIsRestartedOnlyIfItIsLateAndLosesLittle(t *testing.T) {
 		{name: "meets its deadline", elapsed: 6, total: 34, untilDeadline: 44},
 		{name: "misses its deadline", elapsed: 6, total: 55, untilDeadline: 44, expected: true},
 		{name: "meets the window only without a restart", elapsed: 6, total: 67, untilDeadline: 44},
+		{name: "meets the window only with an immediate restart", elapsed: 6, total: 62, untilDeadline: 44},
 		{name: "misses the window", elapsed: 6, total: 75, untilDeadline: 44, expected: true},
 		{name: "is over half complete", elapsed: 70, total: 90, untilDeadline: -20},
 	} {
