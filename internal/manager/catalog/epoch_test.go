@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -136,6 +137,8 @@ func TestTreeUploadCannotContinueInALaterEpoch(t *testing.T) {
 	f.StartEpoch()
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(tree)))
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: 999, Epoch: 999})), "opened after the backup")
+	const higherRevision = 2*consensus.EpochLength + 1
+	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(&pb.UploadToken{Id: higherRevision, Epoch: higherRevision})), "opened after a restore that chose a higher epoch")
 	require.True(t, errorkind.IsCatalogRebuilt(completeUpload(file)), "its client may have started again since the backup")
 	require.NoError(t, completeUpload(stream.GetToken()))
 	require.NoError(t, completeUpload(openUpload("/file", pb.UploadKind_UPLOAD_KIND_FILE)))

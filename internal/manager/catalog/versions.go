@@ -12,9 +12,9 @@ import (
 // getEpoch returns zero until the first restore or recovery. Each of those raises it.
 func (s *state) getEpoch() uint64 { return uint64(s.revision) / consensus.EpochLength }
 
-// predatesEpoch reports whether an upload's token is from before the last restore or recovery.
+// predatesEpoch reports whether an upload's token is from before the last restore or recovery, which may have chosen a lower epoch.
 func (s *state) predatesEpoch(token *pb.UploadToken) bool {
-	return token.GetEpoch() < consensus.GetEpochStart(uint64(s.revision)) && !s.predatesFormat(4)
+	return token.GetEpoch()/consensus.EpochLength != s.getEpoch() && !s.predatesFormat(4)
 }
 
 // recordDiscardedRevisions remembers the revisions that a restore or recovery has skipped, if t is the first command after one.
