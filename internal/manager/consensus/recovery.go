@@ -11,7 +11,7 @@ import (
 
 // epochShift splits a log index into an epoch and an offset. Rebuilding a group
 // starts the next epoch, so its indexes exceed all those of the group before.
-const epochShift = 40
+const epochShift = pb.EpochShift
 
 func getEpoch(index uint64) uint64 { return index >> epochShift }
 

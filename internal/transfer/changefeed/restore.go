@@ -16,6 +16,23 @@ type History struct {
 	LastChange exnode.Version `json:"last_change,omitempty"`
 	// BaseRevision is that of the first poll, or of the last retirement. The copy may lack what had left the tree by then.
 	BaseRevision exnode.Version `json:"base_revision,omitempty"`
+	// ForkRevision is the last one that the feed is known to have seen before its present epoch, or zero.
+	ForkRevision exnode.Version `json:"fork_revision,omitempty"`
+}
+
+func getEpoch(revision exnode.Version) uint64 { return uint64(revision) >> pb.EpochShift }
+
+// findLastCommonRevision returns the revision up to which a feed at position has seen all of a catalog that has gone
+// back to restored, or zero if that is unknown. A backup of an earlier epoch may be newer than the one that began the feed's.
+func (h *History) findLastCommonRevision(position, restored exnode.Version) exnode.Version {
+	switch {
+	case getEpoch(position) == getEpoch(restored):
+		return restored
+	case getEpoch(h.ForkRevision) == getEpoch(restored):
+		return min(h.ForkRevision, restored)
+	default:
+		return 0
+	}
 }
 
 func (h *History) recordPoll(after exnode.Version, response *pb.PollChangesResponse) {
@@ -24,6 +41,8 @@ func (h *History) recordPoll(after exnode.Version, response *pb.PollChangesRespo
 	}
 	if after == 0 {
 		h.BaseRevision = exnode.Version(response.GetRevision())
+	} else if getEpoch(after) != getEpoch(exnode.Version(response.GetRevision())) {
+		h.ForkRevision = h.findLastCommonRevision(after, cmp.Or(exnode.Version(response.GetRestoredRevision()), after))
 	}
 }
 
@@ -40,7 +59,7 @@ func (f *Feed) applyRestore(restored exnode.Version) {
 		maps.DeleteFunc(f.vacancies, func(_ string, revision exnode.Version) bool { return revision > restored })
 		scan := &Scan{Path: Path(f.root), After: min(f.history.SkippedRevision, restored)}
 		if f.history.BaseRevision <= restored {
-			scan.DeliveredRevision = restored
+			scan.DeliveredRevision = f.history.findLastCommonRevision(f.revision, restored)
 		}
 		f.scans[f.root] = scan
 	})

@@ -22,6 +22,11 @@ import (
 func (f *scriptFixture) backUpCatalog() (restore func()) {
 	principal := &pb.Principal{Name: "alice", Role: string(identity.RoleUser), Site: "site-01", Devices: []*pb.Device{{Name: identity.InitialDevice}}}
 	f.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: principal}})
+	return f.backUpCatalogForEpoch(1)
+}
+
+// backUpCatalogForEpoch is like backUpCatalog, but does not enroll the user, and takes the epoch that the restore starts.
+func (f *scriptFixture) backUpCatalogForEpoch(epoch uint64) (restore func()) {
 	var backup bytes.Buffer
 	snapshot, err := f.Store.Snapshot()
 	require.NoError(f.t, err)
@@ -30,7 +35,7 @@ func (f *scriptFixture) backUpCatalog() (restore func()) {
 	require.NoError(f.t, err)
 	return func() {
 		require.NoError(f.t, f.Store.Restore(&backup))
-		_, err := f.Store.Apply([]consensus.Entry{{Index: consensus.EpochLength + 1}})
+		_, err := f.Store.Apply([]consensus.Entry{{Index: epoch*consensus.EpochLength + 1}})
 		require.NoError(f.t, err)
 	}
 }
@@ -90,4 +95,23 @@ func TestSubscriberThatBeganAfterTheBackupGetsRelistedOutputs(t *testing.T) {
 		f.subscribeDuring("wait", position)
 		f.requireEntries("kept removed")
 	})
+}
+
+func TestSubscriberGetsOutputsOfANewerBackupThatIsRestoredSecond(t *testing.T) {
+	for _, firstEpoch := range []uint64{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			position := f.subscribeDuring("put /run/first /run/deleted", changefeed.Position{})
+			require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+			f.backUpCatalog()
+			restoreOlder := f.backUpCatalogForEpoch(firstEpoch)
+			f.runScript("put /run/second")
+			restoreNewer := f.backUpCatalogForEpoch(2)
+			restoreOlder()
+			position = f.subscribeDuring("wait", position)
+			restoreNewer()
+			f.subscribeDuring("wait; put /run/third", position)
+			f.requireEntries("first second third")
+		})
+	}
 }
