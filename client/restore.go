@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -42,7 +43,7 @@ func (c *Client) Restore(ctx context.Context, remotePath string, options Restore
 	destination, err := cleanPath(cmp.Or(options.Destination, remotePath))
 	var removal treeRemoval
 	if err = cmp.Or(rootErr, err); err == nil && options.ID == 0 {
-		removal, err = c.findLastRemoval(ctx, root)
+		removal, err = c.findLastRemoval(ctx, root, destination)
 	}
 	restorer := treeRestorer{Client: c, root: root, destination: destination, total: TreeSize{KeptItems: removal.otherItemCount}}
 	if err == nil && len(removal.parts) == 0 {
@@ -63,7 +64,7 @@ type treeRemoval struct {
 	isIncomplete   bool
 }
 
-func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval, error) {
+func (c *Client) findLastRemoval(ctx context.Context, root, destination string) (treeRemoval, error) {
 	var items []TrashItem
 	var lastWhole, lastPart TrashID
 	omitted := map[string]uint64{}
@@ -81,11 +82,15 @@ func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval,
 	if lastPart <= lastWhole {
 		return whole, nil
 	}
-	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it
+	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it, or their restore has begun
 		current, err := c.Stat(ctx, root)
 		mayHaveData := current.Tree.Bytes+current.Size > 0 || current.Tree.HasUncountedEntries || current.Type == exnode.TypeDirectory && current.Unreadable
-		if err != nil && !errors.Is(err, ErrNotFound) || mayHaveData {
+		if err != nil && !errors.Is(err, ErrNotFound) {
 			return whole, err
+		} else if mayHaveData {
+			if hasBegun, err := c.hasOpenRestore(ctx, root, destination); !hasBegun {
+				return whole, err
+			}
 		}
 	}
 	removal := selectLastRemoval(items, omitted)
@@ -93,6 +98,20 @@ func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval,
 		removal.parts = nil
 	}
 	return removal, nil
+}
+
+// hashRestoreSource returns the source of the upload under which the parts of root are restored.
+func hashRestoreSource(root string) []byte {
+	source := sha256.Sum256([]byte("restore\x00" + root))
+	return source[:]
+}
+
+// hasOpenRestore reports whether restoreTree would resume an upload of the caller.
+func (c *Client) hasOpenRestore(ctx context.Context, root, destination string) (bool, error) {
+	response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(destination)})
+	return slices.ContainsFunc(response.GetUploads(), func(info *pb.UploadInfo) bool {
+		return string(info.GetRoot()) == destination && bytes.Equal(info.GetSource(), hashRestoreSource(root))
+	}), err
 }
 
 // selectLastRemoval selects the items that were removed after the last of them was saved. They all existed at that moment,
@@ -149,9 +168,9 @@ func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id Tr
 // restoreTree restores the parts of removal under an upload, which keeps the tree unfinished until they are all back.
 // A repeated call resumes that upload. Its selection keeps it from finishing what another upload has left open.
 func (r *treeRestorer) restoreTree(ctx context.Context, removal treeRemoval) error {
-	source := sha256.Sum256([]byte("restore\x00" + r.root))
+	source := hashRestoreSource(r.root)
 	opened, err := r.uploadService.OpenUpload(ctx, &pb.OpenUploadRequest{
-		RequestId: managerclient.NewRequestID(), Root: []byte(r.destination), Source: source[:], Selection: source[:],
+		RequestId: managerclient.NewRequestID(), Root: []byte(r.destination), Source: source, Selection: source,
 		Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true, Policy: &pb.Policy{MinReplicas: 1}, // it saves no file
 	})
 	if err != nil {

@@ -27,6 +27,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a repeated put after chmod":        testRepeatedPutOpensNothing,
 		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
 		"a tree that is partly purged":      testRestoreOfPartOfRemovalFails,
+		"an interrupted restore":            testInterruptedRestoreResumesDespiteAnEarlierRemoval,
 		"a chmod of the source":             testRepeatedPutFollowsChmodOfSource,
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
 		"sizes by directory":                testUsageByDepth,
@@ -252,6 +253,24 @@ func testRestoreOfPartOfRemovalFails(t *testing.T, f treesFixture) {
 	}
 	f.mira.MustRun("trash", "restore", "/gaps/runs")
 	require.Equal(t, "second/\n", f.mira.MustRun("ls", "/gaps/runs").Stdout, "the two never existed together")
+}
+
+func testInterruptedRestoreResumesDespiteAnEarlierRemoval(t *testing.T, f treesFixture) {
+	user, source := logInNewUser(t, f.admin, "rosa"), writeSmallTree(t, 3)
+	putText(user, "/resumed/earlier", "of another run").RequireExitCode(0)
+	user.MustRun("rm", "-r", "/resumed")
+	user.MustRun("put", source, "/resumed")
+	user.MustRun("rm", "/resumed/0/0", "/resumed/1/1", "/resumed/2/2")
+	f.admin.MustRun("user", "quota", "rosa", "15") // one of the files
+	user.Run("trash", "restore", "/resumed").RequireExitCode(4)
+	require.Equal(t, 1, countRemoteFiles(user, "/resumed"))
+	f.admin.MustRun("user", "quota", "rosa", "unlimited")
+	user.MustRun("trash", "restore", "/resumed")
+	requireDownloadedContents(t, user, "/resumed", source)
+
+	user.MustRun("rm", "/resumed/0/0") // with no interrupted restore, the earlier tree is the one to select
+	user.MustRun("trash", "restore", "/resumed", "/resumed-earlier")
+	require.Equal(t, "earlier\n", user.MustRun("ls", "/resumed-earlier").Stdout)
 }
 
 func testRepeatedPutFollowsChmodOfSource(t *testing.T, f treesFixture) {

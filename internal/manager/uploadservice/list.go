@@ -19,6 +19,12 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	if response.Uploads, err = access.ListUploads(string(request.GetPath())); err == nil && request.GetIncludeMissing() {
 		response.MissingPaths, err = access.ListMissingPaths(string(request.GetPath()))
 	}
+	for _, info := range response.GetUploads() {
+		upload, _, uploadErr := view.GetUpload(catalog.UploadID(info.GetId()))
+		if err = cmp.Or(err, uploadErr); upload.Owner == catalog.GetCaller(ctx).GetName() {
+			info.Source = upload.Source
+		}
+	}
 	return response, cmp.Or(err, access.TruncateHiddenRoots(response.GetUploads(), string(request.GetPath())))
 }
 

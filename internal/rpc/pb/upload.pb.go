@@ -1689,6 +1689,7 @@ type UploadInfo struct {
 	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened; zero if it has ended
 	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
 	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since
+	Source          []byte                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`                                           // as in OpenUploadRequest; only from ListUploads, for the caller's uploads that have not ended
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1798,6 +1799,13 @@ func (x *UploadInfo) GetHasOpenRoot() bool {
 		return x.HasOpenRoot
 	}
 	return false
+}
+
+func (x *UploadInfo) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 // AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
@@ -2231,7 +2239,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\x82\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\x9a\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2246,7 +2254,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12\"\n" +
-	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\"g\n" +
+	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12\x16\n" +
+	"\x06source\x18\n" +
+	" \x01(\fR\x06source\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
