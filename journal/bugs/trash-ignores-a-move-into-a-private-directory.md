@@ -7,3 +7,4 @@
 - **Test:** `TestTrashHonoursAMoveIntoAPrivateDirectory`, and the tree model.
 - **Cost:** Two lookups for each directory above a departed ancestor. Not measured.
 - **Follow-up:** once the moved directory was purged, or if the move merged it into another, nothing recorded where it was. A directory that changes its parent now leaves a tombstone with the IDs of its new ancestors (`TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge`). That costs one more tombstone for each such move or restore, and none for a rename within a directory.
+- **Follow-up:** a tester (a model) closed a directory above the moved one while that was in the trash, where only its recorded ancestors counted. Their present state now counts too (`TestTrashHonoursTheCurrentAncestorsOfARemovedDirectory`).

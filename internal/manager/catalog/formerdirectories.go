@@ -112,13 +112,16 @@ func (r *reader) findChangedChildTombstone(parent DirectoryID, name string, afte
 // findFormerChild returns a subdirectory as it was when its parent left its path, or else an entry that is no directory.
 func (r *reader) findFormerChild(parent Entry, name string) (Entry, error) {
 	record, isChanged, err := r.findChangedChildTombstone(parent.Directory, name, parent.LinkRevision)
-	if err == nil && !isChanged {
+	if err == nil && (!isChanged || Revision(record.GetOwnLinkRevision()) > parent.LinkRevision) {
 		child, _, childErr := r.getChild(parent, name, true)
 		hasArrivedLater := child.LinkRevision > parent.LinkRevision && !r.predatesFormat(4)
 		if childErr != nil || child.IsDirectory() && !hasArrivedLater {
 			return child, childErr
 		}
 		record, _, err = r.getTombstone(encodeChildTombstoneKey(parent.Directory, name))
+	}
+	if Revision(record.GetOwnLinkRevision()) > parent.LinkRevision {
+		return Entry{}, err
 	}
 	child := newEntry(record.GetEntry())
 	child.LinkRevision = 0

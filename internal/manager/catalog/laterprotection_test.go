@@ -190,3 +190,72 @@ func TestLaterSubdirectoryOfAMovedTreeIsNoFormerDirectory(t *testing.T) {
 	s.saveTreeWithModes("/old/notes", 0o700, 0o644)
 	require.True(t, s.mayRead("bob", s.saveFileWithMode("/run/notes/file", 0o644)))
 }
+
+func TestPartThatLeavesARemovedTreeKeepsTheProtectionOfItsPath(t *testing.T) {
+	for _, privatePath := range []string{"/run/sub", "/run/sub/inner"} {
+		for _, action := range []string{"restore", "purge"} {
+			t.Run(action+privatePath, func(t *testing.T) {
+				s := startSession(t)
+				s.saveFileWithMode("/run/sub/inner/file", 0o644)
+				s.mustSetMode(privatePath, 0o700, "")
+				require.NoError(t, s.removeTree("/run"))
+				if action == "restore" {
+					require.NoError(t, s.restore("/run/sub", "/kept"))
+				} else {
+					require.NoError(t, s.emptyTrash("/run/sub"))
+				}
+				require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/inner/later", 0o644)))
+				require.True(t, s.mayRead("bob", s.saveFileWithMode("/run/log", 0o644)))
+			})
+		}
+	}
+}
+
+func TestSuccessorBetweenTwoMovesKeepsTheProtectionOfTheFirstPath(t *testing.T) {
+	s := startSession(t)
+	s.saveFileWithMode("/run/sub/file", 0o644)
+	s.mustSetMode("/run/sub", 0o700, "")
+	require.NoError(t, s.removeTree("/run/sub"))
+	require.NoError(t, s.moveTree("/run", "/old"))
+	s.saveFileWithMode("/old/sub/inner/file", 0o644)
+	require.NoError(t, s.moveTree("/old", "/older"))
+	require.NoError(t, s.removeTree("/older/sub"))
+	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/later", 0o644)))
+	require.True(t, s.mayRead("bob", s.saveFileWithMode("/old/sub/later", 0o644)))
+}
+
+func TestUpdateAfterTwoMovesKeepsTheProtectionOfTheFirstPath(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		s := startSession(t)
+		s.saveFileWithMode("/run/sub/file", 0o644)
+		s.mustSetMode("/run/sub", 0o700, "")
+		require.NoError(t, s.moveTree("/run", "/old"))
+		require.NoError(t, s.moveTree("/old", "/older"))
+		require.NoError(t, s.setDirectoryMetadata("/older/sub", "value"))
+		if isRemoved {
+			require.NoError(t, s.removeTree("/older/sub"))
+		}
+		require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/sub/later", 0o644)), "isRemoved is %t", isRemoved)
+	}
+}
+
+func TestTrashHonoursTheCurrentAncestorsOfARemovedDirectory(t *testing.T) {
+	for _, closedPath := range []string{"/archive", "/outer"} {
+		s := startSession(t)
+		bob := s.switchUser("bob")
+		for _, path := range []string{"/project/table", "/outer/notes", "/archive/index"} {
+			s.saveFileWithMode(path, 0o644)
+		}
+		s.mustSetMode("/project", 0o777, "")
+		require.NoError(t, bob.removeTree("/project/table"))
+		require.NoError(t, s.moveTree("/project", "/archive/project"))
+		require.NoError(t, s.removeTree("/archive/project"))
+		s.mustSetMode(closedPath, 0o700, "")
+		if closedPath == "/outer" {
+			require.NoError(t, s.moveTree("/archive", "/outer/archive"))
+		}
+		requireErrorCode(t, connect.CodeNotFound, bob.restore("/project/table", "/taken"))
+		s.mustSetMode(closedPath, 0o755, "")
+		require.NoError(t, bob.restore("/project/table", "/taken"))
+	}
+}

@@ -51,7 +51,11 @@ func (t *transaction) createDirectoryRecord(parent DirectoryID, name string) Dir
 func (t *transaction) updateEntry(previous, updated Entry) {
 	updated.Revision = t.revision
 	t.getTreeChange(previous.parent).summary.addEntry(previous, -1)
-	t.insertRow(updated)
+	row := updated
+	if row.IsDirectory() && !t.predatesFormat(4) { // findFormerChild would take an ancestor's last move for its arrival
+		row.LinkRevision = cmp.Or(t.readOwnLinkRevision(previous), row.LinkRevision)
+	}
+	t.insertRow(row)
 	t.recordChange(Change{Kind: EntryWritten, Path: updated.Path})
 	if !updated.IsDirectory() {
 		return
@@ -61,6 +65,13 @@ func (t *transaction) updateEntry(previous, updated Entry) {
 		return
 	}
 	t.recordChange(Change{Kind: TreeExposed, Path: updated.Path})
+}
+
+// readOwnLinkRevision returns the revision at which a directory got its name in its parent, or zero if it has no row.
+func (t *transaction) readOwnLinkRevision(directory Entry) Revision {
+	stored, _, err := t.getChild(newRootEntry(directory.parent), directory.name, true)
+	t.writeErr = cmp.Or(t.writeErr, err)
+	return stored.LinkRevision
 }
 
 // relinkEntry moves an entry, with all its descendants, to an unused name in a directory.

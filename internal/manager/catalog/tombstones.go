@@ -91,6 +91,7 @@ func (t *transaction) setDirectoryTombstone(rowKey key, entry Entry, revision Re
 		clear(t.access.formerDirectories)
 		tombstone := t.encodeDirectoryTombstone(entry, revision)
 		if !t.predatesFormat(4) {
+			tombstone.OwnLinkRevision = uint64(t.readOwnLinkRevision(entry))
 			tree, err := t.GetTree(entry)
 			tombstone.Entry.Size, t.writeErr = tree.Directories, cmp.Or(t.writeErr, err) // see keepEarlierTombstone
 			if err == nil && t.protectsPath(entry, tree.directory) {
@@ -111,6 +112,11 @@ func (t *transaction) protectsPath(entry Entry, directory *Directory) bool {
 func (t *transaction) writeTombstone(entry Entry) {
 	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), t.writeErr)
 	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), entry, t.revision)
+	t.keepFormerPathsThrough(entry)
+}
+
+// keepFormerPathsThrough is called for an entry that is about to leave its parent, which may be in the trash.
+func (t *transaction) keepFormerPathsThrough(entry Entry) {
 	t.writeChildTombstone(entry)
 	// If it has moved with an ancestor, the former paths of its subdirectories lead through it.
 	if entry.IsDirectory() && !t.predatesFormat(4) && entry.LinkRevision == entry.above.LinkRevision {

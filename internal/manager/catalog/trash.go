@@ -231,6 +231,8 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	}
 	if item.Entry.parent == trashDirectory {
 		t.forgetTrashItem(item)
+	} else if !t.predatesFormat(4) {
+		t.keepFormerPathsThrough(item.Entry)
 	}
 	if t.predatesFormat(3) {
 		item.Entry.above = decodeAncestors(path, listFormat2Ancestors(findFormat2PrivateAncestor(item.Entry)))
@@ -296,7 +298,7 @@ func (t *transaction) purgeOwnItem(item TrashItem, response *pb.EmptyTrashRespon
 	if item.Entry.parent == trashDirectory {
 		return cmp.Or(err, t.purgeTrashItem(item))
 	}
-	t.writeChildTombstone(item.Entry)
+	t.keepFormerPathsThrough(item.Entry)
 	t.recordLostPart(item)
 	return cmp.Or(err, t.purgeEntry(item.Entry))
 }

@@ -99,7 +99,7 @@ func (a *Access) isExcludedByNewAncestor(entry Entry) (bool, error) {
 	return false, nil
 }
 
-// isExcludedAtOrAbove checks a directory and its present ancestors, or in the trash those that it had. For one that has been
+// isExcludedAtOrAbove checks a directory and its present ancestors, or in the trash those that it had, as they were and are. For one that has been
 // purged or merged, it checks the last ones. It stops at an ID in isVisited, to which it adds the others.
 func (a *Access) isExcludedAtOrAbove(id DirectoryID, isVisited map[DirectoryID]bool) (bool, error) {
 	var lastAncestors []*pb.Ancestor // of id
@@ -118,7 +118,11 @@ func (a *Access) isExcludedAtOrAbove(id DirectoryID, isVisited map[DirectoryID]b
 			return false, err
 		case directory.parent == trashDirectory:
 			item, err := a.reader.requireTrashItem(directory.name)
-			return err == nil && !a.Permits(RightReach, item.Entry), err
+			isExcluded := err == nil && !a.Permits(RightReach, item.Entry)
+			for former := item.Entry.above; err == nil && !isExcluded && former.above != nil; former = former.above {
+				isExcluded, err = a.isExcludedAtOrAbove(former.Directory, isVisited)
+			}
+			return isExcluded, err
 		case top != purgedDirectory:
 			id = directory.parent
 			continue

@@ -3059,13 +3059,14 @@ func (x *FileMark) GetRecord() *MarkRecord {
 
 // TombstoneRecord describes a directory that has left its path, or an item that was purged from the trash.
 type TombstoneRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Entry         *EntryRecord           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // its link_revision is that of the move or removal
-	Item          *TrashRecord           `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
-	QueueOwner    string                 `protobuf:"bytes,4,opt,name=queue_owner,json=queueOwner,proto3" json:"queue_owner,omitempty"` // whose queue sequence belongs to; empty for the shared one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Entry           *EntryRecord           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // its link_revision is that of the move or removal
+	Item            *TrashRecord           `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
+	QueueOwner      string                 `protobuf:"bytes,4,opt,name=queue_owner,json=queueOwner,proto3" json:"queue_owner,omitempty"`                   // whose queue sequence belongs to; empty for the shared one
+	OwnLinkRevision uint64                 `protobuf:"varint,5,opt,name=own_link_revision,json=ownLinkRevision,proto3" json:"own_link_revision,omitempty"` // from format 4 on: when the directory had got its name in its parent
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TombstoneRecord) Reset() {
@@ -3124,6 +3125,13 @@ func (x *TombstoneRecord) GetQueueOwner() string {
 		return x.QueueOwner
 	}
 	return ""
+}
+
+func (x *TombstoneRecord) GetOwnLinkRevision() uint64 {
+	if x != nil {
+		return x.OwnLinkRevision
+	}
+	return 0
 }
 
 // Ancestor is a directory above a path.
@@ -4264,13 +4272,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"file_marks\x18\t \x03(\v2\x14.depotfs.v1.FileMarkR\tfileMarks\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xaa\x01\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xd6\x01\n" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
 	"\x04item\x18\x03 \x01(\v2\x17.depotfs.v1.TrashRecordR\x04item\x12\x1f\n" +
 	"\vqueue_owner\x18\x04 \x01(\tR\n" +
-	"queueOwner\"m\n" +
+	"queueOwner\x12*\n" +
+	"\x11own_link_revision\x18\x05 \x01(\x04R\x0fownLinkRevision\"m\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
