@@ -1,10 +1,11 @@
 """A file that only a finalizer closes is saved, unless an exception has abandoned it."""
 
-import csv
 import gc
 import gzip
 import lzma
 import pickle
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
@@ -126,7 +127,7 @@ def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
-@needs_monitoring
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finalizer runs before the exception is visible")
 def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url: str) -> None:
     def dump_values() -> None:
         pickle.dump([bytes(1 << 20), (row for row in ())], open_output(file_url, "wb"))
@@ -134,19 +135,6 @@ def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url
     with suppress(TypeError):
         dump_values()
     assert DepotFileSystem().cat_file(file_url) == b"old"
-
-
-@needs_monitoring
-@pytest.mark.parametrize("compression", [None, "gzip"])
-def test_failed_builtin_whose_caller_handles_the_exception_keeps_the_previous_file(
-    file_url: str, compression: str | None
-) -> None:
-    filesystem = DepotFileSystem()
-    with suppress(TypeError):
-        pickle.dump([bytes(1 << 20), (row for row in ())], filesystem.open(file_url, "wb", compression=compression))
-    with suppress(ZeroDivisionError):
-        csv.writer(filesystem.open(file_url, "w", compression=compression)).writerows([1 / row] for row in (1, 0))
-    assert filesystem.cat_file(file_url) == b"old"
 
 
 def test_successful_builtin_saves_its_argument_before_the_next_call(file_url: str) -> None:
@@ -167,3 +155,15 @@ def test_failed_builtin_keeps_the_files_that_its_callback_has_written(run_url: s
     with suppress(ZeroDivisionError):
         list(map(write_inverse, (1, 0)))
     assert DepotFileSystem().cat_file(f"{run_url}/1") == b"1.0"
+
+
+@pytest.mark.parametrize(
+    "statement", ["atexit.register(save); fs.open(url + '.log', 'wb').close()", "breakpoint()\npass"]
+)
+def test_successful_builtin_saves_its_argument_without_monitoring_events(file_url: str, statement: str) -> None:
+    program = (
+        f"import atexit, fsspec, pickle\nfs, url = fsspec.filesystem('depotfs'), {file_url!r}\n"
+        f"def save(): pickle.dump('new', fs.open(url, 'wb'))\n{statement}"
+    )
+    subprocess.run([sys.executable, "-c", program], input=b"save()\ncontinue\n", check=True, timeout=120)
+    assert DepotFileSystem().cat_file(file_url) == pickle.dumps("new")

@@ -14,7 +14,7 @@ from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from depotfs._client import Client, Request
-from depotfs._monitoring import CallerMonitor, retain_until_next_instruction
+from depotfs._monitoring import CallerMonitor
 from depotfs._unwinding import (
     CallingTask,
     can_be_suppressed,
@@ -99,8 +99,6 @@ class FileWriter(AbstractBufferedFile):
         elif self._callers.has_failed and is_implicit_cleanup():
             self.discard()
             raise OSError(errno.ECANCELED, "The file was not saved, because an exception has abandoned it", self.path)
-        elif self._is_finalizing and (frame := self._callers.find_enclosing_call()):
-            retain_until_next_instruction(frame, DeferredClose(self))
         else:
             super().close()
 
@@ -174,17 +172,6 @@ class FileWriter(AbstractBufferedFile):
         self._dealloc_warn(self)
         if not self._is_discarded:
             super().__del__()
-
-
-class DeferredClose:
-    """Finalizes ``writer`` again. A built-in such as ``pickle.dump`` drops its argument before its exception shows."""
-
-    def __init__(self, writer: FileWriter) -> None:
-        self._writer = writer
-
-    def __del__(self) -> None:
-        self._writer._callers.opening_offsets.clear()
-        self._writer.close()
 
 
 class TextWriter(io.TextIOWrapper):
