@@ -5,5 +5,8 @@
 - **Cause:** Nothing told that symlink from one that the user has made, which must be followed.
 - **Fix:** A download gives each symlink an access time ten years ahead, which `relatime` never updates. It refuses a LOCAL that leads through such a symlink, if that has the name of a component of REMOTE.
 - **Test:** `TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath`, and the controls `TestGetFollowsASymlinkInLocalPath` and `TestGetFollowsADownloadedSymlinkWhoseNameIsNotInRemotePath`.
-- **Cost:** Two more system calls for each symlink. `get /run/latest U/latest` is refused too, if `U/latest` was downloaded. A symlink from an earlier release has no mark until it is downloaded again, and one on a file system that does not keep the access time, as with `strictatime`, is still followed.
+- **Cost:** Two more system calls for each symlink. `get /run/latest U/latest` is refused too, if `U/latest` was downloaded.
+- **Regression:** A tester (a model) found that a download also marked the user's own symlink, if that had the remote one's target, so later downloads refused it. Such a symlink now stays unmarked: `TestGetFollowsAUsersSymlinkThatADownloadHasFoundUnchanged`.
+- **Variant:** `subscribe` created its state directory through the symlink, and then paused. It now exits first: `TestSubscriptionCreatesNoStateThroughADownloadedSymlink`.
+- **Still open:** A symlink from an earlier release, a copy by `tar`, and one on a file system that does not keep the access time, as with `strictatime`, have no mark. They equal the user's own, and marking them caused that regression. `TestGetDoesNotFollowACopyOfADownloadedSymlinkThatIsGivenAsLocalPath` is expected to fail.
 - **Failed attempt:** Comparing a symlink's modification time with its ctime does not work with times in whole seconds.

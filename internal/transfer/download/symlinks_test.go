@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -115,5 +116,35 @@ func TestGetOfAStateDirectoryDoesNotCreateOne(t *testing.T) {
 		f.runScript("put /run/" + StateDirectoryName + "/position.json")
 		_, err := f.engine.Get(t.Context(), "/run/"+StateDirectoryName, f.localRoot+"/", Options{Partial: true})
 		require.ErrorContains(t, err, "reserved for the state of a subscription")
+	})
+}
+
+func TestGetFollowsAUsersSymlinkThatADownloadHasFoundUnchanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, parent := newScriptFixture(t), t.TempDir()
+		require.NoError(t, os.Symlink(f.localRoot, parent+"/out"))
+		f.runScript("put /run/out/a; link /run/project/out " + f.localRoot)
+		_, err := f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
+		require.NoError(t, err)
+		_, err = f.engine.Get(t.Context(), "/run/out", parent+"/out", Options{Partial: true})
+		require.NoError(t, err)
+		f.requireEntries("a")
+	})
+}
+
+func TestRepeatedGetKeepsTheMarkOfADownloadedSymlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, parent := newScriptFixture(t), t.TempDir()
+		f.runScript("put /run/out/a; link /run/project/out " + f.localRoot)
+		_, err := f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
+		require.NoError(t, err)
+		var stat unix.Stat_t
+		require.NoError(t, unix.Lstat(parent+"/out", &stat))
+		// The next download restores the modification time, which also sets the access time.
+		require.NoError(t, unix.UtimesNanoAt(unix.AT_FDCWD, parent+"/out", []unix.Timespec{stat.Atim, {Sec: 12345}}, unix.AT_SYMLINK_NOFOLLOW))
+		_, err = f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
+		require.NoError(t, err)
+		_, err = f.engine.Get(t.Context(), "/run/out", parent+"/out", Options{Partial: true})
+		require.ErrorContains(t, err, "symlink that a download has created")
 	})
 }

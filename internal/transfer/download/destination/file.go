@@ -25,10 +25,14 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		return err
 	}
 	return t.withEntry(name, func(final entry) error {
+		stat, statErr := final.stat()
+		isUsersSymlink := statErr == nil && !hasSymlinkMark(stat) && final.isSymlinkTo(attributes.LinkTarget)
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
 		}
-		defer final.markSymlink()
+		if !isUsersSymlink {
+			defer final.markSymlink()
+		}
 		return t.updateAttributes(final, final.getPath(), attributes)
 	})
 }

@@ -11,8 +11,11 @@ var ErrReplaced = errors.New("another directory has taken its path during the do
 
 // CheckNotReplaced returns [ErrReplaced] if the path with which directory was opened leads to another entry.
 func CheckNotReplaced(directory *os.File) error {
-	opened, openedErr := directory.Stat()
-	if current, err := os.Stat(directory.Name()); err == nil && openedErr == nil && !os.SameFile(opened, current) {
+	opened, err := directory.Stat()
+	if err != nil {
+		return nil //nolint:nilerr // a directory that could not be opened has no identity to compare
+	}
+	if current, err := os.Stat(directory.Name()); err == nil && !os.SameFile(opened, current) {
 		return fmt.Errorf("%s: %w; run the command again", directory.Name(), ErrReplaced)
 	}
 	return nil
