@@ -5,4 +5,5 @@
 - **Cause:** Downloads write through a descriptor of the old directory, but the position was stored by path, in the new one.
 - **Fix:** `subscribe` exits 1 before it announces an output or stores a position, if another directory has that path. Its next start continues from the position in the copy. `get --follow` makes the same check at its end.
 - **Test:** `TestSubscriptionStoresNoPositionInACopyThatReplacesItsDirectory`, `TestFollowerFailsIfAnotherDirectoryTakesItsLocalPath`.
-- **Cost:** Two `stat` calls for each stored position.
+- **Variant:** Another tester (a model) moved the state directory into the new LOCAL, which hid the change, because only that directory was compared. Now LOCAL is too: `TestSubscriptionStoresNoPositionAfterItsStateMovesToANewDirectory`.
+- **Cost:** Four `stat` calls for each stored position.

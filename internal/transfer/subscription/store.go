@@ -57,8 +57,8 @@ type store struct {
 	definition                     definition
 	lock                           *flock.Flock
 	hasReserve                     bool
-	// openedDirectory is stateDirectory at the start. The downloads keep writing beside it if its path changes.
-	openedDirectory *os.File
+	// These are the two directories at the start. The downloads keep writing there if a path changes.
+	openedLocalDirectory, openedStateDirectory *os.File
 }
 
 func openStore(config Config) (*store, progress, error) {
@@ -68,6 +68,9 @@ func openStore(config Config) (*store, progress, error) {
 			Cluster: config.Cluster, Remote: changefeed.Path(config.RemoteRoot),
 			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),
 		},
+	}
+	if err := destination.CheckNoDownloadedSymlink(s.localDirectory, config.RemoteRoot); err != nil {
+		return nil, progress{}, err
 	}
 	if err := download.CreateStateDirectory(s.localDirectory); err != nil {
 		return nil, progress{}, err
@@ -79,7 +82,8 @@ func openStore(config Config) (*store, progress, error) {
 	if isLocked, err := s.lock.TryLock(); !isLocked && err == nil { // some network file systems have no locks
 		return nil, progress{}, fmt.Errorf("another subscription is running in %s", s.localDirectory)
 	}
-	s.openedDirectory, _ = os.Open(s.stateDirectory) // readProgress or writeNext reports a failure
+	s.openedLocalDirectory, _ = os.Open(s.localDirectory)
+	s.openedStateDirectory, _ = os.Open(s.stateDirectory) // readProgress or writeNext reports a failure
 	stored, err := s.readProgress()
 	if err != nil {
 		s.close()
@@ -96,7 +100,13 @@ func checkStateEntry(localPath string, entry fs.DirEntry, err error) error {
 	return err
 }
 
-func (s *store) close() { _, _ = s.lock.Close(), s.openedDirectory.Close() } // the end of the process releases them too
+func (s *store) close() {
+	_, _, _ = s.lock.Close(), s.openedLocalDirectory.Close(), s.openedStateDirectory.Close() // the end of the process releases them too
+}
+
+func (s *store) checkNotReplaced() error {
+	return cmp.Or(destination.CheckNotReplaced(s.openedLocalDirectory), destination.CheckNotReplaced(s.openedStateDirectory))
+}
 
 func (s *store) getPositionPath() string { return s.stateDirectory + "/position.json" }
 

@@ -175,7 +175,7 @@ func (s *subscription) saveProgress() error {
 		return err
 	}
 	writeErr := s.store.writeNext(current)
-	if err := destination.CheckNotReplaced(s.store.openedDirectory); err != nil { // the new directory lacks these outputs
+	if err := s.store.checkNotReplaced(); err != nil { // the new directory lacks these outputs
 		return err
 	}
 	for _, name := range names {
