@@ -1,4 +1,4 @@
-"""The modes of the files that ``put`` saves."""
+"""The modes of the files that ``put``, ``get`` and ``rsync`` create."""
 
 import os
 from collections.abc import Iterator
@@ -6,6 +6,8 @@ from pathlib import Path
 
 import fsspec
 import pytest
+from fsspec.generic import rsync
+from support import run_depotfs
 
 from depotfs import DepotFileSystem
 
@@ -64,3 +66,36 @@ def test_private_directory_counts_only_if_it_is_itself_saved(
     (tmp_path / "data").write_bytes(b"new")
     DepotFileSystem().put(f"{tmp_path}{suffix}", f"{run_url}/", recursive=True)
     assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [expected_mode]
+
+
+def test_rsync_keeps_private_sources_private(run_url: str, tmp_path: Path) -> None:
+    for name in ("key", "private/child/data", "public/data"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(b"new")
+    for name, mode in ((".", 0o700), ("key", 0o600), ("private", 0o700)):
+        (tmp_path / name).chmod(mode)
+    rsync(str(tmp_path), run_url)
+    assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [0o600, 0o600, 0o644]
+
+
+@pytest.mark.parametrize(("remote_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o660), (0o755, 0o664)])
+def test_get_keeps_a_private_file_private(run_url: str, tmp_path: Path, remote_mode: int, expected_mode: int) -> None:
+    (tmp_path / "key").touch()
+    (tmp_path / "key").chmod(remote_mode)
+    run_depotfs("put", tmp_path / "key", run_url.removeprefix("depotfs://") + "/key")
+    os.umask(0o002)
+    DepotFileSystem().get(f"{run_url}/key", f"{tmp_path}/copy")
+    assert (tmp_path / "copy").stat().st_mode & 0o777 == expected_mode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec creates the local entries with default modes")
+@pytest.mark.parametrize("method", ["get", "rsync"])
+def test_download_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
+    (tmp_path / "private").mkdir(mode=0o700)
+    (tmp_path / "private/data").touch()
+    run_depotfs("put", tmp_path / "private", run_url.removeprefix("depotfs://") + "/private")
+    if method == "get":
+        DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
+    else:
+        rsync(run_url, f"{tmp_path}/copy")
+    assert not all((tmp_path / name).stat().st_mode & 0o044 for name in ("copy/private", "copy/private/data"))

@@ -5,10 +5,13 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from itertools import takewhile
+from pathlib import Path
 from typing import Any
 
 import fsspec.generic
+from fsspec.implementations.local import LocalFileSystem
 
+from depotfs._local import find_mirrored_root, get_upload_permissions
 from depotfs._unwinding import get_package_name, get_propagating_error, is_library_exit, list_frames
 
 ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
@@ -65,6 +68,21 @@ def report_generic_copy_errors(filesystem_class: type) -> None:
         return await copy_files(*args, **kwargs)
 
     fsspec.generic.copy_file_op = call_copy
+
+
+def keep_generic_uploads_private(filesystem_class: type) -> None:
+    """Give the temporary file, through which ``fsspec.generic`` uploads a local file, the permissions of that file."""
+    copy_file = fsspec.generic._copy_file_op
+
+    @functools.wraps(copy_file)
+    async def call_copy(fs1: Any, url1: str, fs2: Any, url2: str, local: str, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(fs1, LocalFileSystem) and isinstance(fs2, filesystem_class):
+            source = fs1._strip_protocol(url1)
+            Path(local).touch()
+            Path(local).chmod(get_upload_permissions(source, {find_mirrored_root(source, url2)}))
+        return await copy_file(fs1, url1, fs2, url2, local, *args, **kwargs)
+
+    fsspec.generic._copy_file_op = call_copy
 
 
 def convert_errors_for_zarr_2(cat: Callable[..., Any]) -> Callable[..., Any]:

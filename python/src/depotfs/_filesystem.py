@@ -20,6 +20,7 @@ from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wra
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations.local import make_path_posix
 from fsspec.utils import stringify_path
 
 from depotfs._adapters import (
@@ -28,6 +29,7 @@ from depotfs._adapters import (
     detect_opened_matches,
     discard_failed_cache_files,
     is_mapper_call,
+    keep_generic_uploads_private,
     report_generic_copy_errors,
 )
 from depotfs._agent import Agent
@@ -411,8 +413,14 @@ class DepotFileSystem(AsyncFileSystem):
         else:
             await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
 
-    async def _get_file(self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **_: Any) -> None:
-        await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback))
+    async def _get(self, rpath: Any, lpath: Any, *args: Any, **kwargs: Any) -> Any:
+        root = Path(make_path_posix(stringify_path(lpath))) if is_single_path(lpath) else None
+        return await super()._get(rpath, lpath, *args, root=root, **kwargs)
+
+    async def _get_file(
+        self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, root: Path | None = None, **_: Any
+    ) -> None:
+        await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback, root))
 
     async def _put(self, lpath: Any, *args: Any, **kwargs: Any) -> Any:
         source_roots = {find_source_root(stringify_path(argument)) for argument in to_path_list(lpath)}
@@ -531,6 +539,7 @@ class DepotFileSystem(AsyncFileSystem):
 
 
 report_generic_copy_errors(DepotFileSystem)
+keep_generic_uploads_private(DepotFileSystem)
 
 
 def decode_entry(root: str, reply: Entry) -> Entry:

@@ -1,11 +1,12 @@
 """Transfers between local and remote files."""
 
+import functools
 import os
 import re
 import secrets
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, BinaryIO
 
 from fsspec.callbacks import Callback
@@ -14,16 +15,23 @@ from fsspec.utils import isfilelike
 
 from depotfs._cancellation import defer_cancellation, track_temporary_file
 from depotfs._client import TRANSFER_BLOCK_SIZE, Client, retry_call
+from depotfs._symlinks import remove_downloaded_symlinks
 
 
-def download_file(client: Client, path: str, destination: Any, callback: Callback) -> None:
+def download_file(client: Client, path: str, destination: Any, callback: Callback, root: Path | None) -> None:
+    """``root`` is the destination that the user has given, if ``destination`` is derived from it."""
     try:
         entry = client.open_file(path)
     except IsADirectoryError:
+        entry = None
+    if not isfilelike(destination):
+        with defer_cancellation():
+            remove_downloaded_symlinks(path, Path(destination).absolute(), root)
+    if entry is None:
         os.makedirs(destination, exist_ok=True)
         return
     callback.set_size(entry["size"])
-    with open_destination(destination) as output:
+    with open_destination(destination, entry["mode"]) as output:
         for block in client.read_blocks(entry, 0, entry["size"], TRANSFER_BLOCK_SIZE):
             with defer_cancellation():
                 output.write(block)
@@ -31,8 +39,13 @@ def download_file(client: Client, path: str, destination: Any, callback: Callbac
 
 
 @contextmanager
-def open_destination(destination: Any) -> Iterator[BinaryIO]:
-    """Open a file object, a device or a regular file. A regular file gets its name only once it is complete."""
+def open_destination(destination: Any, remote_mode: int) -> Iterator[BinaryIO]:
+    """Open a file object, a device or a regular file. A regular file gets its name only once it is complete.
+
+    A new file gives its group, or others, no permissions unless ``remote_mode`` lets them read.
+    """
+    read_bits = remote_mode & 0o044
+    create_file = functools.partial(os.open, mode=0o600 | read_bits | read_bits >> 1)
     if isfilelike(destination):
         yield destination
     elif os.path.exists(destination) and not os.path.isfile(destination):
@@ -44,7 +57,7 @@ def open_destination(destination: Any) -> Iterator[BinaryIO]:
         temporary_path = path.with_name(f".depotfs-{secrets.token_hex(8)}")
         with track_temporary_file(temporary_path):
             with defer_cancellation():
-                output = temporary_path.open("xb")
+                output = open(temporary_path, "xb", opener=create_file)  # noqa: SIM115
             with output:
                 if path.exists():
                     temporary_path.chmod(path.stat().st_mode & 0o777)
@@ -57,6 +70,14 @@ def find_source_root(argument: str) -> Path:
     """Return the directory that contains what an argument of ``put`` selects. ``"a/"`` selects the entries of ``a``."""
     directory = os.path.dirname(re.split(r"[*?[]", argument)[0] if not os.path.lexists(argument) else argument)
     return Path(os.path.abspath(LocalFileSystem._strip_protocol(directory or ".")))
+
+
+def find_mirrored_root(source: str, path: str) -> Path:
+    """Return the directory above the last components that the local ``source`` and the remote ``path`` share."""
+    root, remote_directory = Path(os.path.abspath(source)).parent, PurePosixPath(path).parent
+    while root.name and root.name == remote_directory.name:
+        root, remote_directory = root.parent, remote_directory.parent
+    return root
 
 
 def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
