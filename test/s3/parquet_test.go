@@ -4,11 +4,13 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -39,4 +41,36 @@ func TestReadOfAnUnfinishedParquetDirectoryFails(t *testing.T) {
 		cluster.MustRun("put", source, path.Join("/runs", table))
 		require.Len(t, bucket.listAllPages(url.Values{"prefix": {table}}), len(names))
 	}
+}
+
+func TestListingOfAParquetDatasetMarksItsUnfinishedSubdirectory(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	bucket := newBucketClient(t, cluster.StartGateway(), "runs")
+	harness.WriteRandomFile(t, source+"/01/a.parquet", 1)
+	cluster.MustRun("put", source, "/runs/table/2020")
+	cluster.MustRun("put", "--partial", source, "/runs/table/2021")
+	expected := []string{"table/2020/01/a.parquet", "table/2021/!UNFINISHED", "table/2021/!UNFINISHED.parquet", "table/2021/01/a.parquet"}
+	for _, prefix := range []string{"", "table", "table/"} {
+		for _, pageSize := range []string{"1", "2", "1000"} {
+			require.Equal(t, expected, bucket.listAllPages(url.Values{"prefix": {prefix}, "max-keys": {pageSize}}))
+		}
+	}
+	bucket.send("GET", escapeKey(expected[2]), "").requireError(409, "UnfinishedTree")
+	bucket.requireKeys("prefix=table/&marker=table/2020a/", expected[1:]...) // an absent directory
+	cluster.MustRun("put", source, "/runs/table/2021")
+	bucket.requireKeys("prefix=table/", expected[0], expected[3])
+}
+
+func TestListingOfAParquetDatasetMarksAnUnfinishedSubdirectoryWithoutFiles(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	bucket := newBucketClient(t, cluster.StartGateway(), "runs")
+	harness.WriteRandomFile(t, source+"/a.parquet", 1)
+	cluster.MustRun("put", source, "/runs/table/2020")
+	cluster.MustRun("put", "--partial", t.TempDir(), "/runs/table/2021")
+	keys := bucket.listAllPages(url.Values{"prefix": {"table/"}})
+	require.Contains(t, keys, "table/2021/!UNFINISHED")
+	hasMarker := slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "!UNFINISHED.parquet") })
+	knownbug.ExpectFailure(t, hasMarker, "dask skips an unfinished subdirectory that has no saved Parquet file")
 }

@@ -38,7 +38,7 @@ func TestFailedReadOfAChunkClosesTheConnectionOfS3FS(t *testing.T) {
 	const userAgent = "aiobotocore/2.25.0 md/Botocore#1.40.49"
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
 	c := newBucketClient(t, cluster.StartGateway("--timeout", "5s"), "runs")
-	for _, name := range []string{"rho/.zarray", "rho/0.0", "v3/zarr.json"} {
+	for _, name := range []string{"rho/.zarray", "rho/0.0", "v3/zarr.json", "c/.zarray"} {
 		harness.WriteRandomFile(t, source+"/"+name, 1)
 	}
 	cluster.MustRun("put", "--partial", source, "/runs/a")
@@ -55,6 +55,19 @@ func TestFailedReadOfAChunkClosesTheConnectionOfS3FS(t *testing.T) {
 	c.send("GET", "a/1", "", "User-Agent", userAgent).requireError(404, "NoSuchKey")
 	c.send("GET", "a/v3/c/0/1", "", "User-Agent", userAgent).requireError(409, "UnfinishedTree")
 	c.send("GET", "a/rho/0.1", "").requireError(409, "UnfinishedTree")
-	cluster.Kill(cluster.SelectNodes(func(localcluster.Node) bool { return true })...)
+	requireNoResponse("GET", "a/c/0/1")
+	c.send("GET", "a/rho/.zattrs", "", "User-Agent", userAgent).requireError(404, "NoSuchKey")
+	c.send("GET", escapeKey("a/!UNFINISHED/.zarray"), "", "User-Agent", userAgent).requireError(409, "UnfinishedTree")
+	cluster.MustRun("chmod", "-R", "a+rX", "/runs/a")
+	cluster.MustRun("chmod", "go=", "/runs/a/rho/0.0", "/runs/a/v3/zarr.json")
+	ownerClient := c
+	c = newBucketClient(t, cluster.LogInNewUser("omar").StartGateway(), "runs")
 	requireNoResponse("GET", "a/rho/0.0")
+	c.send("GET", "a/v3/zarr.json", "", "User-Agent", userAgent).requireError(403, "AccessDenied")
+	c.sendRequest(c.newRequest("GET", "a/rho/0.0", "", "User-Agent", userAgent)).requireError(403, "AccessDenied") // unsigned
+	c = ownerClient
+	cluster.Kill(cluster.SelectNodes(func(localcluster.Node) bool { return true })...)
+	for _, key := range []string{"a/rho/0.0", "a/rho/.zattrs", "a/c/0/0"} {
+		requireNoResponse("GET", key)
+	}
 }

@@ -101,14 +101,15 @@ func (s *Server) Serve(ctx context.Context) error {
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	c := newCall(s, writer, request)
 	err := c.authenticateRequest(&s.verifier)
-	if err == nil {
+	isAuthenticated := err == nil
+	if isAuthenticated {
 		if err = c.dispatchRequest(); err == nil {
 			return
 		}
 		c.body.discardRemainder()
 	}
 	failure := convertError(err)
-	isAborted := c.mayReadAsFillValue(failure)
+	isAborted := isAuthenticated && c.mayReadAsFillValue(failure)
 	if (isServerFault(failure) || isAborted || c.response.state != stateUnsent) && c.ctx.Err() == nil {
 		// The query is left out, because that of a presigned URL is a credential.
 		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "request_id", c.response.requestID, "error", err)

@@ -10,7 +10,6 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
-	"github.com/suvela/depotfs/internal/frontend/parquetmarker"
 )
 
 // extraCatalogEntries are requested beyond ListQuery.Limit, because directories and symlinks are not
@@ -115,13 +114,8 @@ func (s Store) listEntries(ctx context.Context, bucket, directory string, query 
 			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)
 		})
 	}
-	if options.Recursive && !s.Partial && options.StartAfter < directory+"/"+parquetmarker.Name {
-		entries = insertMarker(entries, directory, func(root client.Entry) (client.Entry, error) {
-			if root.Tree.Directories == 0 || len(root.Tree.GetDirectMarks()) == 0 {
-				return client.Entry{}, nil
-			}
-			return parquetmarker.FindMarker(ctx, s.Client, directory)
-		})
+	if options.Recursive && !s.Partial {
+		entries = s.insertParquetMarkers(ctx, entries, directory, options.StartAfter)
 	}
 	return entries
 }
