@@ -7,3 +7,4 @@
 - **Test:** `TestFreedSmallAllocationsReturnTheirSpaceOnceTheDiskIsShort`.
 - **Cost:** On a nearly full disk, freeing one byte may copy 31.
 - **Not covered:** Less than a 32nd of a segment, or 64 KiB, stays unused. So does the garbage of a segment whose live bytes exceed the free space plus half of the disk's reserve.
+- **Follow-up:** a tester (a model) stopped repair again, because compaction itself wrote segments of up to 62 MiB on a disk of 200 MiB. It now starts another segment at the same size as other writers (`TestCompactionOnASmallDiskWritesSegmentsThatItCanCompactAgain`), for one more sync each.

@@ -54,13 +54,36 @@ func (s *Store) planCompaction() (relocations []relocation) {
 }
 
 // relocateEntries moves the allocations that it can read, and fails if there is one that it cannot.
-func (s *Store) relocateEntries(relocations []relocation) error {
-	writer := newSegmentWriter(s, &s.compactionReserve)
-	defer writer.close()
-	copies, readErr := s.copyEntries(writer, relocations)
-	if err := writer.sync(); err != nil {
-		return err
+func (s *Store) relocateEntries(relocations []relocation) (firstReadErr error) {
+	for len(relocations) > 0 {
+		writer := newSegmentWriter(s, &s.compactionReserve)
+		count := countUntilFull(relocations, s.segments.fullSize-writer.size)
+		copies, readErr := s.copyEntries(writer, relocations[:count])
+		err := writer.sync()
+		if err == nil {
+			s.indexCopies(copies)
+		}
+		if writer.close(); err != nil {
+			return err
+		}
+		relocations, firstReadErr = relocations[count:], cmp.Or(firstReadErr, readErr)
 	}
+	return firstReadErr
+}
+
+// countUntilFull returns how many of relocations, at least one, go into a segment that has room for freeBytes.
+// A much larger segment could not be compacted again on a small disk.
+func countUntilFull(relocations []relocation, freeBytes int64) int {
+	for index, moved := range relocations {
+		if freeBytes -= moved.getStoredSize(); freeBytes <= 0 {
+			return index + 1
+		}
+	}
+	return len(relocations)
+}
+
+// indexCopies makes the index refer to synced copies.
+func (s *Store) indexCopies(copies []relocation) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, moved := range copies {
@@ -71,7 +94,6 @@ func (s *Store) relocateEntries(relocations []relocation) error {
 			s.putLocked(position, moved.entry)
 		}
 	}
-	return readErr
 }
 
 // copyEntries writes a copy of each allocation that it can read. It returns those with their new locations, and the first read error.

@@ -35,3 +35,29 @@ func TestFreedSmallAllocationsReturnTheirSpaceOnceTheDiskIsShort(t *testing.T) {
 		s.requireReadable(kept...)
 	})
 }
+
+func TestCompactionOnASmallDiskWritesSegmentsThatItCanCompactAgain(t *testing.T) {
+	const diskSize, length, batchSize, batchCount = 64 << 20, 50_000, 5, 120
+	directory := platformtest.MountFileSystem(t, diskSize)
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
+		var kept, freed []testAllocation
+		for range batchCount {
+			allocations := s.storeAllocations(batchSize, length, 0)
+			kept, freed = append(kept, allocations[:2]...), append(freed, allocations[2:]...)
+		}
+		require.NoError(t, s.Free(collectIDs(freed)))
+		time.Sleep(time.Minute)
+		require.Less(t, s.measureDiskUse(), int64(len(freed)*length), "the segments were compacted")
+
+		s.mutex.Lock()
+		var maxSize int64
+		for _, compacted := range s.segments.byNumber {
+			maxSize = max(maxSize, compacted.size)
+		}
+		s.mutex.Unlock()
+		require.LessOrEqual(t, maxSize, 2*s.segments.fullSize, "the copy of a larger segment does not fit into the reserve")
+		s.restart(func() {})
+		s.requireReadable(kept...)
+	})
+}
