@@ -114,3 +114,16 @@ def test_dask_does_not_read_an_unfinished_parquet_dataset(run_url: str, tmp_path
     assert len(dask.dataframe.read_parquet(run_url, storage_options={"partial": True})) == 1
     run_depotfs("put", tmp_path, run_url.removeprefix("depotfs://"))
     assert len(dask.dataframe.read_parquet(run_url)) == 1
+
+
+def test_recursive_read_of_a_list_fails_for_a_missing_member(run_url: str, file_url: str, tmp_path: Path) -> None:
+    filesystem, sources = DepotFileSystem(), [file_url, f"{run_url}/absent"]
+    with pytest.raises(FileNotFoundError):
+        filesystem.copy(sources, f"{run_url}/copy/", recursive=True)
+    with pytest.raises(FileNotFoundError):
+        filesystem.get(sources, f"{tmp_path}/", recursive=True)
+    with pytest.raises(FileNotFoundError):
+        filesystem.cat(sources, recursive=True)
+    assert list(filesystem.cat(sources, recursive=True, on_error="omit").values()) == [b"old"]
+    filesystem.copy(sources, f"{run_url}/other/", recursive=True, on_error="ignore")
+    assert filesystem.cat_file(f"{run_url}/other/data") == b"old"

@@ -317,8 +317,12 @@ class DepotFileSystem(AsyncFileSystem):
                 maxdepth -= 1  # the pattern has taken one level
             arguments = set(self._strip_protocol(to_path_list(path)))
             trees = await gather_results(lambda root: self._expand_tree(root, maxdepth, root not in arguments), paths)
-            if not (paths := [name for tree in trees for name in tree]):
+            if not any(trees):
                 raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+            # A missing argument stays, as without recursive, so that the caller's on_error applies to it.
+            skipped_roots = [root for root, tree in zip(paths, trees, strict=True) if not tree]
+            paths = [root for root in skipped_roots if not await self._lexists(root)]
+            paths += [name for tree in trees for name in tree]
         return sorted(set(paths))
 
     async def _expand_tree(self, root: str, maxdepth: int | None, was_listed: bool = True) -> list[str]:
