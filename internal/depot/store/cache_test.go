@@ -23,7 +23,7 @@ func (c fileCache) Evict(int64) { _ = os.Remove(string(c)) }
 func TestCacheCountsAsFreeAndIsClearedForAStore(t *testing.T) {
 	runOnSmallFileSystem(t, func(t *testing.T, directory string) {
 		s, cache := newTestStore(t, filepath.Join(directory, "depot"), 1<<30), fileCache(filepath.Join(directory, "cache"))
-		s.reserve.cache = cache
+		s.restart(func() { s.config.Cache = cache })
 		freeBytes := s.GetUsage().FreeBytes
 		require.NoError(t, os.WriteFile(string(cache), make([]byte, freeBytes), 0o600))
 		require.InDelta(t, freeBytes, s.GetUsage().FreeBytes, 64<<10)
