@@ -83,7 +83,7 @@ func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {
 }
 
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "99999999999999999999999"} {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "99999999999999999999999"} {
 		f.Add(content)
 	}
 	isStatus := func(text string) bool {
@@ -97,8 +97,8 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 		hasEnded, err := untilFile(path).readStatus()
 		text := strings.TrimSpace(strings.TrimPrefix(content, "\ufeff"))
 		status, isInteger := new(big.Int).SetString(text, 10)
-		isList, hasFailure := strings.Trim(text, ",") == text, false
-		for field := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
+		isList, hasFailure := strings.TrimLeft(text, ",;") == text, false
+		for field := range strings.FieldsSeq(strings.NewReplacer(",", " ", ";", " ").Replace(text)) {
 			unsigned := strings.TrimPrefix(field, "-")
 			isList = isList && unsigned != "" && strings.Trim(unsigned, "0123456789:") == ""
 			code, signal, isPair := strings.Cut(field, ":")

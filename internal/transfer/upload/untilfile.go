@@ -21,9 +21,9 @@ var (
 	// failurePattern matches a nonzero integer.
 	failurePattern = regexp.MustCompile(`^[+-]?0*[1-9][0-9]*$`)
 	// numberListPattern matches a list such as the statuses of the steps of a job.
-	numberListPattern = regexp.MustCompile(`^-?[0-9:]+([, ]+-?[0-9:]+)*$`)
+	numberListPattern = regexp.MustCompile(`^-?[0-9:]+([,; ]+-?[0-9:]+)*[,; ]*$`)
 	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID.
-	listedFailurePattern = regexp.MustCompile(`(^|[, ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([, ]|$)`)
+	listedFailurePattern = regexp.MustCompile(`(^|[,; ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([,; ]|$)`)
 	// timeOfDayPattern matches what "date +%H:%M" writes from 10:00 on. Earlier times begin with a zero, as no status does.
 	timeOfDayPattern = regexp.MustCompile(`\b(1[0-9]|2[0-3]):[0-5][0-9]\b`)
 	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or any text with one of Slurm's states of a failed job, which sacct may truncate.
