@@ -157,8 +157,10 @@ func (j *job) applyLookups(lookups []lookup, now time.Time) {
 		j.hasReachedCatalog = j.hasReachedCatalog || lookup.err == nil
 		switch task := lookup.task; {
 		case task.isFinished():
-		case errors.Is(lookup.err, ErrSuperseded), connect.CodeOf(lookup.err) == connect.CodeUnauthenticated: // depots refuse a revoked login too
+		case errors.Is(lookup.err, ErrSuperseded):
 			task.Err = lookup.err
+		case connect.CodeOf(lookup.err) == connect.CodeUnauthenticated: // depots refuse a revoked login too, for every task
+			j.removeFinishedTasks(lookup.err)
 		case lookup.err == nil:
 			task.Extent.Replicas, task.WasRefreshed = lookup.extent.Replicas, true
 			if lookup.wasUnrecoverable && j.isUnrecoverable(task, now) {

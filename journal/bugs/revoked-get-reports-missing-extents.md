@@ -6,4 +6,3 @@
 - **Fix:** That refusal ends the download, with exit code 1.
 - **Test:** `TestRevokedLoginIsNotReportedAsMissingExtents`.
 - **Cost:** None.
-- **Limit:** every replica is tried first. With `--bwlimit 2MB` that took 52 s for 40 MiB, probably because refused requests are paced too.
