@@ -15,9 +15,10 @@ func TestUploadsBesideOtherUsersAndJobs(t *testing.T) {
 	t.Parallel()
 	cluster := harness.NewSharedCluster(t, localcluster.Options{Sites: 3})
 	for name, test := range map[string]func(*testing.T, harness.User){
-		"revoked put says so":                         testRevokedPutSaysSo,
-		"deleted part beside a private one":           testDeletedPartBesidePrivateOne,
-		"removed sources confirm no declared rewrite": testRemovedSourcesConfirmNoDeclaredRewrite,
+		"advice keeps the only copies of another host": testAdviceKeepsOnlyCopiesOfAnotherHost,
+		"revoked put says so":                          testRevokedPutSaysSo,
+		"deleted part beside a private one":            testDeletedPartBesidePrivateOne,
+		"removed sources confirm no declared rewrite":  testRemovedSourcesConfirmNoDeclaredRewrite,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -71,4 +72,14 @@ func testRemovedSourcesConfirmNoDeclaredRewrite(t *testing.T, user harness.User)
 	require.NoError(t, secondWatch.Process.Signal(syscall.SIGCONT))
 	require.Contains(t, second.endUnfinishedWatch(secondWatch), "plt1/rank1")
 	second.runGet("plt1").RequireExitCode(6)
+}
+
+func testAdviceKeepsOnlyCopiesOfAnotherHost(t *testing.T, user harness.User) {
+	other, run := newWatchedRun(t, user, "/shared-header"), newWatchedRun(t, user, "/shared-header")
+	other.writeVersion("plt1", "Header rank0", "other")
+	runPut(user, other.source, other.remotePath, "--remove-source")
+	run.writeVersion("plt1", "Header rank1", "restarted")
+	messages := run.endUnfinishedWatch(run.startWatch("--remove-source"))
+	require.Contains(t, messages, `["/shared-header/plt1/rank0"]; they may be another host's part, with no other copy`)
+	require.NotContains(t, messages, "stale")
 }

@@ -240,13 +240,13 @@ func (p *pipeline) describeUnaccounted(isSelected func(relativePath string) bool
 	if len(remotePaths) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("an output was written again without some of its saved files, such as %q; put a source that has them, "+
-		"or keep the valid ones, which may have no other copy, remove only stale ones with \"depotfs rm\"", remotePaths)
+	return fmt.Sprintf("an output was written again without some of its saved files, such as %q; they may be another host's part, with no other copy; "+
+		"put a source that has them, or keep them, except those that you know to be of an earlier version (\"depotfs rm\")", remotePaths)
 }
 
 // reportUnaccounted names the unaccounted files of the selected outputs.
 func (w *watch) reportUnaccounted(isSelected func(output string) bool) {
 	if description := w.describeUnaccounted(func(relativePath string) bool { return isSelected(outputs.FindDirectoryOutput(relativePath)) }); description != "" && w.markReported(description) {
-		w.sendNotice(description + ` and accept the unfinished output with "depotfs uploads abort"`)
+		w.sendNotice(description + `, and accept the unfinished output with "depotfs uploads abort"`)
 	}
 }
