@@ -24,6 +24,7 @@ func TestMarksOfUnsavedParts(t *testing.T) {
 		"restored file has its mark":          testRestoredFileHasItsMark,
 		"overwritten file keeps its mark":     testOverwrittenFileKeepsItsMark,
 		"mark outlasts a killed overwrite":    testMarkOutlastsKilledOverwrite,
+		"source outlasts the mark":            testSourceOutlastsMark,
 		"run finishes after move of mark":     testRunFinishesAfterMoveOfMark,
 		"copy finishes unlisted directory":    testCopyFinishesUnlistedDirectory,
 	} {
@@ -195,4 +196,21 @@ func testMarkOutlastsKilledOverwrite(t *testing.T, user harness.User) {
 	run.runGet("chk_1").RequireExitCode(6)
 	runPut(user, run.source, run.remotePath)
 	requireRemoteTree(t, user, run.remotePath, run.source)
+}
+
+func testSourceOutlastsMark(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/killed-removal")
+	run.writeFile("chk_1", "half")
+	run.crashJob(run.startWatch())
+	run.writeFile("chk_1", "whole")
+	harness.WriteRandomFile(t, run.source+"/inputs", 400<<10) // it is removed seconds after the commit of chk_1
+	harness.WriteRandomFile(t, run.source+"/large", 32<<20)
+	// Arguments are sent in order, unlike the entries of a directory.
+	put := user.Command("put", run.source+"/chk_1", run.source+"/inputs", run.source+"/large", run.remotePath, "--remove-source", "--bwlimit", "100K").Start()
+	run.waitUntilSaved("chk_1", []byte("whole"))
+	run.waitUntilRemoved("inputs")
+	killCommand(t, put)
+	runPut(user, run.source, run.remotePath, "--remove-source")
+	run.requireExitCodes(map[string]int{"chk_1": 0, "": 0})
+	run.requireLocalNames()
 }

@@ -36,6 +36,12 @@ func (p *pass) recordCommit(relativePath string) {
 	}
 }
 
+func (p *pass) hasReplacedOpenFile(relativePath string) bool {
+	p.entryMutex.Lock()
+	defer p.entryMutex.Unlock()
+	return p.replacedOpenFiles[relativePath]
+}
+
 // confirmReplacedOpenFiles follows the commits, so that a half-written version has its open name while it can be read, and takes it to the trash.
 func (p *pass) confirmReplacedOpenFiles() error {
 	d := newDeclarations(p.marked)

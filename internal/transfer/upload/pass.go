@@ -249,10 +249,11 @@ func (p *pass) recordUnchanged(t task) {
 }
 
 // queueRemoval takes a saved source. Without a watch or a later job the run has ended, so every output is finished.
+// A source that has replaced a half-written file stays until the mark is cleared: after an interruption, only a put that finds it can clear that.
 func (p *pass) queueRemoval(entry *localsource.Entry) {
 	switch {
 	case !p.options.RemoveSource:
-	case p.watch == nil && !p.options.Partial && !p.tree.HasOverlappingSources():
+	case p.watch == nil && !p.options.Partial && !p.tree.HasOverlappingSources() && !p.hasReplacedOpenFile(entry.RelativePath):
 		p.remover.addItems(entry)
 	default:
 		p.entryMutex.Lock()
