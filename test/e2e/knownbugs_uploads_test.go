@@ -97,6 +97,42 @@ func TestKnownUploadBugs(t *testing.T) {
 			killCommand(first.t, watch)
 			return first.runGet("plt1").ExitCode == 6
 		},
+		"resumed-host-without-a-later-request-is-not-awaited": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.waitForScan()
+			first.suspendUntilInterrupted(watch)
+			killCommand(first.t, watch)
+			watch = first.startWatch()
+			first.waitForScan()
+			killCommand(first.t, watch)
+			runPut(first.user, first.source, first.remotePath+"-barrier") // the catalog applies the last request of the watch first
+			first.writeFile("plt1/rank0", "first")
+			second.writeFile("plt1/rank1", "second")
+			require.NoError(first.t, os.WriteFile(second.untilFile, nil, 0o644))
+			second.startWatch("--min-age", "5s").Wait()
+			return first.runGet("plt1").ExitCode == 6
+		},
+		"common-name-of-two-hosts-ends-suspended-watch": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("hostname")
+			first.suspendUntilInterrupted(watch)
+			second.writeFile("hostname", "second")
+			runPut(second.user, second.source, second.remotePath)
+			first.writeFile("plt1/data", "data")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
+			return watch.Wait().ExitCode != 6 || hasRemoteFile(first, "plt1/data")
+		},
+		"half-written-file-is-whole-until-job-fails": func(first, _ watchedRun) bool {
+			watch := first.startWatch()
+			first.writeFile("chk_1", "half")
+			first.waitForScan()
+			harness.WaitUntil(first.t, "chk_1 is saved", func() bool { return hasRemoteFile(first, "chk_1") })
+			exitCode := first.runGet("chk_1").ExitCode
+			first.crashJob(watch)
+			first.runGet("chk_1").RequireExitCode(6)
+			return exitCode == 6
+		},
 		"output-is-whole-before-last-host-starts": func(first, second watchedRun) bool {
 			first.writeFile("plt1/rank0", "first")
 			second.writeFile("plt1/rank1", "second")

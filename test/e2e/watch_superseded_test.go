@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -17,48 +18,76 @@ func (r watchedRun) supersedeWatch(watch *harness.Command, source string) {
 	require.NoError(r.t, watch.Process.Signal(syscall.SIGCONT))
 }
 
-func testSupersededWatchSavesItsOtherFiles(t *testing.T, user harness.User) {
-	silent, other := newWatchedRun(t, user, "/shared-hostname"), newWatchedRun(t, user, "/shared-hostname")
-	watch := silent.startWatch("--remove-source", "--keep-last", "0")
-	silent.writeAndWait("hostname")
-	other.writeFile("hostname", "other host")
-	silent.supersedeWatch(watch, other.source)
-	silent.renameIntoPlace("plt1", "data")
-	silent.waitUntilWhole("plt1")
-	silent.waitUntilRemoved("plt1/data")
-	silent.writeFile("plt2/data", "last")
+func testSupersededWatchChangesNothingAfterConflict(t *testing.T, user harness.User) {
+	silent, later := newWatchedRun(t, user, "/after-conflict"), newWatchedRun(t, user, "/after-conflict")
+	watch := silent.startWatch()
+	silent.writeAndWait("inputs", "run.log", "plt2/Header")
+	later.writeVersion(".", "inputs run.log plt1/data.200 plt2/data", "later")
+	later.writeFile("plt2/Header", "plt2/Header")
+	silent.suspendUntilInterrupted(watch)
+	runPut(user, later.source, later.remotePath)
+	silent.writeFile("plt1/data.100", "silent")
+	silent.renameEntry("plt2", "plt2.old")
 	require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
-	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /shared-hostname/hostname")
-	require.Equal(t, "other host", user.MustRun("cat", "/shared-hostname/hostname").Stdout)
-	require.Equal(t, "last", user.MustRun("cat", "/shared-hostname/plt2/data").Stdout)
-	silent.runGet("").RequireExitCode(6)
-
-	silent.endWatch(silent.startWatch("--remove-source", "--keep-last", "0"))
-	require.Equal(t, map[string]string{"hostname": "hostname", "plt1/data": "plt1.temp/data", "plt2/data": "last"}, downloadFiles(t, user, silent.remotePath))
+	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
+	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /after-conflict/inputs")
+	require.Equal(t, readFiles(t, later.source), downloadFiles(t, user, later.remotePath))
 }
 
 func testSupersededWatchReplacesNoLaterOutput(t *testing.T, user harness.User) {
-	silent, later := newWatchedRun(t, user, "/later-outputs"), newWatchedRun(t, user, "/later-outputs")
-	watch := silent.startWatch()
-	silent.writeAndWait("inputs", "moved1/data")
-	expected := later.writeVersion(".", "moved1/data written1/data renamed1/data mixed1/data written_1 renamed_1", "later")
-	silent.supersedeWatch(watch, later.source)
-	silent.waitForScan()
-	silent.writeFile("written1/data", "silent")
-	silent.writeFile("written_1", "silent")
-	silent.writeFile("mixed1/data", "silent")
-	silent.writeAndWait("mixed1/other", "renamed1.temp/data", "renamed_1.tmp")
-	silent.renameEntry("renamed1.temp", "renamed1")
-	silent.renameEntry("renamed_1.tmp", "renamed_1")
-	silent.renameEntry("moved1", "moved1.old")
-	silent.waitForScan()
-	require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
-	result := watch.Wait()
-	for name, content := range expected {
-		require.Equal(t, content, user.Run("cat", later.remotePath+"/"+name).Stdout, name)
+	for name, causeConflict := range map[string]func(silent watchedRun){
+		"written1/data": func(silent watchedRun) { silent.writeFile("written1/data", "silent") },
+		"written_1":     func(silent watchedRun) { silent.writeFile("written_1", "silent") },
+		"mixed1/data": func(silent watchedRun) {
+			silent.writeAndWait("mixed1/other")
+			silent.writeFile("mixed1/data", "silent")
+		},
+		"renamed1/data": func(silent watchedRun) {
+			silent.writeAndWait("renamed1.temp/data")
+			silent.renameEntry("renamed1.temp", "renamed1")
+		},
+		"renamed_1": func(silent watchedRun) {
+			silent.writeAndWait("renamed_1.tmp")
+			silent.renameEntry("renamed_1.tmp", "renamed_1")
+		},
+		"latest": func(silent watchedRun) { require.NoError(silent.t, os.Symlink("silent", silent.source+"/latest")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			remotePath := "/later-" + strings.TrimSuffix(name, "/data")
+			silent, later := newWatchedRun(t, user.ForTest(t), remotePath), newWatchedRun(t, user.ForTest(t), remotePath)
+			watch := silent.startWatch()
+			silent.writeAndWait("inputs")
+			expected := later.writeVersion(".", "written1/data renamed1/data mixed1/data written_1 renamed_1", "later")
+			require.NoError(t, os.Symlink("written_1", later.source+"/latest"))
+			expected["latest"] = "later"
+			silent.supersedeWatch(watch, later.source)
+			silent.waitForScan()
+			causeConflict(silent)
+			require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
+			result := watch.Wait()
+			for name, content := range expected {
+				require.Equal(t, content, later.user.Run("cat", remotePath+"/"+name).Stdout, name)
+			}
+			require.Contains(t, result.RequireExitCode(6).Stderr, "another version of "+remotePath+"/"+name)
+			later.requireExitCodes(map[string]int{"renamed1": 0, "written_1": 0, "renamed_1": 0, "": 6})
+			if name == "mixed1/data" {
+				later.runGet("mixed1").RequireExitCode(6)
+			}
+		})
 	}
-	result.RequireExitCode(6)
-	later.requireExitCodes(map[string]int{"renamed1": 0, "written_1": 0, "renamed_1": 0, "mixed1": 6, "": 6})
+}
+
+func testSupersededWatchMovesNoLaterOutput(t *testing.T, user harness.User) {
+	silent, later := newWatchedRun(t, user, "/moved-later-output"), newWatchedRun(t, user, "/moved-later-output")
+	watch := silent.startWatch()
+	silent.writeAndWait("moved1/data")
+	expected := later.writeVersion(".", "moved1/data", "later")
+	silent.supersedeWatch(watch, later.source)
+	silent.renameEntry("moved1", "moved1.old")
+	require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
+	watch.Wait().RequireExitCode(6)
+	require.Equal(t, expected["moved1/data"], user.MustRun("cat", later.remotePath+"/moved1/data").Stdout)
 }
 
 func testSupersededWatchContinuesPutOfItsSource(t *testing.T, user harness.User) {

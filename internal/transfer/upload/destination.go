@@ -32,6 +32,8 @@ type comparison struct {
 	hasOpenName bool
 	// hasOnlyCopy means that a source of the regular file at the path has been removed.
 	hasOnlyCopy bool
+	// isRemoteSymlink means that a symbolic link is at the path, and differs from the source.
+	isRemoteSymlink bool
 }
 
 // savedEntry is a remote entry with the same content as its source.
@@ -71,6 +73,7 @@ func (c comparison) isPermanent() bool {
 
 // newMismatch returns the comparison of a source with a remote entry that has none of its content.
 func newMismatch(remote *exnode.File) (c comparison) {
+	c.isRemoteSymlink = remote.Type == exnode.TypeSymlink
 	if remote.Type == exnode.TypeFile {
 		c.replacedPolicy, c.hasOpenName = new(remote.Policy), len(remote.Tree.Unfinished) > 0
 		c.hasOnlyCopy = fingerprint.IsMarkedForRemoval(remote.SourceFingerprint)

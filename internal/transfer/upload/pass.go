@@ -200,7 +200,9 @@ func (p *pass) planTree() error {
 
 // planTask takes one result of the compare stage.
 func (p *pass) planTask(t task) error {
-	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied || p.checkLaterFile(t) {
+	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied {
+		return err
+	} else if err := p.checkLaterFile(t); err != nil {
 		return err
 	}
 	p.addTask(p.declarations, t, true)
@@ -223,7 +225,7 @@ func (p *pass) planTask(t task) error {
 func (p *pass) setExpectations() (err error) {
 	if p.watch != nil {
 		p.otherHosts, err = p.watch.listOtherHosts()
-		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations), p.declareConflicts())
+		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations))
 		p.watch.keepUnknownNames(p.declarations, p.otherHosts)
 		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
 	}

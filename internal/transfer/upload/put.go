@@ -52,7 +52,7 @@ type put struct {
 	isCatalogRebuilt bool
 	// supersededVersion, if set, is the last revision that a superseded session saw; see superseded.go.
 	supersededVersion exnode.Version
-	// laterFiles has the relative paths of the files that other uploads have saved since, and whether the source of a watch has had another version of each.
+	// laterFiles has the relative paths of the files that other uploads have saved since, until the source of a watch has the same content there.
 	laterFiles map[string]bool
 }
 

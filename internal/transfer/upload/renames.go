@@ -22,6 +22,8 @@ import (
 func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error {
 	if _, isInodeReused, err := p.findSharedFile(rename.OldPath, rename.NewPath); err != nil || isInodeReused {
 		return err
+	} else if err := p.checkLaterFilesOfRename(rename); err != nil {
+		return err
 	}
 	oldPath, newPath := p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath)
 	if err := p.renameSavedEntry(rename, mustMerge); err == nil {
@@ -43,9 +45,6 @@ func (p *pipeline) repeatRename(rename localsource.Rename, mustMerge bool) error
 func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	if err := p.checkLaterFilesOfRename(rename); err != nil {
-		return err
-	}
 	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath, localsource.GetParent(rename.NewPath)}, false)
 	output := outputs.FindDirectoryOutput(localsource.GetParent(rename.NewPath))
 	if err == nil && remotes[0].Type != "" && (remotes[2].Type == "" || output != "" && !exnode.IsWithin(rename.OldPath, output)) {

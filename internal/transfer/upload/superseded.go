@@ -2,22 +2,18 @@ package upload
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 )
 
 // An upload that completes the root of a silent one may be a later job, or another host of the same job. So the superseded
-// upload replaces none of its files. A watch saves all its other files, and leaves the run unfinished if any has a conflict.
+// upload replaces none of its files. It fails at the first conflict, because continuing could mix the outputs of two jobs.
 
-// checkSupersedingUpload precedes the session after a superseded one, and sets p.laterFiles. Without a watch it fails at the first conflict.
-// The hosts of one job may share the name of a log.
+// checkSupersedingUpload precedes the session after a superseded one, and sets p.laterFiles. The hosts of one job may share the name of a log.
 func (p *pipeline) checkSupersedingUpload() error {
 	if p.supersededVersion == 0 {
 		return nil
@@ -33,12 +29,10 @@ func (p *pipeline) checkSupersedingUpload() error {
 		switch isConflict, err := p.conflictsWithSource(relativePath, remote); {
 		case err != nil:
 			return err
-		case isConflict && p.watch == nil:
-			return p.newConflictError(relativePath)
 		case isConflict:
-			p.recordConflict(relativePath)
+			return p.newConflictError(relativePath)
 		case p.watch != nil && !p.hasLocalFile(relativePath):
-			p.laterFiles[relativePath] = false
+			p.laterFiles[relativePath] = true
 		}
 	}
 	p.supersededVersion = 0
@@ -50,22 +44,13 @@ func (p *pipeline) newConflictError(relativePath string) error {
 		"to replace its files, run this command again", p.root, p.getRemotePath(relativePath)))
 }
 
-func (p *pipeline) recordConflict(relativePath string) {
-	if p.laterFiles[relativePath] = true; p.watch.markReported("conflict with a later upload") {
-		p.sendNotice(fmt.Sprintf("skipping the files of which another upload has saved another version while this one was silent, such as %s", p.getRemotePath(relativePath)))
+// checkLaterFile takes a result of the compare stage, and fails if saving it would replace one of p.laterFiles.
+func (p *pipeline) checkLaterFile(t task) error {
+	if p.laterFiles[t.RelativePath] && (t.replacedPolicy != nil || t.isRemoteSymlink) && !t.hasContent() && t.prefix == nil {
+		return p.newConflictError(t.RelativePath)
 	}
-}
-
-// checkLaterFile takes a result of the compare stage, and reports whether saving it would replace one of p.laterFiles.
-func (p *pipeline) checkLaterFile(t task) (isConflict bool) {
-	if _, isLater := p.laterFiles[t.RelativePath]; !isLater {
-		return false
-	} else if t.IsDir() || t.replacedPolicy == nil || t.hasContent() || t.prefix != nil {
-		delete(p.laterFiles, t.RelativePath)
-		return false
-	}
-	p.recordConflict(t.RelativePath)
-	return true
+	delete(p.laterFiles, t.RelativePath)
+	return nil
 }
 
 // checkLaterFilesOfRename fails if a rename would move or replace one of p.laterFiles that the renamed source has with other content.
@@ -75,46 +60,24 @@ func (p *pipeline) checkLaterFilesOfRename(rename localsource.Rename) error {
 	}
 	for _, root := range []string{rename.OldPath, rename.NewPath} {
 		files, err := p.listRemoteFiles(root)
-		if err != nil {
+		if ignoreInaccessible(err) != nil {
 			return err
 		}
 		for relativePath, remote := range files {
-			if _, isLater := p.laterFiles[relativePath]; !isLater {
+			if !p.laterFiles[relativePath] {
 				continue
 			}
 			sourcePath := rename.NewPath + relativePath[len(root):]
 			if isConflict, err := p.conflictsWithSource(sourcePath, remote); err != nil {
 				return err
 			} else if isConflict {
-				p.recordConflict(relativePath)
-				return fmt.Errorf("another upload has saved another version of %s", remote.Path)
+				return p.newConflictError(relativePath)
 			} else if p.hasLocalFile(sourcePath) {
 				delete(p.laterFiles, relativePath)
 			}
 		}
 	}
 	return nil
-}
-
-// declareConflicts follows a walk, and fails the pass for each conflict. An output that this watch may have added to then lacks that file.
-func (p *pass) declareConflicts() error {
-	pathsByOutput := map[string][]string{}
-	for _, relativePath := range slices.Sorted(maps.Keys(p.laterFiles)) {
-		if p.laterFiles[relativePath] {
-			p.recordError(p.newConflictError(relativePath))
-			output := outputs.FindDirectoryOutput(localsource.GetParent(relativePath))
-			pathsByOutput[output] = append(pathsByOutput[output], relativePath)
-		}
-	}
-	delete(pathsByOutput, "")
-	return p.watch.visitMarks(slices.Collect(maps.Keys(pathsByOutput)), func(output string, marks []exnode.UnfinishedMark) error {
-		if directory := p.declarations.byPath[output]; len(marks) > 0 || directory != nil && directory.hasWork {
-			for _, relativePath := range pathsByOutput[output] {
-				p.declarations.addFile(relativePath, false)
-			}
-		}
-		return nil
-	})
 }
 
 // conflictsWithSource reports whether the source has had a file at relativePath, and has none that begins with the content of remote.

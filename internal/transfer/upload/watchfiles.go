@@ -86,10 +86,6 @@ func (w *watch) saveReadyFiles() error {
 		} else if isFile {
 			w.sender.addItems(queuedFile{t, ready})
 		}
-		delete(readyByEntry, t.Entry)
-	}
-	for _, ready := range readyByEntry { // checkLaterFile has rejected these
-		w.scanner.Finish(ready, false, failedEntryDelay)
 	}
 	return nil
 }
@@ -124,9 +120,10 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 // compareBatch compares entries, and adds them to d.
 func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
 	for t, err := range w.compareEntries(slices.Values(entries), rereadAllBytes) {
-		if err == nil && w.checkLaterFile(t) {
-			continue
-		} else if err == nil {
+		if err == nil {
+			err = w.checkLaterFile(t)
+		}
+		if err == nil {
 			err = w.checkRewrite(t)
 		}
 		if err != nil {

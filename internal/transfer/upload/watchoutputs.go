@@ -94,11 +94,10 @@ func (w *watch) closeFinishedDirectories() error {
 	for t, err := range w.compareEntries(slices.Values(entries), func([]exnode.ContentID, int64) int64 { return 0 }) {
 		if err != nil {
 			return err
+		} else if err := w.checkLaterFile(t); err != nil {
+			return err
 		}
-		if !w.checkLaterFile(t) {
-			w.addTask(d, t, !byAge)
-		}
-		if !t.IsDir() && t.saved == nil {
+		if w.addTask(d, t, !byAge); !t.IsDir() && t.saved == nil {
 			unit := findUnit(localsource.GetParent(t.RelativePath))
 			isWhole[unit] = isWhole[unit] && t.hasContent()
 			w.scanner.Retry(t.RelativePath, 0)
