@@ -7,6 +7,11 @@
 - **Fix:** It transfers leadership once its own log has been 0.5 s behind for 3.5 s, during which no commit took 0.5 s. It does so once in each W, so that it can still lead if only it reaches some depots.
 - **Test:** `TestLeaderWithSlowSyncsTransfersLeadership`, and two tests beside it in which the leader must stay.
 - **Cost:** One transfer, which restarts the running copies. A single sync of 4 s now causes one, where 6 s did.
-- **Open:** With the fix, the seed passed twice and failed once, with 204 extents, although leadership had moved after 4 s. The slow site receives bytes quickly, so it gets many batches,
-  and each holds its extents for 10 s or more while the depot syncs. That is the likely cause; `TestRepairThatWaitsForItsTargetsSyncsIsRepeatedElsewhere` shows it, and is expected to fail.
-  Repeating such a batch elsewhere after W/8 has not been tried. Its depots also still go offline when no renewal is confirmed for W/2.
+- **Second cause:** The seed still failed in three of seven runs. A log of each batch showed that the slow site received 110 MB in 1.3 s, which enlarged its window.
+  Those batches had the saved files, which come first, and held them for 9 to 16 s, in the transfer's syncs and then in the probe's. Meanwhile a fast site had 35 MB free.
+- **Second fix:** A repair that has waited W/8 for its target's syncs is repeated at another site, if one has stored a copy four times as fast meanwhile. The slow copy goes on.
+  Its site gets no penalty, which would limit it to single copies although it may be the only site for other extents.
+- **Second test:** `TestRepairThatWaitsForItsTargetsSyncsIsRepeatedElsewhere`, `TestRepairThatWaitsForItsConfirmationIsRepeatedElsewhere`, and two beside them in which nothing may be repeated.
+- **Second cost:** Such an extent may be copied twice. In a full pool the second copy may purge more trash.
+- **Open:** The slow site is still of little use, so the other sites need room. A copy to it is given up after W/8 without progress, or at least 10 s,
+  and its depots go offline when no renewal is confirmed for W/2. Until it answers, a slow disk looks like a hung one.

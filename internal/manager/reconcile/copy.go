@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,6 +50,11 @@ type copyBatch struct {
 	items     []copyItem
 	cost      int64
 	byteCount int64
+
+	// These are for checkSyncDuration. receiveDuration is the age of the batch when its last byte arrived.
+	receiveDuration atomic.Int64
+	isConfirmed     atomic.Bool
+	overdueTasks    []task
 }
 
 type copyItem struct {
@@ -202,6 +208,7 @@ func (r *Reconciler) listCopies(ctx context.Context, batch *copyBatch, items []c
 		minLease, confirmedAt := view.Settings().MinLease, view.Time()
 		view.Close()
 		deadline, err := r.confirmCopies(ctx, batch, items, minLease)
+		batch.isConfirmed.Store(true) // a slow commit is no reason for another copy
 		if err != nil {
 			return err, commitErr
 		}

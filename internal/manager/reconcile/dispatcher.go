@@ -45,6 +45,7 @@ type dispatcher struct {
 	readPenalties    penaltyTable[exnode.DepotID]
 	copyRates        *simplelru.LRU[string, copyRate]
 	sourceTrials     map[exnode.DepotID]sourceTrial
+	syncs            syncTracker
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
@@ -61,6 +62,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		copyRates:  newCopyRateTable(),
 
 		sourceTrials: map[exnode.DepotID]sourceTrial{},
+		syncs:        syncTracker{slowSites: map[catalog.ExtentID][]exnode.Site{}},
 	}
 }
 
@@ -154,8 +156,11 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	}
 	charge, link := d.charges.addCharge(batch.target.ID, batch.byteCount), d.pacer.getLink(batch.target.Site)
 	var countedBytes atomic.Int64
-	queue := d.pacer.getBatchQueue(batch)
+	queue, startedAt := d.pacer.getBatchQueue(batch), time.Now()
 	recordProgress := func(receivedBytes int64) {
+		if receivedBytes >= batch.byteCount {
+			batch.receiveDuration.CompareAndSwap(0, int64(time.Since(startedAt)))
+		}
 		cost := receivedBytes - countedBytes.Swap(receivedBytes)
 		link.recordReceived(cost)
 		queue.queuedCost.Add(-cost)
@@ -166,7 +171,6 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	d.runningBatches.Store(batch, nil)
 	d.jobs.Go(func() {
 		defer d.runningBatches.Delete(batch)
-		startedAt := time.Now()
 		transfer := d.transferWithChecks(ctx, batch, options, &countedBytes)
 		if len(transfer.copied) == len(batch.items) {
 			recordProgress(batch.cost)
@@ -186,7 +190,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.recordPenalties(batch.target.Depot, transfer, time.Now())
 			d.recordCopyRate(batch.target.Site, transfer, time.Since(startedAt))
 		})
-		outcome := d.completeBatch(ctx, batch, transfer)
+		outcome := d.completeWithChecks(ctx, batch, transfer, startedAt)
 		d.postEvent(ctx, func() {
 			for source, err := range outcome.sourceErrs {
 				d.sources.recordResult(source, err, time.Now())
@@ -195,6 +199,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 				delete(d.targets, batch.target.ID) // the delay must not grow, because room is being made for the next copy
 			}
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
+			d.syncs.finishBatch(batch)
 			tasks := make([]task, len(batch.items))
 			for index, item := range batch.items {
 				d.releaseCopy(item.task.ExtentID)
@@ -224,6 +229,17 @@ func (d *dispatcher) transferWithChecks(ctx context.Context, batch *copyBatch, o
 		return copyOutcome{copied: outcome.copied, copiedBytes: outcome.copiedBytes}
 	}
 	return outcome
+}
+
+// completeWithChecks is completeBatch with a periodic checkSyncDuration, because the confirmation also waits for the target's syncs.
+func (d *dispatcher) completeWithChecks(ctx context.Context, batch *copyBatch, transfer copyOutcome, startedAt time.Time) copyOutcome {
+	if len(transfer.copied) > 0 {
+		batch.receiveDuration.CompareAndSwap(0, int64(time.Since(startedAt))) // some items have failed
+		defer wait.RunPeriodically(time.Second, func() {
+			d.postEvent(ctx, func() { d.checkSyncDuration(batch, time.Since(startedAt)) })
+		})()
+	}
+	return d.completeBatch(ctx, batch, transfer)
 }
 
 func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, depots *catalog.DepotTable) {

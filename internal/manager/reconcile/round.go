@@ -48,7 +48,7 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 // acceptTask plans a task again and adds its work to the round. It returns false if the task must wait.
 // The copies and the removal of one extent do not wait for each other, since either may depend on a slow depot.
 func (r *round) acceptTask(next task) bool {
-	isCopying, isRemoving := r.copyCounts[next.ExtentID] > 0, r.hasRemoval[next.ExtentID]
+	isCopying, isRemoving := r.copyCounts[next.ExtentID] > len(r.syncs.slowSites[next.ExtentID]), r.hasRemoval[next.ExtentID]
 	if isRemoval := next.priority == priorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
 		return true
 	}
@@ -81,12 +81,13 @@ func (r *round) acceptTask(next task) bool {
 func (r *round) addCopies(extent *extentState, work plan) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
 	pace := urgency{priority: work.priority, deadline: r.snapshot.getRepairDeadline(extent)}
+	slowSites := r.syncs.slowSites[extent.ExtentID]
 	// A deferred copy that mayWait counts toward the target, so that no other site stands in for it.
 	tryCopy := func(sites []exnode.Site, mayWait bool) {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
 			return // further copies are less urgent than the first copies of other extents
 		}
-		sites = exnode.SubtractSites(sites, usedSites)
+		sites = exnode.SubtractSites(sites, slices.Concat(usedSites, slowSites))
 		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && !extent.isDisplaced() {
 			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
 		}
@@ -108,7 +109,7 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	for range work.missingCount {
 		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
 	}
-	if result == attemptImpossible && work.isEssential || len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
+	if result == attemptImpossible && work.isEssential && len(slowSites) == 0 || len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
 		// Reaching k matters more than an exclusion.
 		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites), true)
 	}

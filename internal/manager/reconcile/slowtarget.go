@@ -45,6 +45,7 @@ func (i copyItem) encodeSourceSites() string {
 }
 
 func (d *dispatcher) recordCopyRate(target exnode.Site, outcome copyOutcome, duration time.Duration) {
+	d.syncs.recordTransfer(target, outcome.copiedBytes, duration)
 	current := copyRate{target: target, bytesPerSecond: float64(outcome.copiedBytes) / duration.Seconds()}
 	for _, item := range outcome.copied {
 		key := item.encodeSourceSites()
@@ -97,6 +98,9 @@ func (d *dispatcher) checkCopyRate(batch *copyBatch, receivedBytes int64, durati
 			d.releaseCopy(item.task.ExtentID)
 			d.queue.addTasks([]task{item.task})
 		}
+	}
+	if !batch.isTrial && receivedBytes >= batch.byteCount {
+		d.checkSyncDuration(batch, duration)
 	}
 	if batch.isSlow {
 		d.targetPenalties.addPenalty(batch.target.Site, time.Now())

@@ -35,6 +35,7 @@ const ExtentLength = 4096
 
 // Cluster has one depot at each of the sites "site-01" and up.
 type Cluster struct {
+	Authority   *identity.Authority
 	Catalog     *catalogtest.Fixture
 	Resolver    *renewal.Resolver
 	Revocations identity.Revocations
@@ -57,7 +58,7 @@ type Cluster struct {
 // Start starts siteCount depots of the given capacity, and marks them online.
 func Start(t testing.TB, siteCount int, capacity int64) *Cluster {
 	authority := identitytest.NewAuthority(t)
-	c := &Cluster{Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
+	c := &Cluster{Authority: authority, Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
 	c.DepotClient = depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")})
 	t.Cleanup(c.DepotClient.Close)
 	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger, &c.Revocations), Leases: lease.NewTable(), Depots: c.DepotClient}
