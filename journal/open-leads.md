@@ -29,11 +29,13 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - If a watch overwrites an only copy in its last pass while an earlier job confirms its removed sources, the output can read as whole until that pass ends.
 - `--exclude` does not match a directory that is an argument, as documented (seen). Matching it would make `put run1 /r/ --exclude 'run*'` save nothing.
 - `status` says that no manager renews the leases of an older depot that has not learned a new `--address`, although they are renewed (seen).
+- The gateway probes 16 unfinished directories for each page of a listing, and misses a Parquet dataset after those.
 
 ## Could leak
 
 - A protected subdirectory beyond the first 131,072 rows of a displaced former tree is forgotten.
 - Python's recursive `put` creates a private source directory with the default mode. Its files are private, but their names can be listed.
+- The Python package with an older `executable` saves a private source as 644, because that agent ignores the mode (seen once).
 
 ## Could fail or block
 
@@ -55,3 +57,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A killed file-by-file `trash restore` cannot be continued while the trash also has an earlier whole tree of that path.
 - Depots whose syncs take seconds go offline, so a repair that can go only to them waits.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
+- The Python package wraps the private `fsspec.generic._copy_file_op`, which exists from 2025.9 to the tested version. A later fsspec may remove it.
+- `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
+- Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
+- A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
+- One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
