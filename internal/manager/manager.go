@@ -120,7 +120,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		Resolver: m.resolver, Depots: m.renewalDepots, Logger: logger, Registerer: registry,
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
-	m.recoverer = inventory.Recoverer{Catalog: m.catalog, Depots: m.depots, Logger: logger}
+	m.recoverer = inventory.Recoverer{Catalog: m.catalog, Depots: m.depots, Logger: logger, Adoptions: &reconcile.AdoptionTable{}}
 	m.prober = reachability.Service{
 		Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status, SilentSites: &reachability.SilentSites{},
 	}
@@ -159,7 +159,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	logger := slog.Default()
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
-		ListSilentSites: m.prober.SilentSites.List,
+		ListSilentSites: m.prober.SilentSites.List, Adoptions: m.recoverer.Adoptions,
 	})
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{

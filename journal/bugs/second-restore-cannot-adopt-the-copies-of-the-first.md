@@ -6,4 +6,3 @@
 - **Fix:** Adopted copies have a copy tag.
 - **Test:** `TestNearlyFullDepotAdoptsAgainAfterASecondRestore`. On real processes every extent was then readable.
 - **Cost:** None.
-- **Limit:** repair runs beside adoption, and can fill a depot with copies that it already holds unlisted. In that trial 3 of 70 extents were still at two sites after 25 s.

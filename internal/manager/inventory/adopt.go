@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -99,10 +100,19 @@ func findConfirmedSites(extent catalog.Extent, depots map[catalog.DepotNumber]*d
 // allocations with their digest. It copies each allocation and never takes it
 // over, because the allocation may belong to an upload in progress.
 func (r Recoverer) AdoptCopies(ctx context.Context) error {
+	r.Adoptions = cmp.Or(r.Adoptions, &reconcile.AdoptionTable{})
+	startedAt := time.Now()
 	result, err := r.surveyDepots(ctx)
 	if err != nil {
 		return err
 	}
+	extentsByDepot := map[catalog.DepotNumber][]catalog.ExtentID{}
+	for number, surveyed := range result.depots {
+		if surveyed.err == nil {
+			extentsByDepot[number] = listExtentIDs(result.adoptions[number])
+		}
+	}
+	r.Adoptions.RecordSurvey(startedAt, extentsByDepot)
 	var unlistedCount int64
 	for _, depot := range result.report.GetDepots() {
 		unlistedCount += depot.GetUnlistedCount()
@@ -129,7 +139,14 @@ func (r Recoverer) adoptFromDepot(ctx context.Context, result survey, source *de
 	for len(adoptions) > 0 {
 		count, batchBytes := measureBatch(adoptions, min(maxAdoptionBatchBytes, source.freeBytes/2))
 		batch, target := adoptions[:count], result.chooseTarget(source, addedBytes+batchBytes)
-		err = cmp.Or(err, r.adoptBatch(ctx, source.depot, target, batch), r.freeReplaced(ctx, source.depot, batch))
+		batchErr := r.adoptBatch(ctx, source.depot, target, batch)
+		view := r.Catalog.OpenLocalView()
+		r.Adoptions.RecordBatch(source.depot.Number, listExtentIDs(batch), view.Revision(), batchErr == nil)
+		view.Close()
+		err = cmp.Or(err, batchErr, r.freeReplaced(ctx, source.depot, batch))
+		if r.Adoptions.IsSurveyDue() {
+			break // the next survey plans the rest again
+		}
 		for _, adopted := range batch {
 			if !adopted.isReplaceable && target.ID == source.depot.ID {
 				addedBytes += adopted.Length
@@ -138,6 +155,14 @@ func (r Recoverer) adoptFromDepot(ctx context.Context, result survey, source *de
 		adoptions = adoptions[count:]
 	}
 	return err
+}
+
+func listExtentIDs(adoptions []adoption) []catalog.ExtentID {
+	ids := make([]catalog.ExtentID, len(adoptions))
+	for index, adopted := range adoptions {
+		ids[index] = adopted.extent
+	}
+	return ids
 }
 
 // measureBatch counts the first adoptions that fit in maxBytes, and at least one.

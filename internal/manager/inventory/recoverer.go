@@ -8,6 +8,7 @@
 package inventory
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile"
 )
 
 const (
@@ -32,10 +34,13 @@ type Recoverer struct {
 	Catalog *catalog.Catalog
 	Depots  *depotclient.Client
 	Logger  *slog.Logger
+	// Adoptions, if set, is shared with the reconciler.
+	Adoptions *reconcile.AdoptionTable
 }
 
 // Run works until ctx ends. It does nothing unless the catalog is held.
 func (r Recoverer) Run(ctx context.Context) {
+	r.Adoptions = cmp.Or(r.Adoptions, &reconcile.AdoptionTable{})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	// A task keeps its key busy while it runs and for the delay that it returns.
@@ -56,23 +61,27 @@ func (r Recoverer) Run(ctx context.Context) {
 		}
 		return delay
 	}
+	adoptIfDue := func(interval time.Duration) time.Duration {
+		if isAdoptionDue.Swap(false) || r.Adoptions.IsSurveyDue() || time.Since(adoptedAt) >= interval {
+			r.runAdoption(ctx)
+			adoptedAt = time.Now()
+		}
+		return 0
+	}
 	for {
 		view := r.Catalog.OpenLocalView()
 		isHeld, err := view.IsHeld()
 		depots, settings := view.Depots().List(), view.Settings()
 		view.Close()
+		if !isHeld || !r.Catalog.IsLeader() {
+			r.Adoptions.Reset()
+		}
 		if isHeld || err != nil {
 			for _, depot := range depots {
 				startTask([2]any{depot.Depot, depot.MaxLease}, func() time.Duration { return refreshDepot(depot) })
 			}
 			if r.Catalog.IsLeader() {
-				startTask("adoption", func() time.Duration {
-					if isAdoptionDue.Swap(false) || time.Since(adoptedAt) >= settings.MinLease/4 {
-						r.runAdoption(ctx)
-						adoptedAt = time.Now()
-					}
-					return 0
-				})
+				startTask("adoption", func() time.Duration { return adoptIfDue(settings.MinLease / 4) })
 			}
 		}
 		if wait.Sleep(ctx, settings.GetTickInterval()) != nil {

@@ -34,7 +34,7 @@ import (
 // pollInterval is how often state that sends no notification is read: leadership, the directory and the pacer.
 const pollInterval = 100 * time.Millisecond
 
-// Config holds the parameters of a Reconciler. All but Registerer are required.
+// Config holds the parameters of a Reconciler. All but Registerer and Adoptions are required.
 type Config struct {
 	Catalog    *catalog.Catalog
 	Resolver   *renewal.Resolver
@@ -42,6 +42,7 @@ type Config struct {
 	Depots     *depotclient.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	Adoptions  *AdoptionTable
 	// ListSilentSites returns the sites that did not answer this manager's last probe.
 	ListSilentSites func() []exnode.Site
 }

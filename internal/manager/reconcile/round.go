@@ -21,9 +21,10 @@ const (
 // round is one pass of the dispatcher over its queue. It gathers tasks into batches.
 type round struct {
 	*dispatcher
-	snapshot         *snapshot
-	onlineSites      []exnode.Site
-	currentPenalties map[exnode.DepotID]time.Duration
+	snapshot          *snapshot
+	onlineSites       []exnode.Site
+	currentPenalties  map[exnode.DepotID]time.Duration
+	subtractAdoptions func(*extentState, plan) plan
 
 	copies       []*copyBatch
 	removals     []*removalBatch
@@ -41,7 +42,7 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 	}
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
-		currentPenalties: penalties,
+		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
 	}
 }
 
@@ -61,7 +62,7 @@ func (r *round) acceptTask(next task) bool {
 	}
 	extent.survivorPenalties = r.currentPenalties
 	extent = r.displacements.applyTo(extent)
-	work := r.snapshot.space.planWithinSpace(extent)
+	work := r.subtractAdoptions(extent, r.snapshot.space.planWithinSpace(extent))
 	if extent.isDisplaced() && work.isBlocked && !isCopying {
 		r.displacements.abandonDisplacement(extent.ExtentID)
 	}

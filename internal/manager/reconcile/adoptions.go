@@ -1,0 +1,147 @@
+package reconcile
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+// During the hold, depots have unlisted copies that package inventory is about to adopt. A repair copy
+// in place of one would take the space that adoption needs, and the hold frees neither of the two.
+
+const (
+	// Repair waits for the first survey of an online depot for at most this part of the repair window.
+	surveyTimeoutDivisor = 8
+	// Repair stops waiting for a depot that has adopted nothing in this part of the repair window.
+	adoptionTimeoutDivisor = 4
+)
+
+// AdoptionTable tells repair which replicas adoption is about to list. The zero value is ready for use.
+type AdoptionTable struct {
+	mutex sync.Mutex
+	// progressTimes has, for each surveyed depot, the time of its last survey or successful batch.
+	progressTimes map[catalog.DepotNumber]time.Time
+	// awaitedSince has the time at which repair first waited for the survey of a depot.
+	awaitedSince    map[catalog.DepotNumber]time.Time
+	surveyStartedAt time.Time
+	extents         map[catalog.ExtentID][]plannedAdoption
+}
+
+type plannedAdoption struct {
+	depot catalog.DepotNumber
+	// endRevision is the first revision that is known to have the result.
+	endRevision catalog.Revision
+}
+
+// Reset forgets all surveys, when the hold or this manager's leadership has ended.
+func (t *AdoptionTable) Reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.progressTimes, t.awaitedSince, t.extents = nil, nil, nil
+}
+
+// RecordSurvey replaces the planned adoptions. extentsByDepot has a key for each depot that answered the survey.
+func (t *AdoptionTable) RecordSurvey(startedAt time.Time, extentsByDepot map[catalog.DepotNumber][]catalog.ExtentID) {
+	extents := map[catalog.ExtentID][]plannedAdoption{}
+	for depot, ids := range extentsByDepot {
+		for _, id := range ids {
+			extents[id] = append(extents[id], plannedAdoption{depot, math.MaxInt64})
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.surveyStartedAt, t.extents = startedAt, extents
+	for depot := range extentsByDepot {
+		t.recordProgress(depot)
+	}
+}
+
+func (t *AdoptionTable) recordProgress(depot catalog.DepotNumber) {
+	if t.progressTimes == nil {
+		t.progressTimes = map[catalog.DepotNumber]time.Time{}
+	}
+	t.progressTimes[depot] = time.Now()
+}
+
+// RecordBatch ends the adoptions of ids from depot, for views of revision and later. Repair replaces those that failed.
+func (t *AdoptionTable) RecordBatch(depot catalog.DepotNumber, ids []catalog.ExtentID, revision catalog.Revision, hasSucceeded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range ids {
+		for index, planned := range t.extents[id] {
+			if planned.depot == depot {
+				t.extents[id][index].endRevision = revision
+			}
+		}
+	}
+	if hasSucceeded && t.extents != nil {
+		t.recordProgress(depot)
+	}
+}
+
+// IsSurveyDue reports whether repair waits for the first survey of a depot.
+func (t *AdoptionTable) IsSurveyDue() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(t.awaitedSince)), t.needsSurvey)
+}
+
+// needsSurvey is false once depot has answered a survey, or has failed one that started while it was online.
+func (t *AdoptionTable) needsSurvey(depot catalog.DepotNumber) bool {
+	return t.progressTimes[depot].IsZero() && t.awaitedSince[depot].After(t.surveyStartedAt)
+}
+
+// listUnsurveyedSites returns the sites of the online depots whose first survey repair still waits for.
+func (t *AdoptionTable) listUnsurveyedSites(view *catalog.View, isOnline func(exnode.DepotID) bool) (sites []exnode.Site) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.awaitedSince == nil {
+		t.awaitedSince = map[catalog.DepotNumber]time.Time{}
+	}
+	for _, depot := range view.Depots().List() {
+		if !t.progressTimes[depot.Number].IsZero() || !isOnline(depot.ID) {
+			continue
+		}
+		if t.awaitedSince[depot.Number].IsZero() {
+			t.awaitedSince[depot.Number] = time.Now()
+		}
+		if t.needsSurvey(depot.Number) && time.Since(t.awaitedSince[depot.Number]) < view.Settings().RepairWindow/surveyTimeoutDivisor {
+			sites = append(sites, depot.Site)
+		}
+	}
+	return sites
+}
+
+// listAdoptingSites returns the sites of an extent's adoptions whose result view does not have yet.
+func (t *AdoptionTable) listAdoptingSites(view *catalog.View, id catalog.ExtentID) (sites []exnode.Site) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, planned := range t.extents[id] {
+		depot, isKnown := view.Depots().Get(planned.depot)
+		if isKnown && view.Revision() < planned.endRevision && time.Since(t.progressTimes[planned.depot]) < view.Settings().RepairWindow/adoptionTimeoutDivisor {
+			sites = append(sites, depot.Site)
+		}
+	}
+	return sites
+}
+
+// newAdoptionFilter returns a function that removes from a plan the copies that adoption may make needless.
+func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*extentState, plan) plan {
+	table := r.config.Adoptions
+	if isHeld, _ := view.IsHeld(); !isHeld || table == nil { // after an error, repair does not wait
+		return func(_ *extentState, work plan) plan { return work }
+	}
+	unsurveyedSites := table.listUnsurveyedSites(view, func(id exnode.DepotID) bool { return r.config.Resolver.Directory.Get(id).Online })
+	return func(extent *extentState, work plan) plan {
+		sites := exnode.SubtractSites(listDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.heldSites)
+		work.heldSites, work.lastingSites = listDistinctSites(work.heldSites, sites), listDistinctSites(work.lastingSites, sites)
+		work.missingCount, work.missingPins = max(0, work.missingCount-len(sites)), exnode.SubtractSites(work.missingPins, sites)
+		work.isEssential = len(work.lastingSites) < extent.content.Policy.MinReplicas
+		return work
+	}
+}

@@ -1,0 +1,92 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+// heldFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
+type heldFixture struct {
+	*fixture
+	dispatcher *dispatcher
+	adoptions  *AdoptionTable
+	extentIDs  []catalog.ExtentID
+}
+
+func newHeldFixture(t *testing.T) *heldFixture {
+	f := &heldFixture{fixture: newFixture(t, 5), adoptions: &AdoptionTable{}}
+	f.SetRepairWindow(time.Hour)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.Catalog.StartEpoch()
+	f.StopDepot(2)
+	f.StopDepot(3)
+	f.reconciler.config.Adoptions = f.adoptions
+	f.dispatcher, f.extentIDs = newDispatcher(f.reconciler), []catalog.ExtentID{f.ListExtents("/file")[0].ExtentID}
+	return f
+}
+
+// listRepairTargets runs several rounds, and returns the depots that have received a replica.
+func (f *heldFixture) listRepairTargets() (depots []catalog.DepotNumber) {
+	for range 3 {
+		f.runRoundToCompletion(f.dispatcher)
+	}
+	for _, replica := range f.ListExtents("/file")[0].Replicas {
+		if replica.Depot > 3 {
+			depots = append(depots, replica.Depot)
+		}
+	}
+	return depots
+}
+
+func (f *heldFixture) recordSurvey(extentsOnDepot4, extentsOnDepot5 []catalog.ExtentID) {
+	f.adoptions.RecordSurvey(time.Now(), map[catalog.DepotNumber][]catalog.ExtentID{1: nil, 4: extentsOnDepot4, 5: extentsOnDepot5})
+}
+
+func TestRepairInTheHoldCopiesOnlyWhatNoDepotAdopts(t *testing.T) {
+	f := newHeldFixture(t)
+	require.Empty(t, f.listRepairTargets(), "no depot has been surveyed")
+	require.True(t, f.adoptions.IsSurveyDue())
+
+	f.recordSurvey(f.extentIDs, nil)
+	require.False(t, f.adoptions.IsSurveyDue())
+	require.Equal(t, []catalog.DepotNumber{5}, f.listRepairTargets())
+}
+
+func TestRepairReplacesAFailedAdoption(t *testing.T) {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	f.adoptions.RecordBatch(5, f.extentIDs, f.Catalog.GetView().Revision()+1000, true)
+	require.Empty(t, f.listRepairTargets(), "the view precedes the result of the batch")
+
+	f.adoptions.RecordBatch(4, f.extentIDs, f.Catalog.GetView().Revision(), false)
+	require.Equal(t, []catalog.DepotNumber{4}, f.listRepairTargets())
+}
+
+func TestRepairDoesNotWaitAfterAFailedSurvey(t *testing.T) {
+	f := newHeldFixture(t)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.RecordSurvey(time.Now(), nil)
+	require.False(t, f.adoptions.IsSurveyDue())
+	require.NotEmpty(t, f.listRepairTargets())
+}
+
+func TestRepairWaitsForASurveyOnlyUntilItsTimeout(t *testing.T) {
+	f := newHeldFixture(t)
+	require.Empty(t, f.listRepairTargets())
+	for depot, since := range f.adoptions.awaitedSince {
+		f.adoptions.awaitedSince[depot] = since.Add(-time.Hour / surveyTimeoutDivisor)
+	}
+	require.NotEmpty(t, f.listRepairTargets())
+}
+
+func TestRepairWaitsForAStalledAdoptionOnlyUntilItsTimeout(t *testing.T) {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.progressTimes[4] = time.Now().Add(-time.Hour / adoptionTimeoutDivisor)
+	require.Equal(t, []catalog.DepotNumber{4}, f.listRepairTargets())
+}
