@@ -36,6 +36,9 @@ func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath str
 // PutStream saves the bytes of input, up to [io.EOF], as the file at exactly
 // remotePath. Any other error of input aborts the upload. Memory is bounded for
 // any length, and concurrent calls with short inputs share their requests.
+//
+// Once ctx has ended, PutStream starts no further Read of input. It waits for one that is
+// in progress, so a caller whose input can block should close that in a [context.AfterFunc].
 func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath string, options PutStreamOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options.Options, func(destination upload.Destination) (upload.Result, error) {
 		return c.uploads.PutStream(ctx, input, destination.Path, options.toInternal())

@@ -54,11 +54,25 @@ type streamUpload struct {
 	size  int64 // read so far
 }
 
+// contextReader fails once ctx has ended. A slow input would otherwise be read until a buffer is full.
+type contextReader struct {
+	ctx   context.Context
+	input io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, err
+	}
+	return r.input.Read(buffer)
+}
+
 // PutStream saves everything that input yields as the file at remotePath.
 func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath string, options StreamOptions) (Result, error) {
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
+	input = contextReader{ctx, input}
 	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
 	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers)}
 	defer u.quota.close()

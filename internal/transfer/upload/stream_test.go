@@ -74,6 +74,29 @@ func TestStreamThatWaitsForSpaceDelaysNoOther(t *testing.T) {
 	})
 }
 
+// slowReader yields 1 KiB per second without end.
+type slowReader struct{}
+
+func (slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return min(len(buffer), 1<<10), nil
+}
+
+func TestStreamStopsReadingWhenItsContextEnds(t *testing.T) {
+	for _, sizeHint := range []int64{0, maxSharedStreamBytes, 2 * maxSharedStreamBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			engine := NewEngine((&limitedUploads{limitBytes: 1 << 40}).newCluster(t))
+			defer engine.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			startTime := time.Now()
+			_, err := engine.PutStream(ctx, slowReader{}, "/slow", StreamOptions{SizeHint: sizeHint})
+			require.Less(t, time.Since(startTime), 3*time.Second)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		})
+	}
+}
+
 func TestSharedSessionReservesBoundedExtraBytes(t *testing.T) {
 	uploads := &limitedUploads{limitBytes: 1 << 40}
 	s, err := session.Open(t.Context(), uploads.newCluster(t), session.Options{IsShared: true, ExpectedBytes: maxSharedStreamBytes})
