@@ -159,6 +159,9 @@ func (s *Stream) Wait() error {
 	if errors.Is(s.err, syscall.ECONNRESET) {
 		// After a power loss, every pooled connection to the depot is dead and looks alive.
 		s.client.stores.closeIdleTo(s.conn.address)
+	} else if errors.Is(s.err, ErrStalled) && s.client.dialer.Router.HasProxy(s.conn.address) {
+		// A proxy keeps tunnels open after it loses their upstream connections. Each idle one would cost a store or a probe its timeout.
+		s.client.Close()
 	}
 	return s.err
 }

@@ -26,6 +26,9 @@ const (
 	// all requests would otherwise wait for TCP's backoff. Pings do the same more slowly where the system lacks the option.
 	acknowledgmentTimeout = 8 * time.Second
 	pingTimeout           = 30 * time.Second
+	// A proxy's kernel acknowledges data for a tunnel that has lost its upstream connection, so only a ping detects that.
+	// The sum must be well below a client's default timeout.
+	proxyPingInterval, proxyPingTimeout = 4 * time.Second, 20 * time.Second
 )
 
 // Dialer describes the local end of outgoing connections.
@@ -65,6 +68,9 @@ func (d Dialer) NewMultiplexedTransport(serverRole identity.Role) *http.Transpor
 	transport := d.NewTransport(serverRole)
 	transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, StrictMaxConcurrentRequests: true}
+	if d.Router != nil && d.Router.hasProxyURL {
+		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = proxyPingInterval, proxyPingTimeout
+	}
 	return transport
 }
 

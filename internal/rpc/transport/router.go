@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"net"
 	"net/url"
 	"os"
@@ -37,8 +38,9 @@ type Routes struct {
 // Router chooses how a client reaches a node: through the environment's proxy, else directly, else through a relay.
 // A nil Router always connects directly. It is safe for concurrent use, and all Dialers of a client share one.
 type Router struct {
-	routes    Routes
-	findProxy func(*url.URL) (*url.URL, error)
+	routes      Routes
+	findProxy   func(address string) *url.URL // nil for an address without a proxy
+	hasProxyURL bool
 
 	proxyWarning sync.Once
 	// Once a route has been silent while its fallback connected, later dials start both at once.
@@ -53,11 +55,30 @@ type Router struct {
 
 // NewRouter reads the proxy variables, of which the lower-case ones take precedence, as in curl.
 func NewRouter(routes Routes) *Router {
-	proxies := httpproxy.Config{
-		HTTPSProxy: cmp.Or(os.Getenv("https_proxy"), os.Getenv("HTTPS_PROXY")), NoProxy: cmp.Or(os.Getenv("no_proxy"), os.Getenv("NO_PROXY")),
+	proxyURL := cmp.Or(os.Getenv("https_proxy"), os.Getenv("HTTPS_PROXY"))
+	hasProxyURL := newProxyFinder(proxyURL, "")("depotfs.invalid") != nil
+	if proxyURL != "" && !hasProxyURL { // httpproxy discards its parse error
+		malformedProxyWarning.Do(func() {
+			slog.Warn("HTTPS_PROXY is not a valid URL; trying without it. Percent-encode special characters in its user name and password")
+		})
 	}
-	return &Router{routes: routes, findProxy: proxies.ProxyFunc(), firewallProbe: rate.Sometimes{Interval: firewallProbeInterval}}
+	findProxy := newProxyFinder(proxyURL, cmp.Or(os.Getenv("no_proxy"), os.Getenv("NO_PROXY")))
+	return &Router{routes: routes, findProxy: findProxy, hasProxyURL: hasProxyURL, firewallProbe: rate.Sometimes{Interval: firewallProbeInterval}}
 }
+
+// malformedProxyWarning is logged once per process. It omits the URL, which may contain a password.
+var malformedProxyWarning sync.Once
+
+func newProxyFinder(proxyURL, noProxy string) func(address string) *url.URL {
+	findProxy := (&httpproxy.Config{HTTPSProxy: proxyURL, NoProxy: noProxy}).ProxyFunc()
+	return func(address string) *url.URL {
+		proxy, _ := findProxy(&url.URL{Scheme: "https", Host: address}) // only the scheme http can fail
+		return proxy
+	}
+}
+
+// HasProxy reports whether a dial to address tries a proxy first.
+func (r *Router) HasProxy(address string) bool { return r != nil && r.findProxy(address) != nil }
 
 // IsFirewalled reports whether direct connections to other sites seem to be dropped.
 func (r *Router) IsFirewalled() bool { return r.isDirectSilent.Load() && !r.hasDirectRoute.Load() }
@@ -75,7 +96,7 @@ func (d Dialer) dialRouted(ctx context.Context, address string) (net.Conn, error
 	if r.routes.ListRelays != nil && !r.hasDirectRoute.Load() {
 		dial = addFallback(dial, dialHedgeDelay, &r.isDirectSilent, func(ctx context.Context) (net.Conn, error) { return d.dialIfFirewalled(ctx, address) })
 	}
-	if proxy, _ := r.findProxy(&url.URL{Scheme: "https", Host: address}); proxy != nil { // only the scheme http can fail
+	if proxy := r.findProxy(address); proxy != nil {
 		dial = addFallback(func(ctx context.Context) (net.Conn, error) { return d.dialProxy(ctx, proxy, address) }, proxyFallbackDelay, &r.isProxySilent, dial)
 	}
 	return dial(ctx)

@@ -1,0 +1,77 @@
+package depot_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// tunnelWriter discards its input once isStalled returns true.
+type tunnelWriter struct {
+	io.Writer
+	isStalled func() bool
+}
+
+func (w tunnelWriter) Write(data []byte) (int, error) {
+	if w.isStalled() {
+		return len(data), nil
+	}
+	return w.Writer.Write(data)
+}
+
+// startProxy returns a proxy that connects every tunnel to address, and a function that stalls its open tunnels.
+func startProxy(t *testing.T, address string) (proxyURL string, stallTunnels func()) {
+	var generation atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		upstream, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		defer upstream.Close()
+		downstream, _, err := http.NewResponseController(response).Hijack()
+		if err != nil {
+			return
+		}
+		defer downstream.Close()
+		initialGeneration := generation.Load()
+		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(downstream, upstream) }()
+		_, _ = io.Copy(tunnelWriter{upstream, func() bool { return generation.Load() != initialGeneration }}, downstream)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL, func() { generation.Add(1) }
+}
+
+func TestStoreThatStallsAtAProxyClosesTheIdleTunnels(t *testing.T) {
+	f := newFixture(t, 1)
+	proxyURL, stallTunnels := startProxy(t, f.depots[0].Address)
+	t.Setenv("https_proxy", proxyURL)
+	t.Setenv("no_proxy", "depotfs.invalid")
+	f.depots[0].Address = "0.0.0.0:0" // a loopback address would bypass the proxy, and nothing can listen on this one
+	f.dialer.Router = transport.NewRouter(transport.Routes{})
+	f.client = depotclient.New(f.dialer)
+	t.Cleanup(f.client.Close)
+	f.client.ConnectForStores(t.Context(), f.depots[0].Depot, 3)
+	f.client.ConnectForLoads(t.Context(), f.depots[0].Depot, 1)
+
+	stallTunnels()
+	request := f.buildStoreRequest(f.generateExtents(smallLength))
+	request.StallTimeout = time.Second
+	requireHopErrors(t, f.sendStoreRequest(request)[0], depotclient.ErrStalled)
+	ctx, cancel := context.WithTimeout(t.Context(), longTimeout/2) // before any idle timeout closes a tunnel
+	defer cancel()
+	require.NoError(t, f.client.Ping(ctx, f.depots[0].Depot))
+	results, err := f.client.Store(ctx, f.buildStoreRequest(f.generateExtents(smallLength)))
+	require.NoError(t, err)
+	requireHopErrors(t, results[0], nil)
+}
