@@ -21,7 +21,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 
 - A host that is killed during an outage is noticed only if the other watch's first listing took 8 s or more.
 - A watch misses the move of an emptied output on a file system without creation times, or after its restart.
-- A new leader skips an audit backlog that a slow disk caused, or that precedes the start of its process. Only the leader knows that a depot is unreadable.
+- Only the leader knows that a depot is unreadable.
 - Hosts that share one network file system each count its free space.
 - A paged S3 listing of version 1 that continues at another gateway can lack the marker of an upload that began during it.
 - With `--by-age`, a killed run's zarr store below the root reads fill values.
@@ -30,6 +30,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - `--exclude` does not match a directory that is an argument, as documented (seen). Matching it would make `put run1 /r/ --exclude 'run*'` save nothing.
 - `status` says that no manager renews the leases of an older depot that has not learned a new `--address`, although they are renewed (seen).
 - The gateway probes 16 unfinished directories for each page of a listing, and misses a Parquet dataset after those.
+- If a user moves away the part that an interrupted file-by-file `trash restore` has brought back, a new restore returns only the rest, and exits 0 (seen).
 
 ## Could leak
 
@@ -51,10 +52,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A watch of the third release exits 6 after a `manager recover` that lost nothing.
 - A daemon that inherits `exec-lock` from an interrupted `--exec` run blocks `--exec` until that file is deleted, as the notice says. It looks like a worker.
 - A multipart completion with a paused site took 29 s, against a timeout of 30 s. An unreadable small file in a mount may wait for two timeouts.
-- In the hold, repair can fill a depot with copies that it already holds unlisted, which leaves a few extents below k (seen).
+- In the hold, uploads, the repair of a real loss or copies above k can fill a depot, and adoption there then needs another depot's space.
 - After a restore to a lower epoch, depots refuse frees for L after each of their starts, until `manager recover --force`.
-- With `--bwlimit 2MB`, a revoked `get` of 40 MiB took 52 s to exit (seen).
-- A killed file-by-file `trash restore` cannot be continued while the trash also has an earlier whole tree of that path.
 - Depots whose syncs take seconds go offline, so a repair that can go only to them waits.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
 - The Python package wraps the private `fsspec.generic._copy_file_op`, which exists from 2025.9 to the tested version. A later fsspec may remove it.
@@ -62,3 +61,5 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
+- If a scan falls inside a cycle of renames of numbered directories, the watch saves all files at the right paths, but exits 6 (seen in 2 of 21 trials).
+- Beside a late repair on a full link with jumbo frames and a queue of 50 packets, a `put` exited 4 (seen once).
