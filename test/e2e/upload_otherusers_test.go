@@ -16,6 +16,7 @@ func TestUploadsBesideOtherUsersAndJobs(t *testing.T) {
 	cluster := harness.NewSharedCluster(t, localcluster.Options{Sites: 3})
 	for name, test := range map[string]func(*testing.T, harness.User){
 		"advice keeps the only copies of another host": testAdviceKeepsOnlyCopiesOfAnotherHost,
+		"exchange moves changed and linked files":      testExchangeMovesChangedAndLinkedFiles,
 		"revoked put says so":                          testRevokedPutSaysSo,
 		"deleted part beside a private one":            testDeletedPartBesidePrivateOne,
 		"removed sources confirm no declared rewrite":  testRemovedSourcesConfirmNoDeclaredRewrite,
@@ -82,4 +83,20 @@ func testAdviceKeepsOnlyCopiesOfAnotherHost(t *testing.T, user harness.User) {
 	messages := run.endUnfinishedWatch(run.startWatch("--remove-source"))
 	require.Contains(t, messages, `["/shared-header/plt1/rank0"]; they may be another host's part, with no other copy`)
 	require.NotContains(t, messages, "stale")
+}
+
+func testExchangeMovesChangedAndLinkedFiles(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/exchanged-and-changed")
+	watch := run.startWatch()
+	run.writeAndWait("a/Header", "a/changed", "a/linked", "a/level/kept", "a/level/changed", "b/Header", "b/other")
+	require.NoError(t, os.Link(run.source+"/a/linked", run.source+"/a/link"))
+	run.waitUntilSaved("a/link", []byte("a/linked"))
+	run.changeWithinOneScan(watch, func() {
+		run.renameEntry("a", "exchanging")
+		run.renameEntry("b", "a")
+		run.renameEntry("exchanging", "b")
+		run.writeVersion("b", "changed level/changed", "next step")
+	})
+	run.endWatch(watch)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
 }

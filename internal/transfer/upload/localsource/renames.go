@@ -22,6 +22,7 @@ type RenameFinder struct {
 	goneFiles                       map[fingerprint.Identity]goneEntry
 	goneByInode                     map[uint64][]goneEntry
 	goneDirectories, newDirectories map[string]uint64 // the inode by the path
+	newFiles                        map[string]uint64 // the same, of the unrecognized files whose inode has left a path
 	renames                         map[string]string // the new path by the old
 	order                           []string          // of the old paths
 	// childRenames has, by the old path of a renamed directory, the renames of the entries in it.
@@ -38,7 +39,7 @@ type goneEntry struct {
 func NewRenameFinder() *RenameFinder {
 	return &RenameFinder{
 		goneFiles: map[fingerprint.Identity]goneEntry{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{},
-		renames: map[string]string{}, childRenames: map[string][]Rename{},
+		renames: map[string]string{}, childRenames: map[string][]Rename{}, newFiles: map[string]uint64{},
 	}
 }
 
@@ -71,6 +72,8 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 		}
 		f.addRename(oldPath, newPath)
 		return
+	} else if len(f.goneByInode[inode]) > 0 {
+		f.newFiles[newPath] = inode
 	}
 	for _, gone := range slices.Concat(f.goneByInode[inode], f.goneByInode[unknownInode]) {
 		if _, isDirectory := f.goneDirectories[gone.relativePath]; isDirectory == entry.IsDir() && gone.isRenamedTo(entry) {
@@ -115,7 +118,9 @@ func (f *RenameFinder) addRename(oldPath, newPath string) {
 }
 
 // splitCycles replaces the renames of each cycle, such as an exchange, by those of the entries in its directories.
-func (f *RenameFinder) splitCycles() {
+// It returns the renames that it has replaced.
+func (f *RenameFinder) splitCycles() (newPathByOld map[string]string) {
+	newPathByOld = map[string]string{}
 	isVisited := map[string]bool{}
 	for index := 0; index < len(f.order); index++ { //nolint:intrange // addRename appends to f.order
 		var chain []string
@@ -125,9 +130,25 @@ func (f *RenameFinder) splitCycles() {
 		}
 		if start := slices.Index(chain, current); start >= 0 {
 			for _, oldPath := range chain[start:] {
+				newPathByOld[oldPath] = f.renames[oldPath]
 				delete(f.renames, oldPath)
 				for _, child := range f.childRenames[oldPath] {
 					f.addRename(child.OldPath, child.NewPath)
+				}
+			}
+		}
+	}
+	return newPathByOld
+}
+
+// addRemainingFiles takes the result of splitCycles, and adds the renames of the files that AddNew has not recognized,
+// because they have changed or have other hard links. Each has its inode at the same path below the renamed directory.
+func (f *RenameFinder) addRemainingFiles(newPathByOld map[string]string) {
+	for newPath, inode := range f.newFiles {
+		for _, gone := range f.goneByInode[inode] {
+			for parent := GetParent(gone.relativePath); parent != ""; parent = GetParent(parent) {
+				if newParent, isSplit := newPathByOld[parent]; isSplit && newPath == newParent+gone.relativePath[len(parent):] {
+					f.addRename(gone.relativePath, newPath)
 				}
 			}
 		}
@@ -136,7 +157,10 @@ func (f *RenameFinder) splitCycles() {
 
 // TakeRenames returns the renames in an order in which each path is left before it is used again. It omits files in a cycle, which has no such order.
 func (f *RenameFinder) TakeRenames() (renames []Rename) {
-	f.splitCycles()
+	if newPathByOld := f.splitCycles(); len(newPathByOld) > 0 {
+		f.addRemainingFiles(newPathByOld)
+		f.splitCycles()
+	}
 	taken := map[string]string{}
 	var takeRename func(oldPath string)
 	takeRename = func(oldPath string) {
