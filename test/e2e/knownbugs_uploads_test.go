@@ -112,6 +112,17 @@ func TestKnownUploadBugs(t *testing.T) {
 			second.startWatch("--min-age", "5s").Wait()
 			return first.runGet("plt1").ExitCode == 6
 		},
+		"shared-header-leaves-run-of-restarted-host-unfinished": func(first, second watchedRun) bool {
+			watch := second.startWatch("--remove-source")
+			second.writeAndWait("plt1/Header", "plt1/rank1")
+			killCommand(first.t, watch)
+			first.writeFile("plt1/Header", "plt1/Header")
+			first.writeFile("plt1/rank0", "plt1/rank0")
+			runPut(first.user, first.source, first.remotePath, "--remove-source")
+			first.requireLocalNames()
+			require.NoError(first.t, os.WriteFile(second.untilFile, nil, 0o644))
+			return second.startWatch("--remove-source").Wait().ExitCode == 0
+		},
 		"common-name-of-two-hosts-ends-suspended-watch": func(first, second watchedRun) bool {
 			watch := first.startWatch()
 			first.writeAndWait("hostname")
