@@ -62,4 +62,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
 - If a scan falls inside a cycle of renames of numbered directories, the watch saves all files at the right paths, but exits 6 (seen in 2 of 21 trials).
-- Beside a late repair on a full link with jumbo frames and a queue of 50 packets, a `put` exited 4 (seen once).
+- Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
