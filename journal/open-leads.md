@@ -54,12 +54,12 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A multipart completion with a paused site took 29 s, against a timeout of 30 s. An unreadable small file in a mount may wait for two timeouts.
 - In the hold, uploads, the repair of a real loss or copies above k can fill a depot, and adoption there then needs another depot's space.
 - After a restore to a lower epoch, depots refuse frees for L after each of their starts, until `manager recover --force`.
-- Depots whose syncs take seconds go offline, so a repair that can go only to them waits.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
 - The Python package wraps the private `fsspec.generic._copy_file_op`, which exists from 2025.9 to the tested version. A later fsspec may remove it.
 - `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
 - Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
-- If a scan falls inside a cycle of renames of numbered directories, the watch saves all files at the right paths, but exits 6 (seen in 2 of 21 trials).
+- If a scan falls inside a cycle of renames of numbered directories, the watch saves all files at the right paths, but exits 6 (seen in 2 of 22 trials).
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
+- A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
