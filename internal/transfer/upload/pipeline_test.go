@@ -13,7 +13,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-	"unicode"
 	"weak"
 
 	"github.com/stretchr/testify/require"
@@ -82,13 +81,38 @@ func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {
 	require.Equal(t, []exnode.Extent{{Length: 64, Digest: exnode.Digest{1}}, {Offset: 64, Length: 1, Digest: exnode.Digest{2}}}, listed)
 }
 
-func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "99999999999999999999999"} {
-		f.Add(content)
+func isStatus(text string) bool {
+	number, _ := strconv.Atoi(text)
+	return number > 0 && number < 1000 && strconv.Itoa(number) == text
+}
+
+// isFailureText is the oracle for failureTextPattern, so it must not use that pattern.
+func isFailureText(text string) bool {
+	text = strings.Join(strings.Fields(text), " ")
+	matchesAny := func(text, alternatives string) bool {
+		return slices.ContainsFunc(strings.Split(alternatives, ","), func(alternative string) bool { return strings.EqualFold(text, alternative) })
 	}
-	isStatus := func(text string) bool {
-		number, _ := strconv.Atoi(text)
-		return number > 0 && number < 1000 && strconv.Itoa(number) == text
+	for field := range strings.FieldsSeq(strings.ReplaceAll(text, "|", " ")) {
+		state, _, _ := strings.Cut(field, "+")
+		if slices.Contains(strings.Fields("FAILED TIMEOUT CANCELLED OUT_OF_ME OUT_OF_MEMORY NODE_FAIL BOOT_FAIL PREEMPTED DEADLINE"), state) {
+			return true
+		}
+	}
+	valueIndex := strings.IndexAny(text, "-0123456789")
+	if valueIndex < 0 {
+		return matchesAny(text, "fail,failed,failure,error,timeout,canceled,cancelled")
+	}
+	const labels = "exit,rc,status,exitcode,exit code,exit_code,exitstatus,exit status,exit_status," +
+		"returncode,return code,return_code,returnstatus,return status,return_status"
+	label := strings.TrimRight(text[:valueIndex], " :=")
+	code, signal, isPair := strings.Cut(strings.TrimPrefix(text[valueIndex:], "-"), ":")
+	return len(label) < valueIndex && matchesAny(label, labels) && isStatus(strings.TrimLeft(code, "0")) &&
+		(!isPair || signal != "" && strings.Trim(signal, "0123456789") == "")
+}
+
+func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "99999999999999999999999"} {
+		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content string) {
 		content = content[:min(len(content), maxStatusLength)]
@@ -113,7 +137,6 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 			}
 		}
 		require.True(t, hasEnded)
-		isFailureText := strings.ContainsFunc(text, unicode.IsLetter) && failureTextPattern.MatchString(strings.Join(strings.Fields(text), " "))
-		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure || isFailureText, errors.Is(err, errRunFailed))
+		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure || isFailureText(text), errors.Is(err, errRunFailed))
 	})
 }
