@@ -1,0 +1,7 @@
+# Slow depots kept repair from the fast depot of their site
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The only possible site had two depots with `--bwlimit 1MB` and one with 15MB. After 1.5 W, 11 of 17 extents of 32 MiB were below k. With one slow depot and extents of 64 MiB, the last extent took 1.3 W.
+- **Cause:** The site's window omits only the longest queue of a lagging depot, so a second one fills it. A slow depot gets the next extent as soon as its queue is empty. A slow copy is repeated only at another site.
+- **Fix:** Open.
+- **Test:** `TestTwoSlowDepotsLeaveTheSiteWindowToAThird` and `TestRepairAtASlowDepotIsRepeatedAtItsSite`, both expected to fail.
