@@ -108,11 +108,11 @@ func (p Pool) CheckSites() error {
 }
 
 // CheckAddedReplicas returns an error that says why, unless the data that is already admitted fits on p.Sites at its
-// target counts and pins. A pin to a site that is not among them does not count.
-func (p Pool) CheckAddedReplicas() error {
+// target counts, and each of reducedSites that is still among them can hold its pins.
+func (p Pool) CheckAddedReplicas(reducedSites ...exnode.Site) error {
 	total := SumDemands(p.Stored, p.Reserved)
-	for _, pinned := range slices.Sorted(maps.Keys(total.Pins)) {
-		if err := p.checkPin(pinned, total.Pins[pinned]); err != nil {
+	for _, pinned := range reducedSites {
+		if err := p.checkPin(pinned, total.Pins[pinned]); err != nil && total.Pins[pinned] > 0 {
 			return err
 		}
 	}

@@ -133,8 +133,9 @@ func TestAddedReplicasMustFitOnTheRemainingSites(t *testing.T) {
 		return exnode.Policy{MinReplicas: 3, TargetReplicas: 3, PinnedSites: []exnode.Site{site}}
 	}
 	pool := newPool(20, 100, 100, 100, 100)
-	require.ErrorContains(t, pool.withStored(pinTo("0"), 30).CheckAddedReplicas(), "pinned to site 0")
+	require.ErrorContains(t, pool.withStored(pinTo("0"), 30).CheckAddedReplicas("0"), "pinned to site 0")
+	require.NoError(t, pool.withStored(pinTo("0"), 30).CheckAddedReplicas("1"), "a drain at another site takes nothing from the pin")
 	require.Error(t, pool.withStored(newPolicy(3, 5), 30).CheckAddedReplicas())
-	require.NoError(t, pool.withStored(pinTo("drained"), 30).CheckAddedReplicas())
+	require.NoError(t, pool.withStored(pinTo("drained"), 30).CheckAddedReplicas("drained"))
 	require.NoError(t, pool.withStored(newPolicy(3, 6), 20).CheckAddedReplicas())
 }

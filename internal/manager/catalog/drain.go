@@ -53,7 +53,9 @@ func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
 	if err != nil {
 		return err
 	}
+	var sites []exnode.Site
 	for _, depot := range depots {
+		sites = append(sites, depot.Site)
 		depot.Draining = request.GetDraining()
 		t.writeDepot(depot)
 	}
@@ -61,7 +63,7 @@ func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
 		if err := pool.CheckSites(); err != nil {
 			return fmt.Errorf("the other depots cannot take over: %w", err)
 		}
-		if err := pool.CheckAddedReplicas(); err != nil && !t.predatesFormat(4) {
+		if err := pool.CheckAddedReplicas(sites...); err != nil && !t.predatesFormat(4) {
 			return fmt.Errorf("the other depots cannot take over the replicas above k, so trim some first: %w", err)
 		}
 		return nil
