@@ -5,4 +5,5 @@
 - **Cause:** [The patterns for lists](until-file-with-several-statuses-counts-as-success.md) knew no commas, signs or leading zeros, and took every pair with two nonzero fields for a time of day.
 - **Fix:** They accept those. Only a pair from `10:00` to `23:59`, or with a leading zero, is a time. A further pattern matches Slurm's states of a failed job, and a lone word or labelled status. Other text stays a success, since `date > FILE` and `echo done > FILE` must succeed.
 - **Test:** `FuzzUntilFileFailsOnlyWithANonzeroInteger`, `TestUntilFileReportsAFailureInWords`.
-- **Cost:** `9:30` and `2027 01 09` now count as failures. So does a report with such a state in capitals, as in `0 FAILED`.
+- **Cost:** `9:30` and `2027 01 09` now count as failures. So do `0 FAILED` and `status 200`.
+- **Failed attempt:** Matching Slurm's states anywhere in the text failed runs that wrote `PASSED 12 FAILED 0`, or were requeued.

@@ -26,9 +26,9 @@ var (
 	listedFailurePattern = regexp.MustCompile(`(^|[,; ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([,; ]|$)`)
 	// timeOfDayPattern matches what "date +%H:%M" writes from 10:00 on. Earlier times begin with a zero, as no status does.
 	timeOfDayPattern = regexp.MustCompile(`\b(1[0-9]|2[0-3]):[0-5][0-9]\b`)
-	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or any text with one of Slurm's states of a failed job, which sacct may truncate.
-	failureTextPattern = regexp.MustCompile(`^(?i:fail(ed|ure)?|error|timeout|cancell?ed|(exit|(exit|return)[ _]?(code|status)|rc|status)[ :=]+-?0*[1-9][0-9]{0,2}(:[0-9]+)?)$|` +
-		`(^|[ |])(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|PREEMPTED|DEADLINE)([ |+]|$)`)
+	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or sacct's job IDs, states and statuses with the state of a failed job.
+	failureTextPattern = regexp.MustCompile(`^(?i:fail(ed|ure)?|error|timeout|preempted|cancell?ed|(exit|(exit|return)[ _]?(code|status)|rc|status)[ :=]+-?0*[1-9][0-9]{0,2}(:[0-9]+)?)$|` +
+		`^((JobID|State|ExitCode|COMPLETED|-+|[0-9][0-9:_]*(\.\w+\+?)?)[ |]+)*(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|DEADLINE)([ |+]|$)`)
 )
 
 // untilFile is the local path of the file that ends a watch. It is empty if there is none.
