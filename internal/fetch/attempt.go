@@ -115,7 +115,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 	a.stream.Advance(a.receivedBytes)
 	if isNew = target.acceptBlock(offset, block); isNew {
 		a.job.idleTime, a.job.hasReachedCatalog = 0, false
-		a.job.operation.recordBytes()
+		a.job.operation.recordBytes(a.source.Depot, a.lastBlockAt)
 		a.isInOnBlock = target.OnBlock != nil
 	}
 	return isNew

@@ -2,8 +2,11 @@ package fetch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/suvela/depotfs/exnode"
 )
 
 // operation is the state that the jobs of one download share, so that together
@@ -16,6 +19,10 @@ type operation struct {
 	isWaiting atomic.Bool
 	// Until cutOffUntil, if it is set, every job fails at once.
 	cutOffUntil atomic.Pointer[time.Time]
+
+	mutex sync.Mutex
+	// lastBlockTimes has the time of the last new block from each depot.
+	lastBlockTimes map[exnode.Depot]time.Time
 }
 
 func (o *operation) checkCutOff(now time.Time) error {
@@ -26,9 +33,21 @@ func (o *operation) checkCutOff(now time.Time) error {
 }
 
 // recordBytes ends a wait.
-func (o *operation) recordBytes() {
+func (o *operation) recordBytes(depot exnode.Depot, now time.Time) {
 	o.hasTimedOut.Store(false)
 	o.isWaiting.Store(false)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.lastBlockTimes == nil {
+		o.lastBlockTimes = map[exnode.Depot]time.Time{}
+	}
+	o.lastBlockTimes[depot] = now
+}
+
+func (o *operation) hasReceivedBlockSince(depot exnode.Depot, since time.Time) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastBlockTimes[depot].After(since)
 }
 
 type waitHandlerKey struct{}
