@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -70,4 +71,33 @@ func TestFailedReadOfAChunkClosesTheConnectionOfS3FS(t *testing.T) {
 	for _, key := range []string{"a/rho/0.0", "a/rho/.zattrs", "a/c/0/0"} {
 		requireNoResponse("GET", key)
 	}
+}
+
+// s3fs repeats a request for about 40 s if its connection is closed.
+func TestRefusalClosesTheConnectionOfS3FSOnlyForAChunkOfAnAccessibleArray(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	for _, name := range []string{"private/.zarray", "private/0", "7", "0/.zarray", "0/.zattrs", "0/1/2"} {
+		harness.WriteRandomFile(t, source+"/"+name, 1)
+	}
+	cluster.MustRun("put", source, "/runs/a")
+	cluster.MustRun("chmod", "-R", "a+rX", "/runs/a")
+	cluster.MustRun("chmod", "go=", "/runs/a/private", "/runs/a/7", "/runs/a/0/1", "/runs/a/0/.zattrs")
+	c := newBucketClient(t, cluster.LogInNewUser("omar").StartGateway(), "runs")
+	getStatus := func(method, key string) int {
+		received, err := c.http.Do(c.newSignedRequest(method, key, "", "User-Agent", "aiobotocore/2.25.0"))
+		if err != nil {
+			require.ErrorIs(t, err, io.EOF, key)
+			return 0
+		}
+		require.NoError(t, received.Body.Close())
+		return received.StatusCode
+	}
+	for _, method := range []string{"HEAD", "GET"} {
+		for _, key := range []string{"a/private/.zarray", "a/private/.zgroup", "a/private/0", "a/7"} {
+			require.Equal(t, 403, getStatus(method, key), key)
+		}
+		require.Zero(t, getStatus(method, "a/0/1/2"))
+	}
+	knownbug.ExpectFailure(t, getStatus("GET", "a/0/.zattrs") == 0, "zarr 2 takes a private .zattrs for empty attributes")
 }

@@ -26,6 +26,9 @@ func (c *call) mayReadAsFillValue(failure *s3error.Error) bool {
 	if !isRead || !hidesContent || !strings.Contains(c.request.UserAgent(), "aiobotocore/") {
 		return false
 	}
+	if failure.Code == s3error.AccessDenied {
+		return c.isChunkOfAccessibleArray() // a listing of a group probes each private array, and must not wait for retries
+	}
 	if metadataKeyPattern.MatchString(c.name.Key) {
 		return !exnode.HasMarkerName(path.Dir(c.name.Key)) // zarr 3 asks for these when it lists a group
 	}
@@ -36,4 +39,14 @@ func (c *call) mayReadAsFillValue(failure *s3error.Error) bool {
 		return !isS3Error || lookupFailure.Code != s3error.NoSuchKey
 	}
 	return chunkKeyPattern.MatchString(c.name.Key)
+}
+
+// isChunkOfAccessibleArray reports whether the key is named like a chunk of an array whose .zarray the user can look up.
+func (c *call) isChunkOfAccessibleArray() bool {
+	for key := c.name.Key; chunkKeyPattern.MatchString(key); key = path.Dir(key) {
+		if _, err := c.store.StatObject(c.ctx, objectstore.Name{Bucket: c.name.Bucket, Key: path.Join(path.Dir(key), ".zarray")}); err == nil {
+			return true
+		}
+	}
+	return false
 }
