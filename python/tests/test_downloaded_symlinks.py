@@ -61,3 +61,56 @@ def test_get_creates_no_directory_through_a_downloaded_symlink(run_url: str, tmp
 def test_rsync_does_not_follow_a_downloaded_symlink(run_url: str, tmp_path: Path, target: Path) -> None:
     rsync(run_url, f"{tmp_path}/copy")
     assert (target / "profile").read_bytes() == b"user"
+
+
+@pytest.fixture
+def linked_run(run_url: str, tmp_path: Path) -> str:
+    """The path of a run with symlinks, which ``depotfs get`` has downloaded to ``copy``."""
+    run_path, source = run_url.removeprefix("depotfs://") + "/run", tmp_path / "source"
+    for name in ("step1", "step2"):
+        (source / name).mkdir(parents=True)
+        (source / name / "data").write_text(name)
+    (source / "latest").symlink_to("step1")
+    (source / "result").symlink_to("step1/data")
+    (source / "step2/previous").symlink_to("../step1")
+    run_depotfs("put", source, run_path)
+    run_depotfs("get", run_path, tmp_path / "copy")
+    return run_path
+
+
+def retarget_symlink(run_path: str, source: Path, target: str | Path) -> None:
+    (source / "latest").unlink()
+    (source / "latest").symlink_to(target)
+    run_depotfs("put", source, run_path)
+
+
+@pytest.mark.parametrize("name", ["", "latest/data", "result"])
+def test_get_follows_an_unchanged_symlink_within_the_copy(linked_run: str, tmp_path: Path, name: str) -> None:
+    DepotFileSystem().pipe_file(f"{linked_run}/step1/data", b"new")
+    DepotFileSystem().get(f"{linked_run}/{name}", f"{tmp_path}/copy/{name}", recursive=not name)
+    assert all((tmp_path / "copy" / link).is_symlink() for link in ("latest", "result", "step2/previous"))
+    assert (tmp_path / "copy/step1/data").read_bytes() == b"new"
+    run_depotfs("get", linked_run, tmp_path / "copy")
+
+
+def test_get_does_not_follow_a_retargeted_symlink(linked_run: str, tmp_path: Path) -> None:
+    retarget_symlink(linked_run, tmp_path / "source", "step2")
+    DepotFileSystem().get(f"{linked_run}/latest", f"{tmp_path}/copy/", recursive=True)
+    assert [(tmp_path / "copy" / name / "data").read_text() for name in ("latest", "step1")] == ["step2", "step1"]
+
+
+def test_get_does_not_follow_an_unchanged_symlink_out_of_the_copy(linked_run: str, tmp_path: Path) -> None:
+    (tmp_path / "home").mkdir()
+    DepotFileSystem().pipe_file(linked_run.removesuffix("run") + "home/profile", b"remote")
+    retarget_symlink(linked_run, tmp_path / "source", "../home")
+    run_depotfs("get", linked_run, tmp_path / "copy")
+    DepotFileSystem().get(f"{linked_run}/", f"{tmp_path}/copy", recursive=True)
+    assert not (tmp_path / "home/profile").exists()
+    assert (tmp_path / "copy/latest/profile").read_bytes() == b"remote"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="depotfs get then refuses to replace the directory")
+def test_get_keeps_a_retargeted_symlink_a_symlink(linked_run: str, tmp_path: Path) -> None:
+    retarget_symlink(linked_run, tmp_path / "source", "step2")
+    DepotFileSystem().get(f"{linked_run}/", f"{tmp_path}/copy", recursive=True)
+    assert (tmp_path / "copy/latest").is_symlink()

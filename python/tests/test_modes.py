@@ -78,6 +78,17 @@ def test_rsync_keeps_private_sources_private(run_url: str, tmp_path: Path) -> No
     assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [0o600, 0o600, 0o644]
 
 
+@pytest.mark.parametrize(("source", "expected_mode"), [("alice/results", 0o644), ("alice", 0o600)])
+def test_rsync_ignores_private_directories_above_its_source(
+    run_url: str, tmp_path: Path, source: str, expected_mode: int
+) -> None:
+    (tmp_path / "alice/results").mkdir(parents=True)
+    (tmp_path / "alice/results/table").write_bytes(b"new")
+    (tmp_path / "alice").chmod(0o700)
+    rsync(f"{tmp_path}/{source}", f"{run_url}/{source}")
+    assert DepotFileSystem().info(f"{run_url}/alice/results/table")["mode"] == expected_mode
+
+
 @pytest.mark.parametrize(("remote_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o660), (0o755, 0o664)])
 def test_get_keeps_a_private_file_private(run_url: str, tmp_path: Path, remote_mode: int, expected_mode: int) -> None:
     (tmp_path / "key").touch()

@@ -1,6 +1,7 @@
 """Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -11,12 +12,13 @@ from typing import Any
 import fsspec.generic
 from fsspec.implementations.local import LocalFileSystem
 
-from depotfs._local import find_mirrored_root, get_upload_permissions
+from depotfs._local import get_upload_permissions
 from depotfs._unwinding import get_package_name, get_propagating_error, is_library_exit, list_frames
 
 ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
 
 is_mapper_call: ContextVar[bool] = ContextVar("depotfs_is_mapper_call", default=False)
+rsync_source_roots: ContextVar[tuple[Path, ...]] = ContextVar("depotfs_rsync_source_roots", default=())
 
 
 def detect_mapper(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -72,17 +74,31 @@ def report_generic_copy_errors(filesystem_class: type) -> None:
 
 def keep_generic_uploads_private(filesystem_class: type) -> None:
     """Give the temporary file, through which ``fsspec.generic`` uploads a local file, the permissions of that file."""
-    copy_file = fsspec.generic._copy_file_op
+    copy_file, copy_files = fsspec.generic._copy_file_op, fsspec.generic.GenericFileSystem.cp
+
+    @functools.wraps(copy_files)
+    def record_source_root(*args: Any, **kwargs: Any) -> Any:
+        caller = sys._getframe(1)
+        if caller.f_code is not fsspec.generic.rsync.__code__:
+            return copy_files(*args, **kwargs)
+        # The source directory is itself saved, so that its mode counts, if the destination has its name.
+        source = Path(LocalFileSystem._strip_protocol(caller.f_locals["source"]))
+        is_source_saved = source.name == Path(caller.f_locals["destination"]).name
+        token = rsync_source_roots.set((source.parent if is_source_saved else source,))
+        try:
+            return copy_files(*args, **kwargs)
+        finally:
+            rsync_source_roots.reset(token)
 
     @functools.wraps(copy_file)
     async def call_copy(fs1: Any, url1: str, fs2: Any, url2: str, local: str, *args: Any, **kwargs: Any) -> Any:
         if isinstance(fs1, LocalFileSystem) and isinstance(fs2, filesystem_class):
             source = fs1._strip_protocol(url1)
             Path(local).touch()
-            Path(local).chmod(get_upload_permissions(source, {find_mirrored_root(source, url2)}))
+            Path(local).chmod(get_upload_permissions(source, rsync_source_roots.get()))
         return await copy_file(fs1, url1, fs2, url2, local, *args, **kwargs)
 
-    fsspec.generic._copy_file_op = call_copy
+    fsspec.generic._copy_file_op, fsspec.generic.GenericFileSystem.cp = call_copy, record_source_root
 
 
 def convert_errors_for_zarr_2(cat: Callable[..., Any]) -> Callable[..., Any]:

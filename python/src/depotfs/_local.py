@@ -6,7 +6,7 @@ import re
 import secrets
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import Any, BinaryIO
 
 from fsspec.callbacks import Callback
@@ -26,7 +26,7 @@ def download_file(client: Client, path: str, destination: Any, callback: Callbac
         entry = None
     if not isfilelike(destination):
         with defer_cancellation():
-            remove_downloaded_symlinks(path, Path(destination).absolute(), root)
+            remove_downloaded_symlinks(client, path, Path(destination).absolute(), root)
     if entry is None:
         os.makedirs(destination, exist_ok=True)
         return
@@ -70,14 +70,6 @@ def find_source_root(argument: str) -> Path:
     """Return the directory that contains what an argument of ``put`` selects. ``"a/"`` selects the entries of ``a``."""
     directory = os.path.dirname(re.split(r"[*?[]", argument)[0] if not os.path.lexists(argument) else argument)
     return Path(os.path.abspath(LocalFileSystem._strip_protocol(directory or ".")))
-
-
-def find_mirrored_root(source: str, path: str) -> Path:
-    """Return the directory above the last components that the local ``source`` and the remote ``path`` share."""
-    root, remote_directory = Path(os.path.abspath(source)).parent, PurePosixPath(path).parent
-    while root.name and root.name == remote_directory.name:
-        root, remote_directory = root.parent, remote_directory.parent
-    return root
 
 
 def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
