@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
 )
 
 // During the hold, depots have unlisted copies that package inventory is about to adopt. A repair copy
@@ -19,6 +20,8 @@ const (
 	surveyTimeoutDivisor = 8
 	// Repair stops waiting for a depot that has adopted nothing in this part of the repair window.
 	adoptionTimeoutDivisor = 4
+	// However adoption progresses, repair waits for at most this part of the repair window, and keeps the rest for its own copies.
+	totalTimeoutDivisor = 2
 )
 
 // AdoptionTable tells repair which replicas adoption is about to list. The zero value is ready for use.
@@ -28,6 +31,7 @@ type AdoptionTable struct {
 	progressTimes map[catalog.DepotNumber]time.Time
 	// awaitedSince has the time at which repair first waited for the survey of a depot.
 	awaitedSince    map[catalog.DepotNumber]time.Time
+	firstAwaitedAt  time.Time
 	surveyStartedAt time.Time
 	extents         map[catalog.ExtentID][]plannedAdoption
 }
@@ -42,7 +46,7 @@ type plannedAdoption struct {
 func (t *AdoptionTable) Reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.progressTimes, t.awaitedSince, t.extents = nil, nil, nil
+	t.progressTimes, t.awaitedSince, t.extents, t.firstAwaitedAt = nil, nil, nil, time.Time{}
 }
 
 // RecordSurvey replaces the planned adoptions. extentsByDepot has a key for each depot that answered the survey.
@@ -101,7 +105,7 @@ func (t *AdoptionTable) listUnsurveyedSites(view *catalog.View, isOnline func(ex
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.awaitedSince == nil {
-		t.awaitedSince = map[catalog.DepotNumber]time.Time{}
+		t.awaitedSince, t.firstAwaitedAt = map[catalog.DepotNumber]time.Time{}, time.Now()
 	}
 	for _, depot := range view.Depots().List() {
 		if !t.progressTimes[depot.Number].IsZero() || !isOnline(depot.ID) {
@@ -130,6 +134,19 @@ func (t *AdoptionTable) listAdoptingSites(view *catalog.View, id catalog.ExtentI
 	return sites
 }
 
+// findWaitStart returns when this leader first waited for adoption, or the start of extent's oldest outage if that is earlier.
+func (t *AdoptionTable) findWaitStart(extent *extentState, depots *directory.Directory) time.Time {
+	t.mutex.Lock()
+	startedAt := t.firstAwaitedAt
+	t.mutex.Unlock()
+	for _, replica := range extent.resolved {
+		if entry := depots.Get(replica.Depot.ID); entry.IsOffline() && entry.OfflineSince.Before(startedAt) {
+			startedAt = entry.OfflineSince
+		}
+	}
+	return startedAt
+}
+
 // newAdoptionFilter returns a function that removes from a plan the copies that adoption may make needless.
 func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*extentState, plan) plan {
 	table := r.config.Adoptions
@@ -138,6 +155,9 @@ func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*extentState, pl
 	}
 	unsurveyedSites := table.listUnsurveyedSites(view, func(id exnode.DepotID) bool { return r.config.Resolver.Directory.Get(id).Online })
 	return func(extent *extentState, work plan) plan {
+		if time.Since(table.findWaitStart(extent, r.config.Resolver.Directory)) >= view.Settings().RepairWindow/totalTimeoutDivisor {
+			return work
+		}
 		sites := exnode.SubtractSites(listDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.heldSites)
 		work.heldSites, work.lastingSites = listDistinctSites(work.heldSites, sites), listDistinctSites(work.lastingSites, sites)
 		work.missingCount, work.missingPins = max(0, work.missingCount-len(sites)), exnode.SubtractSites(work.missingPins, sites)

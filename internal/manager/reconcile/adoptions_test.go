@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // heldFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
@@ -89,4 +91,34 @@ func TestRepairWaitsForAStalledAdoptionOnlyUntilItsTimeout(t *testing.T) {
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.progressTimes[4] = time.Now().Add(-time.Hour / adoptionTimeoutDivisor)
 	require.Equal(t, []catalog.DepotNumber{4}, f.listRepairTargets())
+}
+
+func TestRepairWaitsForAProgressingAdoptionOnlyHalfTheWindow(t *testing.T) {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour / totalTimeoutDivisor)
+	require.NotEmpty(t, f.listRepairTargets())
+}
+
+func TestWaitForAdoptionIncludesTheOutageBeforeALeadership(t *testing.T) {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.firstAwaitedAt = time.Now().Add(time.Hour)
+	extent := &extentState{resolved: []exnode.Replica{{Depot: f.Depots[1].Depot}, {Depot: f.Depots[3].Depot}, {Depot: f.Depots[2].Depot}}}
+
+	require.Equal(t, f.Resolver.Directory.Get(f.Depots[2].ID).OfflineSince, f.adoptions.findWaitStart(extent, f.Resolver.Directory))
+}
+
+func TestWaitForAdoptionOutlastsARestartOfTheLeader(t *testing.T) {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour / totalTimeoutDivisor)
+
+	f.adoptions.Reset()
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+
+	knownbug.ExpectFailure(t, len(f.listRepairTargets()) > 0, "a leader that has not seen the outage begin waits for adoption again")
 }
