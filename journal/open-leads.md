@@ -37,6 +37,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A protected subdirectory beyond the first 131,072 rows of a displaced former tree is forgotten.
 - Python's recursive `put` creates a private source directory with the default mode. Its files are private, but their names can be listed.
 - The Python package with an older `executable` saves a private source as 644, because that agent ignores the mode (seen once).
+- A private directory that the second release removed or moved is recreated public by a save at its former path after the upgrade (seen). That release kept no record of it.
 
 ## Could fail or block
 
@@ -63,3 +64,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - If a scan falls inside a cycle of renames of numbered directories, the watch saves all files at the right paths, but exits 6 (seen in 2 of 22 trials).
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
+- Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
