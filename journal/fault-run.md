@@ -205,3 +205,18 @@ Eight of the 25 new seeds drew a full pool. Under such load, 31f18ed had just fa
 | a3bcde6 | 3204 to 3215 | None |
 | e3790a8 | 3216 to 3224, and 3101, 3110 and 3125 | None |
 | dead001 | 3225 to 3229, all at once | None |
+
+## Later seeds and large clusters
+
+Each seed ran once with `-duration 30s`, on a shared 32-core machine at load averages of about 35 to 180.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 000370a | 3101, 3110, 3125, 5002, and 7001 to 7030 | None |
+| 1b737cb | 15, 179, 2019, 3101, 3110, 3125, 6001, and 7101 to 7113 | None |
+
+On 000370a, under the same load, once each:
+
+- `go run ./bench/scale storm` kept 5,035,755 allocations on 1,000 depots for 10 minutes, through 5,396 depot pauses and 11 manager kills. No lease lapsed, and the least lease left was 0.42 L.
+- A cluster of 1,000 depots at 40 sites, with W = 60 s, held 1 GiB in four files and 20,000 small ones. After W without the site that had written them, no extent was at risk. Two more sites were then killed,
+  and the download matched. None of 282 uploads and reads beside it failed.

@@ -56,7 +56,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - In the hold, uploads, the repair of a real loss or copies above k can fill a depot, and adoption there then needs another depot's space.
 - After a restore to a lower epoch, depots refuse frees for L after each of their starts, until `manager recover --force`.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
-- The Python package wraps the private `fsspec.generic._copy_file_op`, which exists from 2025.9 to the tested version. A later fsspec may remove it.
+- The Python package wraps the private `fsspec.generic._copy_file_op`, and reads the parameters of `rsync` from its frame. A later fsspec may change them.
 - `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
 - Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
@@ -65,3 +65,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
 - Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
+- On a link that many readers fill, a read still fails if its only range, or all of its connections, get nothing for `--timeout`.
