@@ -86,6 +86,15 @@ func isStatus(text string) bool {
 	return number > 0 && number < 1000 && strconv.Itoa(number) == text
 }
 
+// isSacctField reports whether field is a heading, a rule, a job ID, a status or the state COMPLETED.
+func isSacctField(field string) bool {
+	jobID, step, hasStep := strings.Cut(field, ".")
+	step = strings.TrimSuffix(step, "+")
+	isStep := step != "" && strings.Trim(step, "0123456789_abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ") == ""
+	return slices.Contains([]string{"JobID", "State", "ExitCode", "COMPLETED"}, field) || strings.Trim(field, "-") == "" ||
+		strings.IndexAny(jobID, "0123456789") == 0 && strings.Trim(jobID, "0123456789:_") == "" && (!hasStep || isStep)
+}
+
 // isFailureText is the oracle for failureTextPattern, so it must not use that pattern.
 func isFailureText(text string) bool {
 	text = strings.Join(strings.Fields(text), " ")
@@ -94,13 +103,16 @@ func isFailureText(text string) bool {
 	}
 	for field := range strings.FieldsSeq(strings.ReplaceAll(text, "|", " ")) {
 		state, _, _ := strings.Cut(field, "+")
-		if slices.Contains(strings.Fields("FAILED TIMEOUT CANCELLED OUT_OF_ME OUT_OF_MEMORY NODE_FAIL BOOT_FAIL PREEMPTED DEADLINE"), state) {
-			return true
+		if slices.Contains(strings.Fields("FAILED TIMEOUT CANCELLED OUT_OF_ME OUT_OF_MEMORY NODE_FAIL BOOT_FAIL DEADLINE"), state) {
+			return text[0] != '|'
+		}
+		if !isSacctField(field) {
+			break
 		}
 	}
 	valueIndex := strings.IndexAny(text, "-0123456789")
 	if valueIndex < 0 {
-		return matchesAny(text, "fail,failed,failure,error,timeout,canceled,cancelled")
+		return matchesAny(text, "fail,failed,failure,error,timeout,preempted,canceled,cancelled")
 	}
 	const labels = "exit,rc,status,exitcode,exit code,exit_code,exitstatus,exit status,exit_status," +
 		"returncode,return code,return_code,returnstatus,return status,return_status"
@@ -111,7 +123,7 @@ func isFailureText(text string) bool {
 }
 
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "99999999999999999999999"} {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "|FAILED", "preempted", "PREEMPTED COMPLETED", "PASSED 12 FAILED 0", "State ---- 42_1.bat+ TIMEOUT", "42. TIMEOUT", "99999999999999999999999"} {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content string) {
