@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // starvingLoader delivers no block of one extent before resumeAt. If err is set, it ends each request for the extent after a second.
@@ -90,4 +91,15 @@ func TestStarvedRangeWaitsWhileItsDepotServesTheOperation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyRangeOfAReadSurvivesAStarvedConnection(t *testing.T) {
+	var err error
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		starved := &Range{Extent: f.StoreExtent(0, f.data[:100], f.Depots[0]), Buffer: make([]byte, 100)}
+		loader := starvingLoader{Loader: f.Network, digest: starved.Extent.Digest, resumeAt: time.Now().Add(2 * testTimeout)}
+		New(Config{Loader: loader, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")}).Fetch(t.Context(), []*Range{starved})
+		err = starved.Err
+	})
+	knownbug.ExpectFailure(t, err == nil, "a read reports missing extents if a full link starves all its connections to a live depot")
 }
