@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
 
@@ -114,4 +115,25 @@ func TestSubscriberGetsOutputsOfANewerBackupThatIsRestoredSecond(t *testing.T) {
 			f.requireEntries("first second third")
 		})
 	}
+}
+
+func TestSubscriberRepeatsNoOutputAfterABackupOfAnEarlierEpoch(t *testing.T) {
+	var isRepeated bool
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/first", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/first"))
+		restoreOlder := f.backUpCatalog()
+		restoreOlderAgain := f.backUpCatalogForEpoch(3)
+		restoreOlder()
+		position = f.subscribeDuring("wait", position)
+		f.backUpCatalogForEpoch(2)()
+		position = f.subscribeDuring("wait", position)
+		require.NoFileExists(t, f.localRoot+"/first")
+		restoreOlderAgain()
+		f.subscribeDuring("wait", position)
+		_, err := os.Stat(f.localRoot + "/first")
+		isRepeated = err == nil
+	})
+	knownbug.ExpectFailure(t, !isRepeated, "a subscriber remembers the fork of only one earlier epoch")
 }
