@@ -101,9 +101,18 @@ func isFailureText(text string) bool {
 	matchesAny := func(text, alternatives string) bool {
 		return slices.ContainsFunc(strings.Split(alternatives, ","), func(alternative string) bool { return strings.EqualFold(text, alternative) })
 	}
-	for field := range strings.FieldsSeq(strings.ReplaceAll(text, "|", " ")) {
+	failedStates := strings.Fields("FAILED TIMEOUT CANCELLED OUT_OF_ME OUT_OF_MEMORY NODE_FAIL BOOT_FAIL DEADLINE")
+	isNumber := func(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+	fields := strings.Fields(strings.ReplaceAll(text, "|", " "))
+	for index := 1; index < len(fields); index++ {
+		code, signal, _ := strings.Cut(fields[index], ":")
+		if slices.Contains(failedStates, strings.TrimSuffix(fields[index-1], "+")) && isNumber(code) && isNumber(signal) {
+			return true
+		}
+	}
+	for _, field := range fields {
 		state, _, _ := strings.Cut(field, "+")
-		if slices.Contains(strings.Fields("FAILED TIMEOUT CANCELLED OUT_OF_ME OUT_OF_MEMORY NODE_FAIL BOOT_FAIL DEADLINE"), state) {
+		if slices.Contains(failedStates, state) {
 			return text[0] != '|'
 		}
 		if !isSacctField(field) {

@@ -16,6 +16,9 @@ import (
 // maxStatusLength is more than any exit status needs.
 const maxStatusLength = 4 << 10
 
+// failedStatePattern matches Slurm's states of a failed job, which sacct may truncate.
+const failedStatePattern = `(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|DEADLINE)`
+
 var (
 	errRunFailed = errors.New("the run has failed")
 	// failurePattern matches a nonzero integer.
@@ -26,9 +29,11 @@ var (
 	listedFailurePattern = regexp.MustCompile(`(^|[,; ])(-?0*[1-9][0-9]{0,2}|[1-9][0-9]{0,2}:[0-9]{1,2}|0:[1-9][0-9]{0,2})([,; ]|$)`)
 	// timeOfDayPattern matches what "date +%H:%M" writes from 10:00 on. Earlier times begin with a zero, as no status does.
 	timeOfDayPattern = regexp.MustCompile(`\b(1[0-9]|2[0-3]):[0-5][0-9]\b`)
-	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or sacct's job IDs, states and statuses with the state of a failed job.
+	// failureTextPattern matches a lone word for a failure, a labelled nonzero status, or the state of a failed job that
+	// follows only sacct's job IDs, states and statuses, or precedes its ExitCode.
 	failureTextPattern = regexp.MustCompile(`^(?i:fail(ed|ure)?|error|timeout|preempted|cancell?ed|(exit|(exit|return)[ _]?(code|status)|rc|status)[ :=]+-?0*[1-9][0-9]{0,2}(:[0-9]+)?)$|` +
-		`^((JobID|State|ExitCode|COMPLETED|-+|[0-9][0-9:_]*(\.\w+\+?)?)[ |]+)*(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|DEADLINE)([ |+]|$)`)
+		`^((JobID|State|ExitCode|COMPLETED|-+|[0-9][0-9:_]*(\.\w+\+?)?)[ |]+)*` + failedStatePattern + `([ |+]|$)|` +
+		`[ |]` + failedStatePattern + `\+?[ |]+[0-9]+:[0-9]+([ |]|$)`)
 )
 
 // untilFile is the local path of the file that ends a watch. It is empty if there is none.
