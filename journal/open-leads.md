@@ -65,4 +65,3 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
 - Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
-- On a link that many readers fill, a read still fails if its only range, or all of its connections, get nothing for `--timeout`.
