@@ -101,7 +101,6 @@ func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement
 // chooseBatchOrOvertake is chooseBatch, but lets a repair stop yielding to users if the windows are full, its deadline has passed, or the site is behind.
 func (r *round) chooseBatchOrOvertake(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency, mayShare bool) *copyBatch {
 	hasBusySource := slices.ContainsFunc(sourceIndexes, func(index int) bool { return r.pacer.isBusy(extent.resolved[index].Depot.Site) })
-	pace.hasOnlyOneSite = len(sites) == 1 && !hasBusySource && !r.pacer.isBusy(sites[0])
 	contestedSites := slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.mayOvertakeUsers(site, hasBusySource, pace) })
 	sites = slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool {
 		return slices.Contains(contestedSites, site) && (r.pacer.now.After(pace.deadline) || r.pacer.now.Before(r.pacer.getLink(site).behindUntil))
@@ -128,7 +127,7 @@ func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency, may
 	isReady := request.IsUsable
 	request.IsUsable = func(id exnode.DepotID) bool {
 		depot, _ := r.snapshot.view.Depots().GetByID(id)
-		return isReady(id) && r.pacer.admitsDepot(depot.Depot, pace, openingShare) && !r.pacer.hasFasterNeighbor(depot.Depot, length, len(r.queue.tasks))
+		return isReady(id) && r.pacer.admitsDepot(depot.Depot, pace, openingShare)
 	}
 	targets, err := r.pool.Choose(request)
 	if err != nil {

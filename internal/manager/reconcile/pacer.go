@@ -31,8 +31,6 @@ type urgency struct {
 	deadline time.Time // by which a repair should be finished
 	// isBehind means that the copies that yield to users cannot keep the rate that the deadline needs.
 	isBehind bool
-	// hasOnlyOneSite means that the copy has no other possible site, and that no user transfer shares its links.
-	hasOnlyOneSite bool
 }
 
 func (u urgency) isBackground() bool { return u.priority != priorityLastReplica && !u.isBehind }
@@ -64,8 +62,7 @@ type siteLink struct {
 	queuedSince time.Time
 	sampledCost int64
 	depots      map[exnode.DepotID]*depotQueue
-	// See updateDepots.
-	laggingCost, totalLaggingCost int64
+	laggingCost int64 // see updateDepots
 	// A direction admits a copy while its bucket is full.
 	inbound, outbound *rate.Limiter
 }
@@ -150,11 +147,7 @@ func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
 func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
 	link := p.getLink(site)
 	queuedCost := link.queuedCost.Load()
-	switch {
-	case !work.priority.isRepair():
-	case work.hasOnlyOneSite: // otherwise a slow link with many depots would take copies from faster sites
-		queuedCost -= link.totalLaggingCost
-	default:
+	if work.priority.isRepair() {
 		queuedCost -= link.laggingCost
 	}
 	return float64(queuedCost) < windowShare*p.computeWindow(site, link.recentCost, work) && (!p.isPaced(site, work) || p.isDue(link.inbound))

@@ -91,7 +91,6 @@ func (d *dispatcher) hasFallenBelowK(batch *copyBatch) bool {
 
 // checkCopyRate turns a running batch with a slow target into a trial, and keeps the target's site penalized while it runs.
 func (d *dispatcher) checkCopyRate(batch *copyBatch, receivedBytes int64, duration time.Duration) {
-	d.pacer.recordSlowRate(batch, receivedBytes, duration)
 	if !batch.isTrial && d.hasSlowTarget(batch, receivedBytes, duration) {
 		batch.isTrial, batch.isSlow = true, true
 		for _, item := range batch.items {
