@@ -6,3 +6,4 @@
 - **Fix:** The root is the source in `rsync`'s own frame. No directory above it counts.
 - **Test:** `test_rsync_ignores_private_directories_above_its_source`.
 - **Cost:** It depends on the parameter names of `rsync`. Other copies by `fsspec.generic` consider only each file's own mode.
+- **Regression:** With `..` in the source, no directory counted, so the files of a private one became public (found by a tester, a model). The root is now normalized: `test_rsync_keeps_a_private_directory_of_a_relative_source_private`.

@@ -89,6 +89,15 @@ def test_rsync_ignores_private_directories_above_its_source(
     assert DepotFileSystem().info(f"{run_url}/alice/results/table")["mode"] == expected_mode
 
 
+def test_rsync_keeps_a_private_directory_of_a_relative_source_private(run_url: str, tmp_path: Path) -> None:
+    (tmp_path / "results/private").mkdir(parents=True)
+    (tmp_path / "results/private/table").write_bytes(b"new")
+    (tmp_path / "results/private").chmod(0o700)
+    (tmp_path / "work").mkdir()
+    rsync(f"{tmp_path}/work/../results", f"{run_url}/copy")
+    assert DepotFileSystem().info(f"{run_url}/copy/private/table")["mode"] == 0o600
+
+
 @pytest.mark.parametrize(("remote_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o660), (0o755, 0o664)])
 def test_get_keeps_a_private_file_private(run_url: str, tmp_path: Path, remote_mode: int, expected_mode: int) -> None:
     (tmp_path / "key").touch()

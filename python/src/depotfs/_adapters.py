@@ -1,6 +1,7 @@
 """Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
+import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -82,7 +83,7 @@ def keep_generic_uploads_private(filesystem_class: type) -> None:
         if caller.f_code is not fsspec.generic.rsync.__code__:
             return copy_files(*args, **kwargs)
         # The source directory is itself saved, so that its mode counts, if the destination has its name.
-        source = Path(LocalFileSystem._strip_protocol(caller.f_locals["source"]))
+        source = Path(os.path.abspath(LocalFileSystem._strip_protocol(caller.f_locals["source"])))
         is_source_saved = source.name == Path(caller.f_locals["destination"]).name
         token = rsync_source_roots.set((source.parent if is_source_saved else source,))
         try:
