@@ -7,3 +7,4 @@
 - **Test:** `TestRefusalClosesTheConnectionOfS3FSOnlyForAChunkOfAnAccessibleArray`.
 - **Cost:** One lookup for each numeric component at the end of a refused key. Not measured.
 - **Still open:** zarr 2 reads a private `.zattrs` as empty attributes again. That test ends in the expected failure.
+- **Regression:** The first fix looked only for the array's `.zarray`, so a private array of a consolidated group read as fill values (found by a tester, a model). The gateway now also looks for a `.zmetadata` above it, with one lookup for each component of the key.

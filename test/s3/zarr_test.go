@@ -77,12 +77,12 @@ func TestFailedReadOfAChunkClosesTheConnectionOfS3FS(t *testing.T) {
 func TestRefusalClosesTheConnectionOfS3FSOnlyForAChunkOfAnAccessibleArray(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
-	for _, name := range []string{"private/.zarray", "private/0", "7", "0/.zarray", "0/.zattrs", "0/1/2"} {
+	for _, name := range []string{"private/.zarray", "private/0", "7", "0/.zarray", "0/.zattrs", "0/1/2", "group/.zmetadata", "group/sub/private/0.1"} {
 		harness.WriteRandomFile(t, source+"/"+name, 1)
 	}
 	cluster.MustRun("put", source, "/runs/a")
 	cluster.MustRun("chmod", "-R", "a+rX", "/runs/a")
-	cluster.MustRun("chmod", "go=", "/runs/a/private", "/runs/a/7", "/runs/a/0/1", "/runs/a/0/.zattrs")
+	cluster.MustRun("chmod", "go=", "/runs/a/private", "/runs/a/7", "/runs/a/0/1", "/runs/a/0/.zattrs", "/runs/a/group/sub/private")
 	c := newBucketClient(t, cluster.LogInNewUser("omar").StartGateway(), "runs")
 	getStatus := func(method, key string) int {
 		received, err := c.http.Do(c.newSignedRequest(method, key, "", "User-Agent", "aiobotocore/2.25.0"))
@@ -98,6 +98,8 @@ func TestRefusalClosesTheConnectionOfS3FSOnlyForAChunkOfAnAccessibleArray(t *tes
 			require.Equal(t, 403, getStatus(method, key), key)
 		}
 		require.Zero(t, getStatus(method, "a/0/1/2"))
+		require.Zero(t, getStatus(method, "a/group/sub/private/0.1"), "consolidated metadata describes the private array")
+		require.Equal(t, 403, getStatus(method, "a/group/sub/private/.zarray"))
 	}
 	knownbug.ExpectFailure(t, getStatus("GET", "a/0/.zattrs") == 0, "zarr 2 takes a private .zattrs for empty attributes")
 }

@@ -41,10 +41,19 @@ func (c *call) mayReadAsFillValue(failure *s3error.Error) bool {
 	return chunkKeyPattern.MatchString(c.name.Key)
 }
 
-// isChunkOfAccessibleArray reports whether the key is named like a chunk of an array whose .zarray the user can look up.
+// isChunkOfAccessibleArray reports whether the key is named like a chunk of an array whose metadata the user can look up:
+// its .zarray, or the consolidated .zmetadata of a group above it.
 func (c *call) isChunkOfAccessibleArray() bool {
-	for key := c.name.Key; chunkKeyPattern.MatchString(key); key = path.Dir(key) {
-		if _, err := c.store.StatObject(c.ctx, objectstore.Name{Bucket: c.name.Bucket, Key: path.Join(path.Dir(key), ".zarray")}); err == nil {
+	if !chunkKeyPattern.MatchString(c.name.Key) {
+		return false
+	}
+	hasSibling := func(key, name string) bool {
+		_, err := c.store.StatObject(c.ctx, objectstore.Name{Bucket: c.name.Bucket, Key: path.Join(path.Dir(key), name)})
+		return err == nil
+	}
+	for key, isChunkPath := c.name.Key, true; key != path.Dir(key); key = path.Dir(key) {
+		isChunkPath = isChunkPath && chunkKeyPattern.MatchString(key)
+		if isChunkPath && hasSibling(key, ".zarray") || hasSibling(key, ".zmetadata") {
 			return true
 		}
 	}
