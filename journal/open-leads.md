@@ -31,8 +31,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - `status` says that no manager renews the leases of an older depot that has not learned a new `--address`, although they are renewed (seen).
 - The gateway probes 16 unfinished directories for each page of a listing, and misses a Parquet dataset after those.
 - If a user moves away the part that an interrupted file-by-file `trash restore` has brought back, a new restore returns only the rest, and exits 0 (seen).
-- An until-file with only a job ID, `PREEMPTED` and `0:0` counts as a success (seen), since a requeued job lists that state too.
-- In two of 18 ways to exchange directories under a watch, a stale remote file stays (seen).
 
 ## Could leak
 
@@ -67,4 +65,3 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
 - Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
-- A watch fails if two exchanged directories have a file and a directory under one name (seen).
