@@ -102,25 +102,3 @@ def test_complete_store_below_an_unfinished_run_can_be_listed(run_url: str, tmp_
     zarr.create_group(tmp_path / "cube").create_array("rows", shape=(1,), dtype="i4")[0] = 1
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
     assert list(zarr.open_group(f"{run_url}/cube", mode="r").array_keys()) == ["rows"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec takes a source that is not a str for a list")
-def test_put_of_a_path_object_keeps_the_tree(run_url: str, tmp_path: Path) -> None:
-    for name in ("plt1", "plt2"):
-        (tmp_path / "run" / name).mkdir(parents=True)
-        (tmp_path / "run" / name / "Header").write_text(name)
-    DepotFileSystem().put(tmp_path / "run", f"{run_url}/copy", recursive=True)
-    assert len(DepotFileSystem().find(f"{run_url}/copy")) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the working directory is taken for the source's root")
-def test_put_of_the_parent_directory_keeps_private_files_private(
-    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    (tmp_path / "work").mkdir()
-    (tmp_path / "private").mkdir(mode=0o700)
-    (tmp_path / "private/table").write_bytes(b"new")
-    (tmp_path / "private/table").chmod(0o644)
-    monkeypatch.chdir(tmp_path / "work")
-    DepotFileSystem().put("..", f"{run_url}/copy", recursive=True)
-    assert [entry["mode"] for entry in DepotFileSystem().find(f"{run_url}/copy", detail=True).values()] == [0o600]

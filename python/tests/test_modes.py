@@ -93,9 +93,40 @@ def test_rsync_keeps_a_private_directory_of_a_relative_source_private(run_url: s
     (tmp_path / "results/private").mkdir(parents=True)
     (tmp_path / "results/private/table").write_bytes(b"new")
     (tmp_path / "results/private").chmod(0o700)
-    (tmp_path / "work").mkdir()
-    rsync(f"{tmp_path}/work/../results", f"{run_url}/copy")
+    (tmp_path / "notebooks").mkdir()
+    rsync(f"{tmp_path}/notebooks/../results", f"{run_url}/copy")
     assert DepotFileSystem().info(f"{run_url}/copy/private/table")["mode"] == 0o600
+
+
+@pytest.mark.parametrize("method", ["put", "rsync"])
+@pytest.mark.parametrize("source", ["..", "../", "../.", "~", "link/..", "link/../../results", Path("..")])
+def test_upload_keeps_a_private_directory_private_for_each_spelling_of_the_source(
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, method: str, source: str | Path
+) -> None:
+    filesystem, results = DepotFileSystem(), tmp_path / "results"
+    for name, mode in (("private", 0o700), ("public", 0o755)):
+        (results / name).mkdir(mode, parents=True)
+        (results / name / "table").write_bytes(b"new")
+    (tmp_path / "link").symlink_to("results/public")
+    filesystem.info(run_url)  # starts the agent with the cluster's HOME
+    monkeypatch.setenv("HOME", str(results))
+    monkeypatch.chdir(tmp_path if str(source).startswith("link") else results / "public")
+    if method == "put":
+        filesystem.put(source, f"{run_url}/copy", recursive=True)
+    else:
+        rsync(str(source), f"{run_url}/copy")
+    assert [filesystem.info(f"{run_url}/copy/{name}/table")["mode"] for name in ("private", "public")] == [0o600, 0o644]
+
+
+@pytest.mark.parametrize(("source", "expected_mode"), [(".", 0o600), ("./", 0o644), ("*", 0o644), ("data", 0o644)])
+def test_private_working_directory_counts_only_if_it_is_itself_saved(
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str, expected_mode: int
+) -> None:
+    tmp_path.chmod(0o700)
+    (tmp_path / "data").write_bytes(b"new")
+    monkeypatch.chdir(tmp_path)
+    DepotFileSystem().put(source, f"{run_url}/", recursive=True)
+    assert DepotFileSystem().info(f"{run_url}/data")["mode"] == expected_mode
 
 
 @pytest.mark.parametrize(("remote_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o660), (0o755, 0o664)])

@@ -1,7 +1,6 @@
 """Corrects classes of fsspec and zarr whose calls do not say what they mean. Only the stack shows the caller."""
 
 import functools
-import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -83,8 +82,9 @@ def keep_generic_uploads_private(filesystem_class: type) -> None:
         if caller.f_code is not fsspec.generic.rsync.__code__:
             return copy_files(*args, **kwargs)
         # The source directory is itself saved, so that its mode counts, if the destination has its name.
-        source = Path(os.path.abspath(LocalFileSystem._strip_protocol(caller.f_locals["source"])))
-        is_source_saved = source.name == Path(caller.f_locals["destination"]).name
+        source = Path(LocalFileSystem._strip_protocol(caller.f_locals["source"]))
+        source_name = source.resolve().name if source.name == ".." else source.name
+        is_source_saved = source_name == Path(caller.f_locals["destination"]).name
         token = rsync_source_roots.set((source.parent if is_source_saved else source,))
         try:
             return copy_files(*args, **kwargs)

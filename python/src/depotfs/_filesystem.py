@@ -20,7 +20,7 @@ from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wra
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import make_path_posix
+from fsspec.implementations.local import LocalFileSystem, make_path_posix
 from fsspec.utils import stringify_path
 
 from depotfs._adapters import (
@@ -33,6 +33,7 @@ from depotfs._adapters import (
     report_generic_copy_errors,
 )
 from depotfs._agent import Agent
+from depotfs._arguments import check_distinct_names, is_single_path, normalize_argument, normalize_source, to_path_list
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
@@ -417,18 +418,42 @@ class DepotFileSystem(AsyncFileSystem):
         else:
             await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
 
-    async def _get(self, rpath: Any, lpath: Any, *args: Any, **kwargs: Any) -> Any:
-        root = Path(make_path_posix(stringify_path(lpath))) if is_single_path(lpath) else None
-        return await super()._get(rpath, lpath, *args, root=root, **kwargs)
+    async def _get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        rpath, lpath = normalize_source(rpath), normalize_argument(lpath)
+        if isinstance(rpath, list) and isinstance(lpath, str):
+            await check_distinct_names(await self._expand_path(rpath, recursive, maxdepth), lpath, self._isdir)
+        root = Path(make_path_posix(lpath)) if isinstance(lpath, str) else None
+        return await super()._get(rpath, lpath, recursive, callback, maxdepth, root=root, **kwargs)
 
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, root: Path | None = None, **_: Any
     ) -> None:
         await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback, root))
 
-    async def _put(self, lpath: Any, *args: Any, **kwargs: Any) -> Any:
-        source_roots = {find_source_root(stringify_path(argument)) for argument in to_path_list(lpath)}
-        return await super()._put(lpath, *args, source_roots=source_roots, **kwargs)
+    async def _put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        batch_size: int | None = None,
+        maxdepth: int | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        lpath, rpath = normalize_argument(lpath), normalize_argument(rpath)
+        if isinstance(lpath, list) and isinstance(rpath, str):
+            sources = LocalFileSystem().expand_path(lpath, recursive, maxdepth)
+            await check_distinct_names(sources, rpath, lambda path: run_in_thread(Path(path).is_dir))
+        kwargs["source_roots"] = set(map(find_source_root, to_path_list(lpath)))
+        return await super()._put(normalize_source(lpath), rpath, recursive, callback, batch_size, maxdepth, **kwargs)
 
     async def _put_file(
         self,
@@ -445,10 +470,20 @@ class DepotFileSystem(AsyncFileSystem):
         self._record_immediate_write(path)
 
     async def _copy(
-        self, path1: Any, path2: Any, recursive: bool = False, on_error: str | None = None, *args: Any, **kwargs: Any
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        on_error: str | None = None,
+        maxdepth: int | None = None,
+        *args: Any,
+        **kwargs: Any,
     ) -> None:
+        path1, path2 = normalize_source(path1), normalize_argument(path2)
+        if isinstance(path1, list) and isinstance(path2, str):
+            await check_distinct_names(await self._expand_path(path1, recursive, maxdepth), path2, self._isdir)
         # By default fsspec's recursive copy skips each file that is missing, and succeeds.
-        await super()._copy(path1, path2, recursive, on_error or "raise", *args, **kwargs)
+        await super()._copy(path1, path2, recursive, on_error or "raise", maxdepth, *args, **kwargs)
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
@@ -552,14 +587,6 @@ def decode_entry(root: str, reply: Entry) -> Entry:
     if reply["type"] == "symlink":
         return reply | {"name": name, "islink": True, "type": "other", "destination": decode_name(reply["destination"])}
     return reply | {"name": name, "islink": False}
-
-
-def is_single_path(argument: Any) -> bool:
-    return isinstance(argument, str | os.PathLike)
-
-
-def to_path_list(argument: Any) -> list[Any]:
-    return [argument] if is_single_path(argument) else list(argument)
 
 
 def order_finalizers(wrapper: Any, wrapped: Any) -> Any:

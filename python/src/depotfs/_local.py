@@ -6,6 +6,7 @@ import re
 import secrets
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from glob import has_magic
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -67,9 +68,14 @@ def open_destination(destination: Any, remote_mode: int) -> Iterator[BinaryIO]:
 
 
 def find_source_root(argument: str) -> Path:
-    """Return the directory that contains what an argument of ``put`` selects. ``"a/"`` selects the entries of ``a``."""
-    directory = os.path.dirname(re.split(r"[*?[]", argument)[0] if not os.path.lexists(argument) else argument)
-    return Path(os.path.abspath(LocalFileSystem._strip_protocol(directory or ".")))
+    """Return the path that precedes what an argument of ``put`` selects. ``"a/"`` selects the entries of ``a``.
+
+    It keeps each ``..``, as do the paths that fsspec lists, because one after a symlink cannot be removed lexically.
+    """
+    if has_magic(argument) and not os.path.lexists(argument):
+        argument = (os.path.dirname(re.split(r"[*?[]", argument)[0]) or ".") + "/"
+    path = Path(LocalFileSystem._strip_protocol(argument))
+    return path if argument.endswith("/") else path.parent
 
 
 def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
@@ -77,7 +83,7 @@ def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
     if not os.path.isfile(source):
         return 0o644
     permissions = 0o600 | os.stat(source).st_mode & 0o044
-    for directory in Path(os.path.abspath(source)).parents:
+    for directory in Path(source).absolute().parents:
         if any(parent in source_roots for parent in directory.parents) and directory not in source_roots:
             permissions &= 0o600 | (directory.stat().st_mode & 0o011) << 2
     return permissions

@@ -1,0 +1,86 @@
+"""``put``, ``get`` and ``copy`` with arguments other than a ``str``."""
+
+from pathlib import Path
+
+import fsspec
+import pytest
+
+from depotfs import DepotFileSystem
+
+TREE = {"plt1/Header": b"1", "plt2/Header": b"2"}
+
+
+@pytest.fixture(params=["put", "get", "copy"])
+def method(request: pytest.FixtureRequest) -> str:
+    return request.param
+
+
+@pytest.fixture
+def source(method: str, run_url: str, tmp_path: Path) -> Path:
+    """A directory with ``TREE``, from which ``method`` can read."""
+    if method != "put":
+        DepotFileSystem().pipe({f"{run_url}/run/{name}": content for name, content in TREE.items()})
+        return Path(run_url.removeprefix("depotfs://")) / "run"
+    for name, content in TREE.items():
+        (tmp_path / "run" / name).parent.mkdir(parents=True)
+        (tmp_path / "run" / name).write_bytes(content)
+    return tmp_path / "run"
+
+
+@pytest.fixture
+def destination(method: str, run_url: str, tmp_path: Path) -> Path:
+    """An absent path, to which ``method`` can write."""
+    return (tmp_path if method == "get" else Path(run_url.removeprefix("depotfs://"))) / "copy"
+
+
+def read_tree(method: str, root: Path) -> dict[str, bytes]:
+    if method == "get":
+        return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+    filesystem = DepotFileSystem()
+    return {str(Path(path).relative_to(root)): filesystem.cat_file(path) for path in filesystem.find(root)}
+
+
+@pytest.mark.parametrize("destination_type", [str, Path])
+def test_path_object_keeps_the_tree(method: str, source: Path, destination: Path, destination_type: type) -> None:
+    getattr(DepotFileSystem(), method)(source, destination_type(destination), recursive=True)
+    assert read_tree(method, destination) == TREE
+
+
+def test_path_object_of_a_file_is_copied_like_a_str(method: str, source: Path, destination: Path) -> None:
+    transfer = getattr(DepotFileSystem(), method)
+    transfer(source / "plt1/Header", destination / "renamed")
+    transfer(source / "plt2/Header", destination)
+    assert read_tree(method, destination) == {"renamed": b"1", "Header": b"2"}
+
+
+@pytest.mark.parametrize("sequence_type", [list, tuple])
+def test_two_sequences_are_paired_in_order(method: str, source: Path, destination: Path, sequence_type: type) -> None:
+    sources, destinations = [source / "plt2/Header", source / "plt1/Header"], [destination / "a", destination / "b"]
+    getattr(DepotFileSystem(), method)(sequence_type(sources), sequence_type(destinations))
+    assert read_tree(method, destination) == {"a": b"2", "b": b"1"}
+
+
+@pytest.mark.parametrize("names", [["."], ["plt1", "plt2"], list(TREE)])
+def test_list_refuses_files_with_one_name(method: str, source: Path, destination: Path, names: list[str]) -> None:
+    with pytest.raises(FileExistsError, match="same name"):
+        getattr(DepotFileSystem(), method)([source / name for name in names], str(destination), recursive=True)
+    assert read_tree(method, destination) == {}
+
+
+def test_list_may_repeat_a_file(method: str, source: Path, destination: Path) -> None:
+    getattr(DepotFileSystem(), method)([source / "plt1/Header"] * 2, destination)
+    assert read_tree(method, destination) == {"Header": b"1"}
+
+
+@pytest.mark.parametrize("method", ["put"])
+def test_put_of_the_parent_directory_stays_in_its_destination(source: Path, destination: Path) -> None:
+    DepotFileSystem().mkdir(destination)
+    DepotFileSystem().put(source / "plt1/..", destination, recursive=True)
+    assert read_tree("put", destination) == TREE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's cache derives the local paths itself")
+@pytest.mark.parametrize("method", ["get"])
+def test_get_through_a_cache_keeps_the_tree_of_a_path_object(source: Path, destination: Path) -> None:
+    fsspec.filesystem("simplecache", fs=DepotFileSystem()).get(source, str(destination), recursive=True)
+    assert read_tree("get", destination) == TREE
