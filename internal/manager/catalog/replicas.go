@@ -146,9 +146,12 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 			return err
 		}
 		isListed := false
-		err = editor.editReplicas(addition.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
+		err = editor.editReplicas(addition.GetReplica().GetExtent(), func(content Content, extent Extent) []Replica {
 			isListed = extent.FindReplica(replica.Depot, replica.Key) >= 0
 			if isListed || !bytes.Equal(extent.Digest[:], addition.GetDigest()) || t.refusesNewReplicas(replica.Depot) {
+				return extent.Replicas
+			}
+			if depot, _ := t.depots.Get(replica.Depot); addition.GetUnlessExcluded() && slices.Contains(content.Policy.ExcludedSites, depot.Site) && !t.predatesFormat(4) {
 				return extent.Replicas
 			}
 			isListed = true

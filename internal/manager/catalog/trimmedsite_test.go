@@ -9,7 +9,6 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestCopyForAPinIsNotListedAfterATrimOfItsSite(t *testing.T) {
@@ -18,10 +17,10 @@ func TestCopyForAPinIsNotListedAfterATrimOfItsSite(t *testing.T) {
 	extent, manageKey := s.listExtents(saved)[0], exnode.NewManageKey()
 	require.NoError(t, s.requestPolicy(&pb.PolicyChange{Sites: []string{"site-04"}}))
 	command := &pb.AddReplicasCommand{
-		Additions: []*pb.AddReplicasCommand_Addition{{Replica: extent.EncodeReplicaReference(4, manageKey), Digest: extent.Digest[:]}},
+		Additions: []*pb.AddReplicasCommand_Addition{{Replica: extent.EncodeReplicaReference(4, manageKey), Digest: extent.Digest[:], UnlessExcluded: true}},
 		Time:      int64(s.GetView().Time()), ValidityNanos: int64(time.Hour),
 	}
 	require.NoError(t, s.requestPolicy(&pb.PolicyChange{Trim: true, Sites: []string{"site-04"}}))
 	s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
-	knownbug.ExpectFailure(t, s.listExtents(saved)[0].FindReplica(4, manageKey) < 0, "a copy that runs during trim --site is listed at that site afterwards")
+	require.Negative(t, s.listExtents(saved)[0].FindReplica(4, manageKey))
 }

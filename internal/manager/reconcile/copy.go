@@ -64,6 +64,8 @@ type copyItem struct {
 	sources  []exnode.Replica // the same replicas
 	// targetKey is new for each attempt, so no delayed free can match the copy.
 	targetKey exnode.ManageKey
+	// isDroppedByTrim means that the copy is not listed if a trim excludes its site meanwhile.
+	isDroppedByTrim bool
 }
 
 // copyOutcome keeps the failures of the sources and the target apart.
@@ -251,8 +253,9 @@ func (r *Reconciler) commitCopies(ctx context.Context, target placement.Candidat
 	command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(time.Until(deadline) / 2)}
 	for _, item := range items {
 		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
-			Replica: item.extent.EncodeReplicaReference(catalog.DepotNumber(target.Number), item.targetKey),
-			Digest:  item.extent.Digest[:],
+			Replica:        item.extent.EncodeReplicaReference(catalog.DepotNumber(target.Number), item.targetKey),
+			Digest:         item.extent.Digest[:],
+			UnlessExcluded: item.isDroppedByTrim,
 		})
 	}
 	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})

@@ -41,6 +41,7 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 		return "", attemptDeferred
 	}
 	item := copyItem{task: newTask(extent, pace.priority), deadline: pace.deadline, extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
+	item.isDroppedByTrim = !pace.priority.isRepair() && !extent.isDisplaced() && !slices.Contains(extent.content.Policy.ExcludedSites, batch.target.Site)
 	for _, index := range sourceIndexes {
 		item.sources = append(item.sources, exnode.Replica{Depot: extent.resolved[index].Depot, ReadKey: extent.Replicas[index].Key.ReadKey()})
 	}

@@ -455,11 +455,12 @@ func (x *MarkReplicasCommand_Mark) GetLapsed() bool {
 }
 
 type AddReplicasCommand_Addition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *ReplicaReference      `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Replica        *ReplicaReference      `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Digest         []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	UnlessExcluded bool                   `protobuf:"varint,3,opt,name=unless_excluded,json=unlessExcluded,proto3" json:"unless_excluded,omitempty"` // k does not need the copy, so it is freed if the file now excludes its site
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddReplicasCommand_Addition) Reset() {
@@ -504,6 +505,13 @@ func (x *AddReplicasCommand_Addition) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *AddReplicasCommand_Addition) GetUnlessExcluded() bool {
+	if x != nil {
+		return x.UnlessExcluded
+	}
+	return false
 }
 
 type RemoveReplicasCommand_Removal struct {
@@ -594,14 +602,15 @@ const file_depotfs_v1_replicas_proto_rawDesc = "" +
 	"\x04Mark\x126\n" +
 	"\areplica\x18\x01 \x01(\v2\x1c.depotfs.v1.ReplicaReferenceR\areplica\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.depotfs.v1.ReplicaStateR\x05state\x12\x16\n" +
-	"\x06lapsed\x18\x03 \x01(\bR\x06lapsed\"\xf2\x01\n" +
+	"\x06lapsed\x18\x03 \x01(\bR\x06lapsed\"\x9c\x02\n" +
 	"\x12AddReplicasCommand\x12E\n" +
 	"\tadditions\x18\x01 \x03(\v2'.depotfs.v1.AddReplicasCommand.AdditionR\tadditions\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x1aZ\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x1a\x83\x01\n" +
 	"\bAddition\x126\n" +
 	"\areplica\x18\x01 \x01(\v2\x1c.depotfs.v1.ReplicaReferenceR\areplica\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xaf\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12'\n" +
+	"\x0funless_excluded\x18\x03 \x01(\bR\x0eunlessExcluded\"\xaf\x02\n" +
 	"\x15RemoveReplicasCommand\x12E\n" +
 	"\bremovals\x18\x01 \x03(\v2).depotfs.v1.RemoveReplicasCommand.RemovalR\bremovals\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
