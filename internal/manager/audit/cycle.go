@@ -15,7 +15,7 @@ import (
 )
 
 // In each period of W/2, every depot re-reads one shard of its replicas. The
-// shard follows from the catalog time, so a new leader needs no stored cursor.
+// shard follows from the catalog time, so only a depot that is behind has a stored cursor.
 const (
 	// The shards are as large as these average rates allow, or larger if a cycle would exceed maxCycleTime.
 	depotBytesPerSecond      = 8 << 20
@@ -70,6 +70,14 @@ func (c cycle) findDueShard(firstPeriod uint64) (due shard, periodNumber uint64,
 		firstPeriod = c.periodNumber + 1 - c.shardCount
 	}
 	return shard{index: firstPeriod % c.shardCount, count: c.shardCount}, firstPeriod, firstPeriod <= c.periodNumber
+}
+
+// getBacklog returns firstPeriod if a leader that began with the current period would skip a shard, and otherwise zero.
+func (c cycle) getBacklog(firstPeriod uint64) uint64 {
+	if c.shardCount == 1 || firstPeriod >= c.periodNumber {
+		return 0
+	}
+	return firstPeriod
 }
 
 // auditShard has a depot re-read one shard, and samples one block of each batch itself.

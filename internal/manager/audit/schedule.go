@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (
@@ -58,19 +59,52 @@ func (a *Auditor) getTasks(depot catalog.DepotNumber) *depotTasks {
 	return tasks.(*depotTasks)
 }
 
+// scheduler is the state that is kept between the ticks of an Auditor.
+type scheduler struct {
+	*Auditor
+	workers *sync.WaitGroup
+	// rampedCount is the number of depots, in order of number, whose cycle may run. It is zero after a tick as a follower.
+	rampedCount   int
+	backlogCommit task
+}
+
 func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
-	rampedCount := 0 // the depots, in order of number, whose cycle may run
+	s := &scheduler{Auditor: a, workers: workers}
 	for ticks := rate.NewLimiter(rate.Every(scheduleTick), 1); ticks.Wait(ctx) == nil; {
-		view, isLeader := a.config.Catalog.OpenLocalView(), a.config.Catalog.IsLeader()
-		rampedCount += rampDepotsPerTick
-		if !isLeader {
-			rampedCount = 0
+		s.runTick(ctx, a.config.Catalog.IsLeader())
+	}
+}
+
+func (s *scheduler) runTick(ctx context.Context, isLeader bool) {
+	view, wasLeader := s.config.Catalog.OpenLocalView(), s.rampedCount > 0
+	defer view.Close()
+	s.rampedCount += rampDepotsPerTick
+	if !isLeader {
+		s.rampedCount = 0
+	}
+	backlogs, err := view.GetAuditBacklogs()
+	if err != nil {
+		s.config.Logger.Error("cannot read the audit's backlogs", "error", err)
+	}
+	changes := &pb.SetAuditBacklogsCommand{}
+	for index, depot := range view.Depots().List() {
+		plan := planCycle(view.Time(), view.Settings().RepairWindow, depot.ID, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)
+		tasks, stored := s.getTasks(depot.Number), backlogs[depot.Number]
+		if stored != 0 && !wasLeader {
+			tasks.firstPeriod.Store(stored)
 		}
-		for index, depot := range view.Depots().List() {
-			plan := planCycle(view.Time(), view.Settings().RepairWindow, depot.ID, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)
-			a.scheduleDepot(ctx, workers, depot, plan, isLeader, index < rampedCount)
+		s.scheduleDepot(ctx, s.workers, depot, plan, isLeader, index < s.rampedCount)
+		if backlog := plan.getBacklog(tasks.firstPeriod.Load()); isLeader && backlog != stored {
+			changes.Backlogs = append(changes.Backlogs, &pb.SetAuditBacklogsCommand_Backlog{DepotNumber: uint32(depot.Number), FirstPeriod: backlog})
 		}
-		view.Close()
+	}
+	if len(changes.Backlogs) > 0 && s.backlogCommit.isRunning.CompareAndSwap(false, true) {
+		s.workers.Go(func() {
+			_ = s.backlogCommit.serveRequest(ctx, 0, func() error { // a later tick repeats it
+				_, err := s.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_SetAuditBacklogs{SetAuditBacklogs: changes}})
+				return err
+			})
+		})
 	}
 }
 

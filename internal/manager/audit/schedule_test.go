@@ -4,15 +4,17 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/identity"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestFollowerKeepsTheShardsOfADepotOutage(t *testing.T) {
@@ -51,24 +53,53 @@ func TestFollowerKeepsTheShardsOfAnOutageWhileTheLeaderMayBeReadingThem(t *testi
 	require.Equal(t, 5, getFirstPeriodAt(5), "the repair window has grown")
 }
 
+// startSlowScheduler returns a scheduler whose read of each depot's first shard does not end.
+func startSlowScheduler(f *catalogtest.Fixture) *scheduler {
+	logger := slog.New(slog.DiscardHandler)
+	config := Config{Catalog: f.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(logger, &identity.Revocations{})}, Logger: logger}
+	s := &scheduler{Auditor: New(config), workers: &sync.WaitGroup{}}
+	for _, depot := range f.GetView().Depots().List() {
+		s.getTasks(depot.Number).cycle.isRunning.Store(true)
+	}
+	return s
+}
+
 func TestNewLeaderKeepsTheBacklogOfASlowDisk(t *testing.T) {
-	for name, followerPeriods := range map[string][]uint64{"running follower": {10, 11, 12}, "restarted follower": {12}} {
+	for name, isRestarted := range map[string]bool{"running follower": false, "restarted follower": true} {
 		t.Run(name, func(t *testing.T) {
-			logger := slog.New(slog.DiscardHandler)
-			config := Config{Resolver: &renewal.Resolver{Directory: directory.New(logger, &identity.Revocations{})}, Logger: logger}
-			leader, follower := New(config), New(config)
-			depot := catalog.Depot{Number: 1, Depot: exnode.Depot{ID: exnode.NewDepotID()}}
-			leader.getTasks(depot.Number).cycle.isRunning.Store(true) // the read of the first shard does not end
-
-			for _, periodNumber := range []uint64{10, 11, 12} {
-				leader.scheduleDepot(t.Context(), &sync.WaitGroup{}, depot, cycle{periodNumber: periodNumber, shardCount: 8}, true, true)
+			f := catalogtest.New(t)
+			f.AddSites(3)
+			settings := catalog.DefaultSettings
+			settings.RepairWindow = 2 * time.Second
+			f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Configure{Configure: settings.Encode()}})
+			f.SaveFiles(t.Context(), f.MustOpenUpload(t.Context(), nil), catalogtest.NewFile("/file", 1000)) // enough for 8 shards
+			f.AdvanceTime(10 * time.Second)
+			leader, follower := startSlowScheduler(f), startSlowScheduler(f)
+			runTick := func(s *scheduler, isLeader bool) uint64 {
+				s.runTick(t.Context(), isLeader)
+				s.workers.Wait()
+				return s.getTasks(1).firstPeriod.Load()
 			}
-			for _, periodNumber := range followerPeriods {
-				follower.scheduleDepot(t.Context(), &sync.WaitGroup{}, depot, cycle{periodNumber: periodNumber, shardCount: 8}, false, false)
-			}
+			revision := f.GetView().Revision()
+			firstPeriod := runTick(leader, true)
+			require.Equal(t, revision, f.GetView().Revision(), "an audit that is not behind stores nothing")
 
-			require.EqualValues(t, 10, leader.getTasks(depot.Number).firstPeriod.Load())
-			knownbug.ExpectFailure(t, follower.getTasks(depot.Number).firstPeriod.Load() <= 10, "a new leader skips the audit shards that a slow disk has delayed")
+			for range 3 {
+				runTick(follower, false)
+				f.AdvanceTime(time.Second)
+				require.Equal(t, firstPeriod, runTick(leader, true))
+			}
+			if isRestarted {
+				follower = startSlowScheduler(f)
+			}
+			require.Equal(t, firstPeriod, runTick(follower, true))
+
+			follower.getTasks(1).firstPeriod.Store(firstPeriod + 3) // it has caught up
+			require.Equal(t, firstPeriod+3, runTick(follower, true))
+			backlogs, err := f.GetView().GetAuditBacklogs()
+			require.NoError(t, err)
+			require.NotContains(t, backlogs, catalog.DepotNumber(1))
+			require.Len(t, backlogs, 2)
 		})
 	}
 }

@@ -94,6 +94,9 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_ForgetDepots:
 		t.forgetDepots(operation.ForgetDepots)
 		return &pb.CommandResult{}, nil
+	case *pb.Command_SetAuditBacklogs:
+		t.setAuditBacklogs(operation.SetAuditBacklogs)
+		return &pb.CommandResult{}, nil
 	case *pb.Command_AddPrincipal:
 		return &pb.CommandResult{}, t.addPrincipal(operation.AddPrincipal)
 	case *pb.Command_CreateToken:

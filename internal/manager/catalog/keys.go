@@ -9,6 +9,7 @@ import (
 // The first byte of a key selects a table. Integers in keys are big-endian,
 // so byte order is numeric order.
 const (
+	tableAuditBacklog = 'A' // depot -> earliest period that the audit has missed
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID
 	tableTombstone    = 'F' // see tombstones.go -> TombstoneRecord

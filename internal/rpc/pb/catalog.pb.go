@@ -61,6 +61,7 @@ type Command struct {
 	//	*Command_ReassessExtents
 	//	*Command_SetDraining
 	//	*Command_ForgetDepots
+	//	*Command_SetAuditBacklogs
 	//	*Command_AddPrincipal
 	//	*Command_CreateToken
 	//	*Command_Enroll
@@ -406,6 +407,15 @@ func (x *Command) GetForgetDepots() *ForgetDepotsCommand {
 	return nil
 }
 
+func (x *Command) GetSetAuditBacklogs() *SetAuditBacklogsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetAuditBacklogs); ok {
+			return x.SetAuditBacklogs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddPrincipal() *Principal {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddPrincipal); ok {
@@ -589,6 +599,10 @@ type Command_ForgetDepots struct {
 	ForgetDepots *ForgetDepotsCommand `protobuf:"bytes,46,opt,name=forget_depots,json=forgetDepots,proto3,oneof"`
 }
 
+type Command_SetAuditBacklogs struct {
+	SetAuditBacklogs *SetAuditBacklogsCommand `protobuf:"bytes,47,opt,name=set_audit_backlogs,json=setAuditBacklogs,proto3,oneof"`
+}
+
 type Command_AddPrincipal struct {
 	AddPrincipal *Principal `protobuf:"bytes,60,opt,name=add_principal,json=addPrincipal,proto3,oneof"`
 }
@@ -674,6 +688,8 @@ func (*Command_ReassessExtents) isCommand_Operation() {}
 func (*Command_SetDraining) isCommand_Operation() {}
 
 func (*Command_ForgetDepots) isCommand_Operation() {}
+
+func (*Command_SetAuditBacklogs) isCommand_Operation() {}
 
 func (*Command_AddPrincipal) isCommand_Operation() {}
 
@@ -1231,6 +1247,51 @@ func (x *ForgetDepotsCommand) GetDepotNumbers() []uint32 {
 	return nil
 }
 
+// SetAuditBacklogsCommand records where a new leader must resume the audit of depots that are behind.
+type SetAuditBacklogsCommand struct {
+	state         protoimpl.MessageState             `protogen:"open.v1"`
+	Backlogs      []*SetAuditBacklogsCommand_Backlog `protobuf:"bytes,1,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAuditBacklogsCommand) Reset() {
+	*x = SetAuditBacklogsCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAuditBacklogsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAuditBacklogsCommand) ProtoMessage() {}
+
+func (x *SetAuditBacklogsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAuditBacklogsCommand.ProtoReflect.Descriptor instead.
+func (*SetAuditBacklogsCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetAuditBacklogsCommand) GetBacklogs() []*SetAuditBacklogsCommand_Backlog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
 // CollectGarbageCommand deletes one batch of the extents of removed contents.
 type CollectGarbageCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1241,7 +1302,7 @@ type CollectGarbageCommand struct {
 
 func (x *CollectGarbageCommand) Reset() {
 	*x = CollectGarbageCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1314,7 @@ func (x *CollectGarbageCommand) String() string {
 func (*CollectGarbageCommand) ProtoMessage() {}
 
 func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1327,7 @@ func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageCommand.ProtoReflect.Descriptor instead.
 func (*CollectGarbageCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectGarbageCommand) GetContents() []uint64 {
@@ -1285,7 +1346,7 @@ type CollectGarbageResult struct {
 
 func (x *CollectGarbageResult) Reset() {
 	*x = CollectGarbageResult{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1358,7 @@ func (x *CollectGarbageResult) String() string {
 func (*CollectGarbageResult) ProtoMessage() {}
 
 func (x *CollectGarbageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1371,7 @@ func (x *CollectGarbageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResult.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectGarbageResult) GetCompletedContents() uint32 {
@@ -1330,7 +1391,7 @@ type ExpireFilesCommand struct {
 
 func (x *ExpireFilesCommand) Reset() {
 	*x = ExpireFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1403,7 @@ func (x *ExpireFilesCommand) String() string {
 func (*ExpireFilesCommand) ProtoMessage() {}
 
 func (x *ExpireFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1416,7 @@ func (x *ExpireFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireFilesCommand.ProtoReflect.Descriptor instead.
 func (*ExpireFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireFilesCommand) GetContents() []uint64 {
@@ -1376,7 +1437,7 @@ type PurgeTrashCommand struct {
 
 func (x *PurgeTrashCommand) Reset() {
 	*x = PurgeTrashCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1449,7 @@ func (x *PurgeTrashCommand) String() string {
 func (*PurgeTrashCommand) ProtoMessage() {}
 
 func (x *PurgeTrashCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1462,7 @@ func (x *PurgeTrashCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTrashCommand.ProtoReflect.Descriptor instead.
 func (*PurgeTrashCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PurgeTrashCommand) GetBytes() int64 {
@@ -1428,7 +1489,7 @@ type PurgeTrashResult struct {
 
 func (x *PurgeTrashResult) Reset() {
 	*x = PurgeTrashResult{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1501,7 @@ func (x *PurgeTrashResult) String() string {
 func (*PurgeTrashResult) ProtoMessage() {}
 
 func (x *PurgeTrashResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1514,7 @@ func (x *PurgeTrashResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTrashResult.ProtoReflect.Descriptor instead.
 func (*PurgeTrashResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PurgeTrashResult) GetBytes() int64 {
@@ -1479,7 +1540,7 @@ type CollectEntriesCommand struct {
 
 func (x *CollectEntriesCommand) Reset() {
 	*x = CollectEntriesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1552,7 @@ func (x *CollectEntriesCommand) String() string {
 func (*CollectEntriesCommand) ProtoMessage() {}
 
 func (x *CollectEntriesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1565,7 @@ func (x *CollectEntriesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectEntriesCommand.ProtoReflect.Descriptor instead.
 func (*CollectEntriesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 // DequeueFreesCommand deletes batches from the free queue and the orphan queue.
@@ -1518,7 +1579,7 @@ type DequeueFreesCommand struct {
 
 func (x *DequeueFreesCommand) Reset() {
 	*x = DequeueFreesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1591,7 @@ func (x *DequeueFreesCommand) String() string {
 func (*DequeueFreesCommand) ProtoMessage() {}
 
 func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1604,7 @@ func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
@@ -1570,7 +1631,7 @@ type ClusterSpace struct {
 
 func (x *ClusterSpace) Reset() {
 	*x = ClusterSpace{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *ClusterSpace) String() string {
 func (*ClusterSpace) ProtoMessage() {}
 
 func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace.ProtoReflect.Descriptor instead.
 func (*ClusterSpace) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
@@ -1616,7 +1677,7 @@ type Format1Space struct {
 
 func (x *Format1Space) Reset() {
 	*x = Format1Space{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1689,7 @@ func (x *Format1Space) String() string {
 func (*Format1Space) ProtoMessage() {}
 
 func (x *Format1Space) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1702,7 @@ func (x *Format1Space) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Format1Space.ProtoReflect.Descriptor instead.
 func (*Format1Space) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Format1Space) GetSites() []*Format1Space_Site {
@@ -1669,7 +1730,7 @@ type OpenUploadCommand struct {
 
 func (x *OpenUploadCommand) Reset() {
 	*x = OpenUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1742,7 @@ func (x *OpenUploadCommand) String() string {
 func (*OpenUploadCommand) ProtoMessage() {}
 
 func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1755,7 @@ func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadCommand.ProtoReflect.Descriptor instead.
 func (*OpenUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
@@ -1728,7 +1789,7 @@ type UpdateUploadCommand struct {
 
 func (x *UpdateUploadCommand) Reset() {
 	*x = UpdateUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1801,7 @@ func (x *UpdateUploadCommand) String() string {
 func (*UpdateUploadCommand) ProtoMessage() {}
 
 func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1814,7 @@ func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUploadCommand.ProtoReflect.Descriptor instead.
 func (*UpdateUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
@@ -1785,7 +1846,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1858,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1871,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirmation) GetDepots() []*Confirmation_Depot {
@@ -1860,7 +1921,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1933,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1946,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -1926,7 +1987,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1999,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2012,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -1993,7 +2054,7 @@ type StateRecord struct {
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2066,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2079,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -2151,7 +2212,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2224,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2237,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ledger) GetLive() *Demand {
@@ -2205,7 +2266,7 @@ type ReplicaAddition struct {
 
 func (x *ReplicaAddition) Reset() {
 	*x = ReplicaAddition{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2278,7 @@ func (x *ReplicaAddition) String() string {
 func (*ReplicaAddition) ProtoMessage() {}
 
 func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2291,7 @@ func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
 func (*ReplicaAddition) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaAddition) GetUser() string {
@@ -2268,7 +2329,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2341,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2354,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -2360,7 +2421,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2433,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2446,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -2508,7 +2569,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2581,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2594,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryRecord) GetParentId() uint64 {
@@ -2648,7 +2709,7 @@ type GuardedTotals struct {
 
 func (x *GuardedTotals) Reset() {
 	*x = GuardedTotals{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2721,7 @@ func (x *GuardedTotals) String() string {
 func (*GuardedTotals) ProtoMessage() {}
 
 func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2734,7 @@ func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardedTotals.ProtoReflect.Descriptor instead.
 func (*GuardedTotals) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GuardedTotals) GetGuards() string {
@@ -2723,7 +2784,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2796,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2809,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Summary) GetUsers() []*Summary_User {
@@ -2791,7 +2852,7 @@ type MarkRecord struct {
 
 func (x *MarkRecord) Reset() {
 	*x = MarkRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2864,7 @@ func (x *MarkRecord) String() string {
 func (*MarkRecord) ProtoMessage() {}
 
 func (x *MarkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2877,7 @@ func (x *MarkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecord.ProtoReflect.Descriptor instead.
 func (*MarkRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkRecord) GetOwner() string {
@@ -2913,7 +2974,7 @@ type TrashRecord struct {
 
 func (x *TrashRecord) Reset() {
 	*x = TrashRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2986,7 @@ func (x *TrashRecord) String() string {
 func (*TrashRecord) ProtoMessage() {}
 
 func (x *TrashRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +2999,7 @@ func (x *TrashRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
 func (*TrashRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrashRecord) GetId() uint64 {
@@ -3015,7 +3076,7 @@ type FileMark struct {
 
 func (x *FileMark) Reset() {
 	*x = FileMark{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3088,7 @@ func (x *FileMark) String() string {
 func (*FileMark) ProtoMessage() {}
 
 func (x *FileMark) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3101,7 @@ func (x *FileMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileMark.ProtoReflect.Descriptor instead.
 func (*FileMark) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FileMark) GetUploadId() uint64 {
@@ -3071,7 +3132,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3144,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3157,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TombstoneRecord) GetSequence() uint64 {
@@ -3147,7 +3208,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3220,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3233,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -3225,7 +3286,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3298,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3311,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3378,7 +3439,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3451,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3464,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3539,6 +3600,58 @@ func (x *UploadRecord) GetAncestors() []*Ancestor {
 	return nil
 }
 
+type SetAuditBacklogsCommand_Backlog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DepotNumber   uint32                 `protobuf:"varint,1,opt,name=depot_number,json=depotNumber,proto3" json:"depot_number,omitempty"`
+	FirstPeriod   uint64                 `protobuf:"varint,2,opt,name=first_period,json=firstPeriod,proto3" json:"first_period,omitempty"` // the earliest whose shard has not been audited; zero deletes the backlog
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAuditBacklogsCommand_Backlog) Reset() {
+	*x = SetAuditBacklogsCommand_Backlog{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAuditBacklogsCommand_Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAuditBacklogsCommand_Backlog) ProtoMessage() {}
+
+func (x *SetAuditBacklogsCommand_Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAuditBacklogsCommand_Backlog.ProtoReflect.Descriptor instead.
+func (*SetAuditBacklogsCommand_Backlog) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *SetAuditBacklogsCommand_Backlog) GetDepotNumber() uint32 {
+	if x != nil {
+		return x.DepotNumber
+	}
+	return 0
+}
+
+func (x *SetAuditBacklogsCommand_Backlog) GetFirstPeriod() uint64 {
+	if x != nil {
+		return x.FirstPeriod
+	}
+	return 0
+}
+
 type DequeueFreesCommand_Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumber   uint32                 `protobuf:"varint,1,opt,name=depot_number,json=depotNumber,proto3" json:"depot_number,omitempty"`
@@ -3549,7 +3662,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3674,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3687,7 @@ func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand_Batch.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand_Batch) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *DequeueFreesCommand_Batch) GetDepotNumber() uint32 {
@@ -3612,7 +3725,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3737,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3750,7 @@ func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace_Site.ProtoReflect.Descriptor instead.
 func (*ClusterSpace_Site) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ClusterSpace_Site) GetSite() string {
@@ -3715,7 +3828,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3840,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3853,7 @@ func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Format1Space_Site.ProtoReflect.Descriptor instead.
 func (*Format1Space_Site) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Format1Space_Site) GetSite() string {
@@ -3782,7 +3895,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3907,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3920,7 @@ func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
 func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Confirmation_Depot) GetNumber() uint32 {
@@ -3846,7 +3959,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3971,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3984,7 @@ func (x *Summary_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_User.ProtoReflect.Descriptor instead.
 func (*Summary_User) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Summary_User) GetName() string {
@@ -3933,7 +4046,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4058,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4071,7 @@ func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_Marks.ProtoReflect.Descriptor instead.
 func (*Summary_Marks) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 1}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Summary_Marks) GetUploadId() uint64 {
@@ -3980,7 +4093,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x95\x15\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xea\x15\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4023,7 +4136,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rchange_policy\x18+ \x01(\v2\x1f.depotfs.v1.ChangePolicyCommandH\x00R\fchangePolicy\x12O\n" +
 	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
 	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12F\n" +
-	"\rforget_depots\x18. \x01(\v2\x1f.depotfs.v1.ForgetDepotsCommandH\x00R\fforgetDepots\x12<\n" +
+	"\rforget_depots\x18. \x01(\v2\x1f.depotfs.v1.ForgetDepotsCommandH\x00R\fforgetDepots\x12S\n" +
+	"\x12set_audit_backlogs\x18/ \x01(\v2#.depotfs.v1.SetAuditBacklogsCommandH\x00R\x10setAuditBacklogs\x12<\n" +
 	"\radd_principal\x18< \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\faddPrincipal\x12C\n" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
@@ -4071,7 +4185,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\x12,\n" +
 	"\x12nonempty_depot_ids\x18\x02 \x03(\fR\x10nonemptyDepotIds\":\n" +
 	"\x13ForgetDepotsCommand\x12#\n" +
-	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"3\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xb3\x01\n" +
+	"\x17SetAuditBacklogsCommand\x12G\n" +
+	"\bbacklogs\x18\x01 \x03(\v2+.depotfs.v1.SetAuditBacklogsCommand.BacklogR\bbacklogs\x1aO\n" +
+	"\aBacklog\x12!\n" +
+	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12!\n" +
+	"\ffirst_period\x18\x02 \x01(\x04R\vfirstPeriod\"3\n" +
 	"\x15CollectGarbageCommand\x12\x1a\n" +
 	"\bcontents\x18\x01 \x03(\x04R\bcontents\"E\n" +
 	"\x14CollectGarbageResult\x12-\n" +
@@ -4338,198 +4457,202 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
-	(*Command)(nil),                   // 0: depotfs.v1.Command
-	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
-	(*Caller)(nil),                    // 2: depotfs.v1.Caller
-	(*AdvanceTimeCommand)(nil),        // 3: depotfs.v1.AdvanceTimeCommand
-	(*RegisterDepotsCommand)(nil),     // 4: depotfs.v1.RegisterDepotsCommand
-	(*ForgetDepotsCommand)(nil),       // 5: depotfs.v1.ForgetDepotsCommand
-	(*CollectGarbageCommand)(nil),     // 6: depotfs.v1.CollectGarbageCommand
-	(*CollectGarbageResult)(nil),      // 7: depotfs.v1.CollectGarbageResult
-	(*ExpireFilesCommand)(nil),        // 8: depotfs.v1.ExpireFilesCommand
-	(*PurgeTrashCommand)(nil),         // 9: depotfs.v1.PurgeTrashCommand
-	(*PurgeTrashResult)(nil),          // 10: depotfs.v1.PurgeTrashResult
-	(*CollectEntriesCommand)(nil),     // 11: depotfs.v1.CollectEntriesCommand
-	(*DequeueFreesCommand)(nil),       // 12: depotfs.v1.DequeueFreesCommand
-	(*ClusterSpace)(nil),              // 13: depotfs.v1.ClusterSpace
-	(*Format1Space)(nil),              // 14: depotfs.v1.Format1Space
-	(*OpenUploadCommand)(nil),         // 15: depotfs.v1.OpenUploadCommand
-	(*UpdateUploadCommand)(nil),       // 16: depotfs.v1.UpdateUploadCommand
-	(*Confirmation)(nil),              // 17: depotfs.v1.Confirmation
-	(*SaveFilesCommand)(nil),          // 18: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),        // 19: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),               // 20: depotfs.v1.StateRecord
-	(*Ledger)(nil),                    // 21: depotfs.v1.Ledger
-	(*ReplicaAddition)(nil),           // 22: depotfs.v1.ReplicaAddition
-	(*DepotRecord)(nil),               // 23: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),               // 24: depotfs.v1.EntryRecord
-	(*DirectoryRecord)(nil),           // 25: depotfs.v1.DirectoryRecord
-	(*GuardedTotals)(nil),             // 26: depotfs.v1.GuardedTotals
-	(*Summary)(nil),                   // 27: depotfs.v1.Summary
-	(*MarkRecord)(nil),                // 28: depotfs.v1.MarkRecord
-	(*TrashRecord)(nil),               // 29: depotfs.v1.TrashRecord
-	(*FileMark)(nil),                  // 30: depotfs.v1.FileMark
-	(*TombstoneRecord)(nil),           // 31: depotfs.v1.TombstoneRecord
-	(*Ancestor)(nil),                  // 32: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),             // 33: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 34: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 35: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 36: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),         // 37: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),        // 38: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),              // 39: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),             // 40: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                  // 41: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 42: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 43: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 44: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),       // 45: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),       // 46: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),       // 47: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),         // 48: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),         // 49: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),        // 50: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 51: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 52: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 53: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 54: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 55: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 56: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 57: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 58: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 59: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 60: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 61: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 62: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 63: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 64: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 65: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 66: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 67: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 68: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 69: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 70: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 71: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 72: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 73: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 74: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 75: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 76: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 77: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 78: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 79: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 80: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 81: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 82: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 83: depotfs.v1.Demand
-	(*Depot)(nil),                     // 84: depotfs.v1.Depot
-	(*Attributes)(nil),                // 85: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 86: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 87: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 88: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),            // 89: depotfs.v1.UploadProgress
+	(*Command)(nil),                         // 0: depotfs.v1.Command
+	(*CommandResult)(nil),                   // 1: depotfs.v1.CommandResult
+	(*Caller)(nil),                          // 2: depotfs.v1.Caller
+	(*AdvanceTimeCommand)(nil),              // 3: depotfs.v1.AdvanceTimeCommand
+	(*RegisterDepotsCommand)(nil),           // 4: depotfs.v1.RegisterDepotsCommand
+	(*ForgetDepotsCommand)(nil),             // 5: depotfs.v1.ForgetDepotsCommand
+	(*SetAuditBacklogsCommand)(nil),         // 6: depotfs.v1.SetAuditBacklogsCommand
+	(*CollectGarbageCommand)(nil),           // 7: depotfs.v1.CollectGarbageCommand
+	(*CollectGarbageResult)(nil),            // 8: depotfs.v1.CollectGarbageResult
+	(*ExpireFilesCommand)(nil),              // 9: depotfs.v1.ExpireFilesCommand
+	(*PurgeTrashCommand)(nil),               // 10: depotfs.v1.PurgeTrashCommand
+	(*PurgeTrashResult)(nil),                // 11: depotfs.v1.PurgeTrashResult
+	(*CollectEntriesCommand)(nil),           // 12: depotfs.v1.CollectEntriesCommand
+	(*DequeueFreesCommand)(nil),             // 13: depotfs.v1.DequeueFreesCommand
+	(*ClusterSpace)(nil),                    // 14: depotfs.v1.ClusterSpace
+	(*Format1Space)(nil),                    // 15: depotfs.v1.Format1Space
+	(*OpenUploadCommand)(nil),               // 16: depotfs.v1.OpenUploadCommand
+	(*UpdateUploadCommand)(nil),             // 17: depotfs.v1.UpdateUploadCommand
+	(*Confirmation)(nil),                    // 18: depotfs.v1.Confirmation
+	(*SaveFilesCommand)(nil),                // 19: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),              // 20: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),                     // 21: depotfs.v1.StateRecord
+	(*Ledger)(nil),                          // 22: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),                 // 23: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),                     // 24: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),                     // 25: depotfs.v1.EntryRecord
+	(*DirectoryRecord)(nil),                 // 26: depotfs.v1.DirectoryRecord
+	(*GuardedTotals)(nil),                   // 27: depotfs.v1.GuardedTotals
+	(*Summary)(nil),                         // 28: depotfs.v1.Summary
+	(*MarkRecord)(nil),                      // 29: depotfs.v1.MarkRecord
+	(*TrashRecord)(nil),                     // 30: depotfs.v1.TrashRecord
+	(*FileMark)(nil),                        // 31: depotfs.v1.FileMark
+	(*TombstoneRecord)(nil),                 // 32: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                        // 33: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),                   // 34: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),                    // 35: depotfs.v1.UploadRecord
+	(*SetAuditBacklogsCommand_Backlog)(nil), // 36: depotfs.v1.SetAuditBacklogsCommand.Backlog
+	(*DequeueFreesCommand_Batch)(nil),       // 37: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),               // 38: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),               // 39: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),              // 40: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),                    // 41: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                   // 42: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                        // 43: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),            // 44: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                     // 45: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                   // 46: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),             // 47: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),             // 48: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),             // 49: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),               // 50: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),               // 51: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),              // 52: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),             // 53: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),             // 54: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),              // 55: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),           // 56: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),             // 57: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),          // 58: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),              // 59: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                       // 60: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),              // 61: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                   // 62: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),          // 63: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                 // 64: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),          // 65: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),              // 66: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),           // 67: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                    // 68: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                  // 69: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),            // 70: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),            // 71: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),            // 72: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),              // 73: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),              // 74: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),               // 75: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),             // 76: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),            // 77: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),            // 78: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),               // 79: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),             // 80: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                     // 81: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 82: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),                // 83: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 84: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 85: depotfs.v1.Demand
+	(*Depot)(nil),                           // 86: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 87: depotfs.v1.Attributes
+	(*Policy)(nil),                          // 88: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 89: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 90: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 91: depotfs.v1.UploadProgress
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	41, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	14, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
+	43, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
-	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	12, // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
-	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
-	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	42, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	43, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	44, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	45, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	46, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	47, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	48, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	49, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
-	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	50, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	51, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	52, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	53, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	54, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	55, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	56, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	57, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	7,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
+	13, // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	9,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
+	10, // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
+	12, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
+	44, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	45, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	46, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	47, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	48, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	49, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	50, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	51, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	16, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	17, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	19, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	52, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	20, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	53, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	54, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	55, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	56, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	57, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	58, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	59, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	58, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	59, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	60, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	61, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	62, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	63, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	64, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	65, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	66, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	67, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	68, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	69, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	70, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	71, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	72, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	73, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	74, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	75, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	76, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	58, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	35, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	35, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	36, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	37, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	77, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	78, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	38, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	79, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	80, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	81, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	82, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	41, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	83, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	83, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	84, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	85, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	27, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	26, // 76: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	39, // 77: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	83, // 78: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	40, // 79: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	32, // 80: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	30, // 81: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	28, // 82: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	24, // 83: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	29, // 84: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	86, // 85: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	87, // 86: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 87: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	79, // 88: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	86, // 89: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	88, // 90: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	89, // 91: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	32, // 92: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	6,  // 31: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
+	60, // 32: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	61, // 33: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	62, // 34: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	63, // 35: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	64, // 36: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	65, // 37: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	66, // 38: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	8,  // 39: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11, // 40: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	67, // 41: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	68, // 42: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	69, // 43: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	70, // 44: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	71, // 45: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	72, // 46: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	73, // 47: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	74, // 48: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	75, // 49: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	76, // 50: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	77, // 51: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	78, // 52: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	60, // 53: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24, // 54: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	36, // 55: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	37, // 56: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	37, // 57: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	38, // 58: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	39, // 59: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	79, // 60: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15, // 61: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	80, // 62: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15, // 63: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	40, // 64: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	81, // 65: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	82, // 66: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	18, // 67: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	83, // 68: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	84, // 69: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	18, // 70: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	43, // 71: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22, // 72: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	85, // 73: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	85, // 74: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	86, // 75: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	87, // 76: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	28, // 77: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27, // 78: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	41, // 79: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	85, // 80: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	42, // 81: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33, // 82: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31, // 83: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29, // 84: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25, // 85: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30, // 86: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	88, // 87: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	89, // 88: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23, // 89: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	81, // 90: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	88, // 91: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	90, // 92: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	91, // 93: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 94: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4575,6 +4698,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_ReassessExtents)(nil),
 		(*Command_SetDraining)(nil),
 		(*Command_ForgetDepots)(nil),
+		(*Command_SetAuditBacklogs)(nil),
 		(*Command_AddPrincipal)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_Enroll)(nil),
@@ -4600,15 +4724,15 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
-	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[37].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
