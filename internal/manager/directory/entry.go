@@ -32,6 +32,9 @@ type Status struct {
 	// FileSystemID is equal for the depots on one file system, or zero if unknown. FileSystemFreeBytes is its free space beyond the reserve.
 	FileSystemID        uint64
 	FileSystemFreeBytes int64
+	// Epoch is the highest catalog epoch that the depot's process has heard of, first at EpochHeardAt. The [Sender] sets both.
+	Epoch        uint64
+	EpochHeardAt time.Time
 }
 
 // GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.

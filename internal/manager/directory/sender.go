@@ -65,6 +65,10 @@ type senderSession struct {
 	updates     chan clusterUpdate
 	problems    problemLog
 
+	epochMutex   sync.Mutex
+	highestEpoch uint64
+	epochHeardAt time.Time
+
 	workers sync.WaitGroup
 	cancels map[string]context.CancelFunc // by manager address
 	lists   map[string][]string           // the manager list that each answering manager last sent
@@ -192,6 +196,7 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 		s.problems.recordReply(s.Logger, manager, response.GetProblem())
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()
+			s.recordEpoch(cluster.GetEpoch())
 			s.sendUpdate(ctx, clusterUpdate{manager, cluster})
 		}
 	}
@@ -204,8 +209,26 @@ func (s *senderSession) sendUpdate(ctx context.Context, update clusterUpdate) {
 	}
 }
 
+func (s *senderSession) recordEpoch(epoch uint64) {
+	s.epochMutex.Lock()
+	defer s.epochMutex.Unlock()
+	if epoch > s.highestEpoch {
+		s.highestEpoch, s.epochHeardAt = epoch, time.Now()
+	}
+}
+
+func (s *senderSession) getEpochAge() (epoch uint64, age time.Duration) {
+	s.epochMutex.Lock()
+	defer s.epochMutex.Unlock()
+	if s.highestEpoch == 0 {
+		return 0, 0
+	}
+	return s.highestEpoch, time.Since(s.epochHeardAt)
+}
+
 func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
 	status := s.GetStatus()
+	epoch, epochAge := s.getEpochAge()
 	return &pb.HeartbeatRequest{
 		DepotSecret:        s.Secret[:],
 		Address:            s.Address,
@@ -229,5 +252,6 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		HasStalledRead:     status.HasStalledRead,
 
 		FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
+		Epoch: epoch, EpochAgeNanos: int64(epochAge),
 	}
 }

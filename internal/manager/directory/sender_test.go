@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -76,6 +77,24 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 	directory.revocations.Add("former-user")
 	waitUntil(func() bool { return revocations.Contains("former-user") })
 	waitUntil(func() bool { return directory.Get(testID).IsOffline() })
+}
+
+func TestHeartbeatCarriesTheAgeOfTheHighestEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := &senderSession{Sender: Sender{Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return Status{MaxLease: time.Hour} }}}
+		session.recordEpoch(1)
+		time.Sleep(time.Minute)
+		heardAt := time.Now()
+		for _, epoch := range []uint64{2, 0, 2} {
+			session.recordEpoch(epoch)
+			time.Sleep(time.Minute)
+		}
+
+		beat, err := decodeHeartbeat(session.buildRequest(nil), identity.Identity{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, beat.status.Epoch)
+		require.Zero(t, beat.status.EpochHeardAt.Sub(heardAt))
+	})
 }
 
 func TestManagerIsDroppedOnlyWhenAMajorityOmitsIt(t *testing.T) {

@@ -153,6 +153,9 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))
 	}
+	if status.Epoch = request.GetEpoch(); status.Epoch > 0 {
+		status.EpochHeardAt = time.Now().Add(-max(0, time.Duration(request.GetEpochAgeNanos())))
+	}
 	if status.MaxLease <= 0 || status.FreeBytes < 0 || status.FreeBytes > status.CapacityBytes {
 		return heartbeat{}, fmt.Errorf("invalid status %+v: expected MaxLease > 0 and 0 <= FreeBytes <= CapacityBytes", status)
 	}

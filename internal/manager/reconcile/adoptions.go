@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 )
 
@@ -101,17 +103,21 @@ func (t *AdoptionTable) needsSurvey(depot catalog.DepotNumber) bool {
 }
 
 // listUnsurveyedSites returns the sites of the online depots whose first survey repair still waits for.
-func (t *AdoptionTable) listUnsurveyedSites(view *catalog.View, isOnline func(exnode.DepotID) bool) (sites []exnode.Site) {
+func (t *AdoptionTable) listUnsurveyedSites(view *catalog.View, depots *directory.Directory) (sites []exnode.Site) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.awaitedSince == nil {
 		t.awaitedSince, t.firstAwaitedAt = map[catalog.DepotNumber]time.Time{}, time.Now()
 	}
 	for _, depot := range view.Depots().List() {
-		if !t.progressTimes[depot.Number].IsZero() || !isOnline(depot.ID) {
+		entry := depots.Get(depot.ID)
+		if entry.StartedAt.After(t.progressTimes[depot.Number]) {
+			delete(t.progressTimes, depot.Number) // a restart has failed its remaining adoptions
+		}
+		if !t.progressTimes[depot.Number].IsZero() || !entry.Online {
 			continue
 		}
-		if t.awaitedSince[depot.Number].IsZero() {
+		if !t.awaitedSince[depot.Number].After(entry.StartedAt) {
 			t.awaitedSince[depot.Number] = time.Now()
 		}
 		if t.needsSurvey(depot.Number) && time.Since(t.awaitedSince[depot.Number]) < view.Settings().RepairWindow/surveyTimeoutDivisor {
@@ -134,7 +140,36 @@ func (t *AdoptionTable) listAdoptingSites(view *catalog.View, id catalog.ExtentI
 	return sites
 }
 
-// findWaitStart returns when this leader first waited for adoption, or the start of extent's oldest outage if that is earlier.
+// findSourceArrival returns when the first online depot of extent heard of the catalog's epoch, or zero if none reports that.
+// Neither repair nor adoption could start earlier, and a change of leader does not affect it.
+func findSourceArrival(view *catalog.View, extent *extentState, depots *directory.Directory) (arrivedAt time.Time) {
+	for _, replica := range extent.resolved {
+		entry := depots.Get(replica.Depot.ID)
+		isSource := entry.Online && replica.State == exnode.StateVerified && entry.Epoch == uint64(view.Revision())/consensus.EpochLength
+		if isSource && (arrivedAt.IsZero() || entry.EpochHeardAt.Before(arrivedAt)) {
+			arrivedAt = entry.EpochHeardAt
+		}
+	}
+	return arrivedAt
+}
+
+// listSpaceLimitedSites returns the sites at which duplicates of the unlisted allocations would take over half of the free space.
+func listSpaceLimitedSites(view *catalog.View, depots *directory.Directory) (sites []exnode.Site) {
+	spareBytes := map[exnode.Site]int64{}
+	for _, depot := range view.Depots().List() {
+		if entry := depots.Get(depot.ID); entry.Online {
+			spareBytes[depot.Site] += entry.FreeBytes/2 - max(0, entry.UsedBytes-view.GetDepotUsage(depot.Number).Bytes)
+		}
+	}
+	for site, byteCount := range spareBytes {
+		if byteCount < 0 {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// findWaitStart stands in for findSourceArrival. It returns when this leader first waited for adoption, or the start of extent's oldest outage if that is earlier.
 func (t *AdoptionTable) findWaitStart(extent *extentState, depots *directory.Directory) time.Time {
 	t.mutex.Lock()
 	startedAt := t.firstAwaitedAt
@@ -153,12 +188,17 @@ func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*extentState, pl
 	if isHeld, _ := view.IsHeld(); !isHeld || table == nil { // after an error, repair does not wait
 		return func(_ *extentState, work plan) plan { return work }
 	}
-	unsurveyedSites := table.listUnsurveyedSites(view, func(id exnode.DepotID) bool { return r.config.Resolver.Directory.Get(id).Online })
+	depots := r.config.Resolver.Directory
+	unsurveyedSites, limitedSites := table.listUnsurveyedSites(view, depots), listSpaceLimitedSites(view, depots)
 	return func(extent *extentState, work plan) plan {
-		if time.Since(table.findWaitStart(extent, r.config.Resolver.Directory)) >= view.Settings().RepairWindow/totalTimeoutDivisor {
+		sites := exnode.SubtractSites(listDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.heldSites)
+		waitStart := cmp.Or(findSourceArrival(view, extent, depots), table.findWaitStart(extent, depots))
+		if time.Since(waitStart) >= view.Settings().RepairWindow/totalTimeoutDivisor {
+			// Repair makes every missing copy, but not where it would take the space that the adoption of that copy needs.
+			sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !slices.Contains(limitedSites, site) })
+			work.heldSites, work.missingPins = listDistinctSites(work.heldSites, sites), exnode.SubtractSites(work.missingPins, sites)
 			return work
 		}
-		sites := exnode.SubtractSites(listDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.heldSites)
 		work.heldSites, work.lastingSites = listDistinctSites(work.heldSites, sites), listDistinctSites(work.lastingSites, sites)
 		work.missingCount, work.missingPins = max(0, work.missingCount-len(sites)), exnode.SubtractSites(work.missingPins, sites)
 		work.isEssential = len(work.lastingSites) < extent.content.Policy.MinReplicas

@@ -8,7 +8,10 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // heldFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
@@ -111,14 +114,91 @@ func TestWaitForAdoptionIncludesTheOutageBeforeALeadership(t *testing.T) {
 	require.Equal(t, f.Resolver.Directory.Get(f.Depots[2].ID).OfflineSince, f.adoptions.findWaitStart(extent, f.Resolver.Directory))
 }
 
+// sendEpochHeartbeat applies change to a heartbeat of a depot that has heard of the catalog's epoch.
+func (f *heldFixture) sendEpochHeartbeat(number catalog.DepotNumber, change func(*pb.HeartbeatRequest)) {
+	depot := f.Depots[number]
+	status, secret := depot.GetStatus(), depot.GetSecret()
+	request := &pb.HeartbeatRequest{
+		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease), Epoch: 1,
+	}
+	change(request)
+	service := directory.Service{Directory: f.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
+	_, err := service.Heartbeat(transport.WithPeer(f.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), request)
+	require.NoError(f.t, err)
+}
+
+func (f *heldFixture) setSourceEpochAge(age time.Duration) {
+	f.sendEpochHeartbeat(1, func(request *pb.HeartbeatRequest) { request.EpochAgeNanos = int64(age) })
+}
+
 func TestWaitForAdoptionOutlastsARestartOfTheLeader(t *testing.T) {
 	f := newHeldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour / totalTimeoutDivisor)
+	f.setSourceEpochAge(time.Hour / totalTimeoutDivisor)
 
 	f.adoptions.Reset()
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 
-	knownbug.ExpectFailure(t, len(f.listRepairTargets()) > 0, "a leader that has not seen the outage begin waits for adoption again")
+	require.NotEmpty(t, f.listRepairTargets())
+}
+
+func TestWaitForAdoptionStartsWhenALateSourceArrives(t *testing.T) {
+	f := newHeldFixture(t)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour)
+	f.setSourceEpochAge(time.Second)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+
+	require.Empty(t, f.listRepairTargets())
+}
+
+func TestWaitForAdoptionIgnoresTheAgeOfAnotherEpoch(t *testing.T) {
+	f := newHeldFixture(t)
+	f.Catalog.StartEpoch()
+	f.setSourceEpochAge(time.Hour)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+
+	require.Empty(t, f.listRepairTargets())
+}
+
+// newOverdueFixture has waited for adoptions from depots 4 and 5 for the whole repair window.
+func newOverdueFixture(t *testing.T, nearlyFullDepots ...catalog.DepotNumber) *heldFixture {
+	f := newHeldFixture(t)
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	require.Empty(t, f.listRepairTargets())
+	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour)
+	for _, number := range nearlyFullDepots {
+		f.sendEpochHeartbeat(number, func(request *pb.HeartbeatRequest) {
+			request.UsedBytes, request.FreeBytes = request.GetCapacityBytes()*9/10, request.GetCapacityBytes()/10
+		})
+	}
+	return f
+}
+
+func TestOverdueRepairLeavesNearlyFullDepotsToAdoption(t *testing.T) {
+	f := newOverdueFixture(t, 4, 5)
+	require.Empty(t, f.listRepairTargets())
+
+	f.adoptions.RecordBatch(4, f.extentIDs, f.Catalog.GetView().Revision(), false)
+	require.Equal(t, []catalog.DepotNumber{4}, f.listRepairTargets(), "the adoption has failed")
+}
+
+func TestOverdueRepairBypassesTheAdoptionOfANearlyFullDepot(t *testing.T) {
+	require.Equal(t, []catalog.DepotNumber{5}, newOverdueFixture(t, 4).listRepairTargets())
+}
+
+func TestRepairWaitsForANewSurveyOfARestartedDepot(t *testing.T) {
+	f := newHeldFixture(t)
+	require.Empty(t, f.listRepairTargets())
+	f.recordSurvey(f.extentIDs, f.extentIDs)
+	f.adoptions.RecordBatch(4, f.extentIDs, f.Catalog.GetView().Revision(), false)
+	f.sendEpochHeartbeat(4, func(request *pb.HeartbeatRequest) { request.Incarnation = 2 })
+	require.Empty(t, f.listRepairTargets())
+	require.True(t, f.adoptions.IsSurveyDue())
+
+	f.recordSurvey(nil, f.extentIDs)
+	require.Equal(t, []catalog.DepotNumber{4}, f.listRepairTargets())
+	require.False(t, f.adoptions.IsSurveyDue())
 }

@@ -320,8 +320,11 @@ type HeartbeatRequest struct {
 	HasStalledRead      bool   `protobuf:"varint,51,opt,name=has_stalled_read,json=hasStalledRead,proto3" json:"has_stalled_read,omitempty"`                  // a read of a data file has been blocked for 30 s
 	FileSystemId        uint64 `protobuf:"fixed64,52,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`                       // equal for the depots of one host that share a file system; zero if unknown
 	FileSystemFreeBytes int64  `protobuf:"varint,53,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"` // beyond the reserve, and without caches; may be negative
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest ClusterInfo.epoch that this process has received, and the time since it first did.
+	Epoch         uint64 `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochAgeNanos int64  `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -504,6 +507,20 @@ func (x *HeartbeatRequest) GetFileSystemId() uint64 {
 func (x *HeartbeatRequest) GetFileSystemFreeBytes() int64 {
 	if x != nil {
 		return x.FileSystemFreeBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetEpochAgeNanos() int64 {
+	if x != nil {
+		return x.EpochAgeNanos
 	}
 	return 0
 }
@@ -704,7 +721,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\xde\x06\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\x9c\a\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -730,7 +747,9 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\rdeficit_bytes\x182 \x01(\x03R\fdeficitBytes\x12(\n" +
 	"\x10has_stalled_read\x183 \x01(\bR\x0ehasStalledRead\x12$\n" +
 	"\x0efile_system_id\x184 \x01(\x06R\ffileSystemId\x123\n" +
-	"\x16file_system_free_bytes\x185 \x01(\x03R\x13fileSystemFreeBytes\"`\n" +
+	"\x16file_system_free_bytes\x185 \x01(\x03R\x13fileSystemFreeBytes\x12\x14\n" +
+	"\x05epoch\x186 \x01(\x04R\x05epoch\x12&\n" +
+	"\x0fepoch_age_nanos\x187 \x01(\x03R\repochAgeNanos\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +
