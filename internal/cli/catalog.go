@@ -46,8 +46,8 @@ func (a *app) newCatalogRestoreCommand() *cobra.Command {
 		Long: `Load a backup into this stopped manager and make it the only voter.
 
 Every other manager replaces its catalog with this one when it next hears from it.
-Changes made after the backup are lost, revocations included. Another cluster's
-backup is refused, even with --force.`,
+Changes made after the backup are lost, but users and devices stay revoked if running
+depots at two sites have stored that. Another cluster's backup is refused, even with --force.`,
 		Example: "  depotfs catalog restore --dir /var/lib/depotfs/manager catalog.snapshot",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -144,7 +145,12 @@ func addRebuildFlags(command *cobra.Command) *rebuildFlags {
 }
 
 func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
-	adminConfigPath, err := flags.directory.RebuildGroup(ctx, flags.address, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
+	adminConfigPath, err := flags.directory.RebuildGroup(ctx, flags.address, manager.RebuildOptions{
+		Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout),
+		OnRevocations: func(names []string) {
+			a.printProgress("Repeated the revocations that the depots have stored: %s", strings.Join(names, ", "))
+		},
+	})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -39,7 +40,7 @@ func queryDepotRecords(ctx context.Context, dialer transport.Dialer, depots []ca
 	var requests sync.WaitGroup
 	for index, depot := range depots {
 		requests.Go(func() {
-			records[index], errs[index] = directory.NewManagerListClient(client, depot.Address).ListKnownManagers(ctx, &pb.ListKnownManagersRequest{})
+			records[index], errs[index] = directory.NewManagerListClient(client, depot.Address).ListKnownManagers(ctx, &pb.ListKnownManagersRequest{IncludeRevokedNames: true})
 		})
 	}
 	requests.Wait()
@@ -54,6 +55,22 @@ func (r depotRecords) listManagerAddresses() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
+}
+
+// findAgreedRevocations returns the names that depots at two sites refuse, or at one if there is no other.
+// So a single lender cannot revoke anybody. depots is the argument of queryDepotRecords.
+func (r depotRecords) findAgreedRevocations(depots []catalog.Depot) map[string]bool {
+	firstSites, agreed := map[string]exnode.Site{}, map[string]bool{}
+	isSingleSite := !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return depot.Site != depots[0].Site })
+	for index, record := range r {
+		for _, name := range record.GetRevokedNames() {
+			site := depots[index].Site
+			if firstSites[name] = cmp.Or(firstSites[name], site); isSingleSite || firstSites[name] != site {
+				agreed[name] = true
+			}
+		}
+	}
+	return agreed
 }
 
 // findHighestEpoch ignores the records that are too far past knownEpoch.

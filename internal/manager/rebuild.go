@@ -27,6 +27,8 @@ type RebuildOptions struct {
 	Timeout time.Duration
 	// FormerName is set if the manager takes a new name, which cannot be revoked, whatever a depot claims.
 	FormerName string
+	// OnRevocations, if set, receives the users and devices whose revocation only the depots had kept.
+	OnRevocations func(names []string)
 }
 
 // ErrNameRevoked means that RebuildGroup has changed nothing, because other nodes would refuse this manager.
@@ -63,7 +65,8 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	view := store.OpenView()
 	ownDepots := view.Depots()
 	view.Close()
-	records, isRevoked := queryDepotRecords(ctx, config.Dialer, slices.Concat(backup.depots, ownDepots.List()), o.Timeout)
+	depots := slices.Concat(backup.depots, ownDepots.List())
+	records, isRevoked := queryDepotRecords(ctx, config.Dialer, depots, o.Timeout)
 	peers := groupclient.Client{HTTP: node.Client, Timeout: o.Timeout, Addresses: records.listManagerAddresses()}
 	for _, member := range slices.Concat(own.GetMembers(), backup.Membership.GetMembers()) {
 		peers.Addresses = append(peers.Addresses, member.GetAddress())
@@ -93,12 +96,19 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	}
 	switch {
 	case err != nil:
-		return err
 	case o.Force:
-		return config.removePendingRebuild()
+		err = config.removePendingRebuild()
 	default:
-		return config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, replies)
+		err = config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, replies)
 	}
+	if err != nil {
+		return err
+	}
+	revokedNames, err := store.RepeatRevocations(records.findAgreedRevocations(depots), config.Dialer.Credentials.Identity.Site)
+	if len(revokedNames) > 0 && o.OnRevocations != nil {
+		o.OnRevocations(revokedNames)
+	}
+	return err
 }
 
 func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {

@@ -53,6 +53,9 @@ func (s managerListService) ListKnownManagers(_ context.Context, request *pb.Lis
 	known, err := s.directory.loadPeers()
 	epoch, epochErr := s.directory.loadEpoch()
 	response := &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}
+	if request.GetIncludeRevokedNames() {
+		response.RevokedNames = known.Revoked
+	}
 	for _, name := range known.Revoked {
 		if device, isOfUser := strings.CutPrefix(name, request.GetUserName()+"/"); isOfUser {
 			response.RevokedDevices = append(response.RevokedDevices, device)

@@ -1,9 +1,9 @@
-# A restore revives a user who was revoked after the backup
+# A restore revived a user who was revoked after the backup
 
 - **Found by:** a model, from the documented steps of a restore.
-- **Symptom:** The restored managers answer that user until the operator repeats the revocation.
+- **Symptom:** The restored managers answered that user until the operator repeated the revocation.
 - **Cause:** The revocation was in the lost interval. Only depots remember it.
-- **Fix:** None; it is open.
-- **Test:** `TestUserStaysRevokedAfterARestore`, which is expected to fail.
-- **Cost:** None.
-- **Considered, not built:** adopting the depots' lists. A revocation is for good and depots are not trusted, so lying ones could lock out every user and admin, and true ones the only admin that the backup knows. A depot that is down has no list to give.
+- **Fix:** `catalog restore` and `manager recover` ask the depots for their lists. Before the manager starts, they revoke each user and device that two sites name, or one if there is no other. If no admin login is left, they add a new admin for `admin.json`.
+- **Test:** `TestUserStaysRevokedAfterARestore`, `TestRestoreAddsAnAdminIfThoseOfTheBackupAreRevoked`, `TestRevocationNeedsTheDepotsOfTwoSites`.
+- **Cost:** Lying depots at two sites can revoke users at a restore. The command names them, so the operator can stop those depots and restore again.
+- **Still open:** Depots that are down during the command, or of an earlier release, give no list. `TestUserStaysRevokedAfterARestoreThatNoDepotAnswers` is expected to fail. A running leader could ask later, but would then revoke for good on the word of untrusted depots, with no operator to see it. Revocations of nodes are not repeated, because a revoked depot may hold the only replicas that the backup lists.

@@ -61,8 +61,13 @@ func (t *transaction) revokeDevice(user *pb.Principal, name string) error {
 	case user.GetName() == t.caller.GetName() && device == findDevice(user, t.caller.GetDevice()): // so the last admin keeps one
 		return reject(connect.CodeFailedPrecondition, "device %q can only be revoked from another device", name)
 	}
+	t.writeDeviceRevocation(user, device)
+	return nil
+}
+
+// writeDeviceRevocation takes one of user.Devices.
+func (t *transaction) writeDeviceRevocation(user *pb.Principal, device *pb.Device) {
 	device.Revoked = true
 	t.writePrincipal(user)
-	t.setRow(newKey(tableRevoked).withString(identity.Identity{Name: user.GetName(), Device: name}.QualifyDevice()), nil)
-	return nil
+	t.setRow(newKey(tableRevoked).withString(identity.Identity{Name: user.GetName(), Device: device.GetName()}.QualifyDevice()), nil)
 }

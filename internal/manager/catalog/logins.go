@@ -60,6 +60,8 @@ func (t *transaction) addUnknownRevocationTarget(request *pb.RevokePrincipalRequ
 	return nil
 }
 
+var errNoAdminLogin = errors.New("the catalog has no admin login")
+
 // FindAdminLogin returns a device of an admin, neither of which is revoked. The rules of revocation always leave one.
 func (r *reader) FindAdminLogin() (identity.Identity, error) {
 	for user, err := range r.ScanPrincipals() {
@@ -72,5 +74,5 @@ func (r *reader) FindAdminLogin() (identity.Identity, error) {
 			}
 		}
 	}
-	return identity.Identity{}, errors.New("the catalog has no admin login")
+	return identity.Identity{}, errNoAdminLogin
 }

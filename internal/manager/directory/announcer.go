@@ -28,10 +28,11 @@ type Announcer struct {
 
 // NewManagerListClient returns a client of the depot at address.
 func NewManagerListClient(client *http.Client, address string) pbconnect.ManagerListServiceClient {
-	return pbconnect.NewManagerListServiceClient(client, "https://"+address, connect.WithReadMaxBytes(MaxManagerListBytes), transport.WithoutCompression())
+	// A response can have every revoked name, like that of a heartbeat.
+	return pbconnect.NewManagerListServiceClient(client, "https://"+address, connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
 }
 
-// MaxManagerListBytes limits a message of ManagerListService.
+// MaxManagerListBytes limits a request of ManagerListService.
 const MaxManagerListBytes = 16 << 10
 
 // Run announces until ctx ends, with at most one request in flight to each depot.

@@ -102,10 +102,11 @@ func (*AnnounceManagersResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListKnownManagersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserName      string                 `protobuf:"bytes,1,opt,name=user_name,json=userName,proto3" json:"user_name,omitempty"` // if set, the response has this user's revoked_devices
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	UserName            string                 `protobuf:"bytes,1,opt,name=user_name,json=userName,proto3" json:"user_name,omitempty"` // if set, the response has this user's revoked_devices
+	IncludeRevokedNames bool                   `protobuf:"varint,2,opt,name=include_revoked_names,json=includeRevokedNames,proto3" json:"include_revoked_names,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListKnownManagersRequest) Reset() {
@@ -145,12 +146,20 @@ func (x *ListKnownManagersRequest) GetUserName() string {
 	return ""
 }
 
+func (x *ListKnownManagersRequest) GetIncludeRevokedNames() bool {
+	if x != nil {
+		return x.IncludeRevokedNames
+	}
+	return false
+}
+
 type ListKnownManagersResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Addresses      []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // the highest ClusterInfo.epoch that the depot has received
 	LiveEpoch      uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"` // the highest among the managers that answer its heartbeats now
 	RevokedDevices []string               `protobuf:"bytes,4,rep,name=revoked_devices,json=revokedDevices,proto3" json:"revoked_devices,omitempty"`
+	RevokedNames   []string               `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"` // every ClusterInfo.revoked_names that the depot has received
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -209,6 +218,13 @@ func (x *ListKnownManagersResponse) GetLiveEpoch() uint64 {
 func (x *ListKnownManagersResponse) GetRevokedDevices() []string {
 	if x != nil {
 		return x.RevokedDevices
+	}
+	return nil
+}
+
+func (x *ListKnownManagersResponse) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
 	}
 	return nil
 }
@@ -706,15 +722,17 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"7\n" +
 	"\x17AnnounceManagersRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
-	"\x18AnnounceManagersResponse\"7\n" +
+	"\x18AnnounceManagersResponse\"k\n" +
 	"\x18ListKnownManagersRequest\x12\x1b\n" +
-	"\tuser_name\x18\x01 \x01(\tR\buserName\"\x97\x01\n" +
+	"\tuser_name\x18\x01 \x01(\tR\buserName\x122\n" +
+	"\x15include_revoked_names\x18\x02 \x01(\bR\x13includeRevokedNames\"\xbc\x01\n" +
 	"\x19ListKnownManagersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\x12'\n" +
-	"\x0frevoked_devices\x18\x04 \x03(\tR\x0erevokedDevices\"\x12\n" +
+	"\x0frevoked_devices\x18\x04 \x03(\tR\x0erevokedDevices\x12#\n" +
+	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\"\x12\n" +
 	"\x10ListNodesRequest\"\x8e\x01\n" +
 	"\x11ListNodesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
