@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -18,21 +19,26 @@ type History struct {
 	BaseRevision exnode.Version `json:"base_revision,omitempty"`
 	// ForkRevision is the last one that the feed is known to have seen before its present epoch, or zero.
 	ForkRevision exnode.Version `json:"fork_revision,omitempty"`
+	// EarlierForks has the same for each epoch that led to that of ForkRevision, oldest first. It is never modified in place.
+	EarlierForks []exnode.Version `json:"earlier_forks,omitempty"`
 }
 
 func getEpoch(revision exnode.Version) uint64 { return uint64(revision) >> pb.EpochShift }
 
 // findLastCommonRevision returns the revision up to which a feed at position has seen all of a catalog that has gone
 // back to restored, or zero if that is unknown. A backup of an earlier epoch may be newer than the one that began the feed's.
-func (h *History) findLastCommonRevision(position, restored exnode.Version) exnode.Version {
-	switch {
-	case getEpoch(position) == getEpoch(restored):
-		return restored
-	case getEpoch(h.ForkRevision) == getEpoch(restored):
-		return min(h.ForkRevision, restored)
-	default:
-		return 0
+// It also returns the forks that precede that revision.
+func (h *History) findLastCommonRevision(position, restored exnode.Version) (common exnode.Version, earlierForks []exnode.Version) {
+	forks := slices.DeleteFunc(append(slices.Clone(h.EarlierForks), h.ForkRevision), func(fork exnode.Version) bool { return fork == 0 })
+	if getEpoch(position) == getEpoch(restored) {
+		return restored, forks
 	}
+	for index, fork := range slices.Backward(forks) {
+		if getEpoch(fork) == getEpoch(restored) {
+			return min(fork, restored), forks[:index]
+		}
+	}
+	return 0, nil
 }
 
 func (h *History) recordPoll(after exnode.Version, response *pb.PollChangesResponse) {
@@ -42,7 +48,7 @@ func (h *History) recordPoll(after exnode.Version, response *pb.PollChangesRespo
 	if after == 0 {
 		h.BaseRevision = exnode.Version(response.GetRevision())
 	} else if getEpoch(after) != getEpoch(exnode.Version(response.GetRevision())) {
-		h.ForkRevision = h.findLastCommonRevision(after, cmp.Or(exnode.Version(response.GetRestoredRevision()), after))
+		h.ForkRevision, h.EarlierForks = h.findLastCommonRevision(after, cmp.Or(exnode.Version(response.GetRestoredRevision()), after))
 	}
 }
 
@@ -59,7 +65,7 @@ func (f *Feed) applyRestore(restored exnode.Version) {
 		maps.DeleteFunc(f.vacancies, func(_ string, revision exnode.Version) bool { return revision > restored })
 		scan := &Scan{Path: Path(f.root), After: min(f.history.SkippedRevision, restored)}
 		if f.history.BaseRevision <= restored {
-			scan.DeliveredRevision = f.history.findLastCommonRevision(f.revision, restored)
+			scan.DeliveredRevision, _ = f.history.findLastCommonRevision(f.revision, restored)
 		}
 		f.scans[f.root] = scan
 	})

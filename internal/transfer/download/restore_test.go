@@ -15,7 +15,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
 
@@ -118,7 +117,6 @@ func TestSubscriberGetsOutputsOfANewerBackupThatIsRestoredSecond(t *testing.T) {
 }
 
 func TestSubscriberRepeatsNoOutputAfterABackupOfAnEarlierEpoch(t *testing.T) {
-	var isRepeated bool
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptFixture(t)
 		position := f.subscribeDuring("put /run/first", changefeed.Position{})
@@ -132,8 +130,24 @@ func TestSubscriberRepeatsNoOutputAfterABackupOfAnEarlierEpoch(t *testing.T) {
 		require.NoFileExists(t, f.localRoot+"/first")
 		restoreOlderAgain()
 		f.subscribeDuring("wait", position)
-		_, err := os.Stat(f.localRoot + "/first")
-		isRepeated = err == nil
+		require.NoFileExists(t, f.localRoot+"/first")
 	})
-	knownbug.ExpectFailure(t, !isRepeated, "a subscriber remembers the fork of only one earlier epoch")
+}
+
+func TestSubscriberGetsOutputsOfANewerBackupOfAnEarlierEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/first /run/deleted", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+		restoreOlder := f.backUpCatalog()
+		f.runScript("put /run/second")
+		restoreNewer := f.backUpCatalogForEpoch(3)
+		restoreOlder()
+		position = f.subscribeDuring("wait", position)
+		f.backUpCatalogForEpoch(2)()
+		position = f.subscribeDuring("wait", position)
+		restoreNewer()
+		f.subscribeDuring("wait", position)
+		f.requireEntries("first second")
+	})
 }
