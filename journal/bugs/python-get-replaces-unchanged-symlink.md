@@ -6,4 +6,5 @@
 - **Fix:** It follows a relative symlink that equals the remote one, if the target is within the destination or the symlink's directory, and is reached through no other symlink.
 - **Test:** `test_get_follows_an_unchanged_symlink_within_the_copy`.
 - **Cost:** One request for each file below a downloaded symlink. Not measured.
-- **Still open:** Any other downloaded symlink is still replaced by a copy of its remote target, and `depotfs get` then fails at that directory. Following it would overwrite other files. `test_get_keeps_a_retargeted_symlink_a_symlink` is expected to fail.
+- **Variant:** A symlink whose remote target had changed was still replaced. If the same `get` downloads the target, the symlink now gets that target, and nothing is written through it. `test_get_keeps_a_retargeted_symlink_a_symlink` shows it.
+- **Still open:** A changed symlink whose target is not downloaded, or one that leads out of the destination, is replaced by a copy of its remote target, and `depotfs get` then fails at that directory. Following it would overwrite other files. `test_get_of_only_a_retargeted_symlink_keeps_it_a_symlink` is expected to fail.

@@ -6,4 +6,5 @@
 - **Fix:** It removes a symlink that has [the mark of a download](get-follows-downloaded-symlink-in-local.md) and a name of the remote path, and refuses one in the destination that the user has given.
 - **Test:** `test_downloaded_symlinks.py`.
 - **Cost:** One `lstat` for each local path component that is also in the remote path. Not measured.
-- **Still open:** fsspec creates all directories before it asks for a file, so empty ones can appear in the target. `fsspec.generic.rsync` writes with fsspec's local file system, which follows the symlink. Both have tests that are expected to fail.
+- **Variant:** fsspec created all directories first, so empty ones appeared in the target. `get` now creates them itself, from the top.
+- **Still open:** `fsspec.generic.rsync` writes with fsspec's local file system, which follows the symlink. Its test is expected to fail.

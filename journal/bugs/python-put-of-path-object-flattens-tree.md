@@ -5,5 +5,5 @@
 - **Cause:** fsspec takes a source that is not a `str` for a list, and copies all that a list selects into one directory. It pairs only two values of type `list`.
 - **Fix:** Each argument becomes a `str` or a `list` first. A list with one destination is refused if two of its files have one name.
 - **Test:** `test_path_arguments.py`.
-- **Cost:** Such a list is expanded twice; not measured. The destination of a `Path` of one file is now that file's name, as with a `str`, unless it is a directory or ends with a slash.
+- **Cost:** The destination of a `Path` of one file is now that file's name, as with a `str`, unless it is a directory or ends with a slash.
 - **Still open:** `get` of fsspec's caching file systems never calls the `get` of this package, and still flattens. `test_get_through_a_cache_keeps_the_tree_of_a_path_object` is expected to fail.

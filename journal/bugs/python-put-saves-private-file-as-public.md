@@ -7,4 +7,5 @@
 - **Test:** `test_modes.py`.
 - **Cost:** A result that a program writes with `tempfile` and then puts is private, as after `depotfs put`, until `depotfs chmod` opens it. Directories still get the default mode, so the names in a private one can be listed.
 - **Variants:** Another tester (a model) found that `fsspec.generic.rsync` uploads a temporary copy of mode 644, and that `get` created a private file with mode 644. The temporary copy now has the permissions that `put` would give. `rsync` does not pass its root, which is [read from its frame](python-rsync-closes-files-below-private-home.md). `get` gives a group or others no permissions unless they may read the remote file.
-- **Still open:** `get` creates directories with the default mode, and `rsync` to a local directory creates files so too. `test_download_keeps_a_private_directory_private` is expected to fail.
+- **Directories of `get`:** fsspec created them with the default mode. `get` now creates them first, with the remote permissions, for up to two more requests each.
+- **Still open:** `rsync` to a local directory creates files and directories with the default mode. That case of `test_download_keeps_a_private_directory_private` is expected to fail.

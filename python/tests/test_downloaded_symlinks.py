@@ -7,6 +7,7 @@ from fsspec.generic import rsync
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
+from depotfs._symlinks import is_downloaded_symlink
 
 
 @pytest.fixture
@@ -50,7 +51,6 @@ def test_get_follows_the_users_own_symlink(run_url: str, tmp_path: Path, target:
     assert (target / "profile").read_bytes() == b"remote"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec creates the directories before any file")
 def test_get_creates_no_directory_through_a_downloaded_symlink(run_url: str, tmp_path: Path, target: Path) -> None:
     DepotFileSystem().pipe_file(f"{run_url}/out/child/data", b"remote")
     DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
@@ -109,8 +109,18 @@ def test_get_does_not_follow_an_unchanged_symlink_out_of_the_copy(linked_run: st
     assert (tmp_path / "copy/latest/profile").read_bytes() == b"remote"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="depotfs get then refuses to replace the directory")
-def test_get_keeps_a_retargeted_symlink_a_symlink(linked_run: str, tmp_path: Path) -> None:
-    retarget_symlink(linked_run, tmp_path / "source", "step2")
+@pytest.mark.parametrize("step", ["step2", "step3"])
+def test_get_keeps_a_retargeted_symlink_a_symlink(linked_run: str, tmp_path: Path, step: str) -> None:
+    DepotFileSystem().pipe_file(f"{linked_run}/step3/data", b"step3")
+    retarget_symlink(linked_run, tmp_path / "source", step)
     DepotFileSystem().get(f"{linked_run}/", f"{tmp_path}/copy", recursive=True)
+    assert is_downloaded_symlink(tmp_path / "copy/latest")
+    assert [(tmp_path / "copy" / name / "data").read_text() for name in ("latest", "step1")] == [step, "step1"]
+    run_depotfs("get", linked_run, tmp_path / "copy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="depotfs get then refuses to replace the directory")
+def test_get_of_only_a_retargeted_symlink_keeps_it_a_symlink(linked_run: str, tmp_path: Path) -> None:
+    retarget_symlink(linked_run, tmp_path / "source", "step2")
+    DepotFileSystem().get(f"{linked_run}/latest", f"{tmp_path}/copy/", recursive=True)
     assert (tmp_path / "copy/latest").is_symlink()

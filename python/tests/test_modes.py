@@ -139,8 +139,36 @@ def test_get_keeps_a_private_file_private(run_url: str, tmp_path: Path, remote_m
     assert (tmp_path / "copy").stat().st_mode & 0o777 == expected_mode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec creates the local entries with default modes")
-@pytest.mark.parametrize("method", ["get", "rsync"])
+@pytest.mark.parametrize(("suffix", "maxdepth"), [("", None), ("", 3), ("/", None), ("/*", None), ("/*/*/data", None)])
+def test_get_gives_a_new_directory_the_permissions_of_its_source(
+    run_url: str, tmp_path: Path, suffix: str, maxdepth: int | None
+) -> None:
+    modes = {"private": 0o700, "private/child": 0o755, "group": 0o750, "group/child": 0o700, "existing": 0o700}
+    for name, mode in modes.items():
+        (tmp_path / "run" / name).mkdir(mode, parents=True)
+        (tmp_path / "run" / name / "data").touch()
+    run_depotfs("put", tmp_path / "run", run_url.removeprefix("depotfs://") + "/run")
+    copy = tmp_path / ("copy" if suffix else "copy/run")
+    (copy / "existing").mkdir(parents=True)
+    DepotFileSystem().get(f"{run_url}/run{suffix}", tmp_path / "copy", recursive=True, maxdepth=maxdepth)
+    assert {name: (copy / name).stat().st_mode & 0o777 for name in modes} == modes | {"existing": 0o755}
+
+
+@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o700), ("/", 0o700), ("/*", 0o755), ("/data", 0o755)])
+def test_new_destination_is_private_only_as_the_copy_of_a_private_directory(
+    run_url: str, tmp_path: Path, suffix: str, expected_mode: int
+) -> None:
+    (tmp_path / "private").mkdir(0o700)
+    (tmp_path / "private/data").touch()
+    run_depotfs("put", tmp_path / "private", run_url.removeprefix("depotfs://") + "/private")
+    DepotFileSystem().get(f"{run_url}/private{suffix}", f"{tmp_path}/copy{'/' if suffix else ''}", recursive=True)
+    assert (tmp_path / "copy").stat().st_mode & 0o777 == expected_mode
+
+
+RSYNC_USES_DEFAULT_MODES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec creates the entries")
+
+
+@pytest.mark.parametrize("method", ["get", pytest.param("rsync", marks=RSYNC_USES_DEFAULT_MODES)])
 def test_download_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
     (tmp_path / "private").mkdir(mode=0o700)
     (tmp_path / "private/data").touch()

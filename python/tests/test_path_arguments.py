@@ -72,6 +72,24 @@ def test_list_may_repeat_a_file(method: str, source: Path, destination: Path) ->
     assert read_tree(method, destination) == {"Header": b"1"}
 
 
+def test_existing_name_is_no_pattern(method: str, source: Path, destination: Path) -> None:
+    filesystem = fsspec.filesystem("file" if method == "put" else "depotfs")
+    filesystem.mkdir(str(source / "plt[1]"))
+    filesystem.pipe_file(str(source / "plt[1]/Header"), b"literal")
+    transfer = getattr(DepotFileSystem(), method)
+    transfer(f"{source}/plt[1]/Header", f"{destination}/renamed")
+    transfer(f"{source}/plt[1]", f"{destination}/", recursive=True)
+    transfer([f"{source}/plt[1]/Header"], f"{destination}/listed")
+    transfer(f"{source}/plt[2]/Header", f"{destination}/matched")
+    expected_tree = dict.fromkeys(["renamed", "plt[1]/Header", "listed/Header"], b"literal") | {"matched/Header": b"2"}
+    assert read_tree(method, destination) == expected_tree
+
+
+def test_missing_member_of_a_list_is_an_error(method: str, source: Path, destination: Path) -> None:
+    with pytest.raises(FileNotFoundError):
+        getattr(DepotFileSystem(), method)([source / "plt1", source / "absent"], destination, recursive=True)
+
+
 @pytest.mark.parametrize("method", ["put"])
 def test_put_of_the_parent_directory_stays_in_its_destination(source: Path, destination: Path) -> None:
     DepotFileSystem().mkdir(destination)

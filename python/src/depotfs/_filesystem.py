@@ -20,7 +20,6 @@ from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wra
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import LocalFileSystem, make_path_posix
 from fsspec.utils import stringify_path
 
 from depotfs._adapters import (
@@ -33,14 +32,15 @@ from depotfs._adapters import (
     report_generic_copy_errors,
 )
 from depotfs._agent import Agent
-from depotfs._arguments import check_distinct_names, is_single_path, normalize_argument, normalize_source, to_path_list
+from depotfs._arguments import LocalPaths, is_single_path, normalize_argument, pair_paths, to_path_list
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter, TextWriter
-from depotfs._local import download_file, find_source_root, upload_file
+from depotfs._local import download_file, find_source_root, list_parent_directories, upload_file
 from depotfs._parquet import check_dataset_finished
 from depotfs._patterns import check_matches_finished
+from depotfs._symlinks import update_downloaded_symlinks
 from depotfs._transaction import RestoringTransaction
 
 Entry = dict[str, Any]
@@ -427,11 +427,16 @@ class DepotFileSystem(AsyncFileSystem):
         maxdepth: int | None = None,
         **kwargs: Any,
     ) -> Any:
-        rpath, lpath = normalize_source(rpath), normalize_argument(lpath)
-        if isinstance(rpath, list) and isinstance(lpath, str):
-            await check_distinct_names(await self._expand_path(rpath, recursive, maxdepth), lpath, self._isdir)
-        root = Path(make_path_posix(lpath)) if isinstance(lpath, str) else None
-        return await super()._get(rpath, lpath, recursive, callback, maxdepth, root=root, **kwargs)
+        sources, destinations = await pair_paths(self, rpath, LocalPaths(), lpath, recursive, maxdepth)
+        root = Path(LocalPaths._strip_protocol(lpath)) if is_single_path(lpath) else None
+        if root is not None and is_single_path(rpath):
+            copies = dict(zip(sources, destinations, strict=True))
+            copies = await run_in_thread(lambda: update_downloaded_symlinks(self.client, copies, root))
+            sources, destinations = list(copies), list(copies.values())
+            # fsspec would create these with the default mode, and through downloaded symlinks.
+            for level in list_parent_directories(copies, self._strip_protocol(rpath), root):
+                await gather_results(lambda pair: self._get_file(pair[0], pair[1], root=root), level)
+        return await super()._get(sources, destinations, callback=callback, root=root, **kwargs)
 
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, root: Path | None = None, **_: Any
@@ -448,12 +453,10 @@ class DepotFileSystem(AsyncFileSystem):
         maxdepth: int | None = None,
         **kwargs: Any,
     ) -> Any:
-        lpath, rpath = normalize_argument(lpath), normalize_argument(rpath)
-        if isinstance(lpath, list) and isinstance(rpath, str):
-            sources = LocalFileSystem().expand_path(lpath, recursive, maxdepth)
-            await check_distinct_names(sources, rpath, lambda path: run_in_thread(Path(path).is_dir))
+        lpath = normalize_argument(lpath)
+        sources, destinations = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
         kwargs["source_roots"] = set(map(find_source_root, to_path_list(lpath)))
-        return await super()._put(normalize_source(lpath), rpath, recursive, callback, batch_size, maxdepth, **kwargs)
+        return await super()._put(sources, destinations, callback=callback, batch_size=batch_size, **kwargs)
 
     async def _put_file(
         self,
@@ -479,9 +482,7 @@ class DepotFileSystem(AsyncFileSystem):
         *args: Any,
         **kwargs: Any,
     ) -> None:
-        path1, path2 = normalize_source(path1), normalize_argument(path2)
-        if isinstance(path1, list) and isinstance(path2, str):
-            await check_distinct_names(await self._expand_path(path1, recursive, maxdepth), path2, self._isdir)
+        path1, path2 = await pair_paths(self, path1, self, path2, recursive, maxdepth)
         # By default fsspec's recursive copy skips each file that is missing, and succeeds.
         await super()._copy(path1, path2, recursive, on_error or "raise", maxdepth, *args, **kwargs)
 

@@ -4,6 +4,7 @@ import functools
 import os
 import re
 import secrets
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from glob import has_magic
@@ -29,7 +30,10 @@ def download_file(client: Client, path: str, destination: Any, callback: Callbac
         with defer_cancellation():
             remove_downloaded_symlinks(client, path, Path(destination).absolute(), root)
     if entry is None:
-        os.makedirs(destination, exist_ok=True)
+        if not os.path.isdir(destination):
+            remote_mode = client.call("stat", path, follow=True)["mode"]
+            with defer_cancellation():
+                os.makedirs(destination, 0o700 | remote_mode & 0o055 | (remote_mode & 0o044) >> 1, exist_ok=True)
         return
     callback.set_size(entry["size"])
     with open_destination(destination, entry["mode"]) as output:
@@ -37,6 +41,20 @@ def download_file(client: Client, path: str, destination: Any, callback: Callbac
             with defer_cancellation():
                 output.write(block)
             callback.relative_update(len(block))
+
+
+def list_parent_directories(copies: dict[str, str], remote_root: str, root: Path) -> list[list[tuple[str, Path]]]:
+    """Return the remote and local path of each directory that contains some of ``copies``, by ascending depth.
+
+    ``copies`` maps remote paths to local ones. ``root`` is included only if it is the copy of ``remote_root``.
+    """
+    levels: dict[int, dict[Path, str]] = defaultdict(dict)
+    for remote_path, local_path in {(os.path.dirname(key), os.path.dirname(value)) for key, value in copies.items()}:
+        path = Path(local_path)
+        while root in path.parents or (path, remote_path) == (root, remote_root):
+            levels[len(path.parts)][path] = remote_path
+            path, remote_path = path.parent, os.path.dirname(remote_path)
+    return [[(remote_path, path) for path, remote_path in levels[depth].items()] for depth in sorted(levels)]
 
 
 @contextmanager
@@ -72,7 +90,7 @@ def find_source_root(argument: str) -> Path:
 
     It keeps each ``..``, as do the paths that fsspec lists, because one after a symlink cannot be removed lexically.
     """
-    if has_magic(argument) and not os.path.lexists(argument):
+    if has_magic(argument) and not os.path.lexists(LocalFileSystem._strip_protocol(argument)):
         argument = (os.path.dirname(re.split(r"[*?[]", argument)[0]) or ".") + "/"
     path = Path(LocalFileSystem._strip_protocol(argument))
     return path if argument.endswith("/") else path.parent
