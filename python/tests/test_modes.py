@@ -178,3 +178,15 @@ def test_download_keeps_a_private_directory_private(run_url: str, tmp_path: Path
     else:
         rsync(run_url, f"{tmp_path}/copy")
     assert not all((tmp_path / name).stat().st_mode & 0o044 for name in ("copy/private", "copy/private/data"))
+
+
+@pytest.mark.parametrize("method", ["put", "copy"])
+def test_no_directory_of_a_tree_is_created_implicitly(run_url: str, tmp_path: Path, method: str) -> None:
+    """An implicit parent has mode 1777, so that anyone can save there."""
+    filesystem, source = DepotFileSystem(), str(tmp_path / "run")
+    Path(source, *["child"] * 30).mkdir(parents=True)
+    if method == "copy":
+        run_depotfs("put", source, source := run_url.removeprefix("depotfs://") + "/run")
+    getattr(filesystem, method)(source, f"{run_url}/copy", recursive=True)
+    entries = filesystem.find(f"{run_url}/copy", withdirs=True, detail=True)
+    assert [entry["mode"] for entry in entries.values()] == [0o755] * 31

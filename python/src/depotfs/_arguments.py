@@ -1,6 +1,7 @@
 """The path arguments of ``put``, ``get`` and ``copy``."""
 
 import errno
+import math
 import os
 import posixpath
 from collections import defaultdict
@@ -97,3 +98,18 @@ async def check_distinct_names(filesystem: Any, sources: list[str], destination:
         if len(files) > 1:
             message = f"{files[0]!r} and {files[1]!r} would get the same name in"
             raise FileExistsError(errno.EEXIST, message, destination)
+
+
+def order_parents_first(sources: list[str], destinations: list[str]) -> list[tuple[list[str], list[str]]]:
+    """Split the pairs into batches: the directories that contain a destination, by depth, and last all others.
+
+    A directory whose entry arrived before it would be created implicitly, with mode 1777.
+    """
+    parents = set(map(posixpath.dirname, destinations))
+    batches: dict[float, tuple[list[str], list[str]]] = {math.inf: ([], [])}
+    for source, destination in zip(sources, destinations, strict=True):
+        depth = destination.count("/") if destination in parents else math.inf
+        batch_sources, batch_destinations = batches.setdefault(depth, ([], []))
+        batch_sources.append(source)
+        batch_destinations.append(destination)
+    return [batches[depth] for depth in sorted(batches)]

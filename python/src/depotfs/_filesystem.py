@@ -32,7 +32,14 @@ from depotfs._adapters import (
     report_generic_copy_errors,
 )
 from depotfs._agent import Agent
-from depotfs._arguments import LocalPaths, is_single_path, normalize_argument, pair_paths, to_path_list
+from depotfs._arguments import (
+    LocalPaths,
+    is_single_path,
+    normalize_argument,
+    order_parents_first,
+    pair_paths,
+    to_path_list,
+)
 from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
@@ -456,7 +463,10 @@ class DepotFileSystem(AsyncFileSystem):
         lpath = normalize_argument(lpath)
         sources, destinations = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
         kwargs["source_roots"] = set(map(find_source_root, to_path_list(lpath)))
-        return await super()._put(sources, destinations, callback=callback, batch_size=batch_size, **kwargs)
+        *parent_batches, last_batch = order_parents_first(sources, destinations)
+        for batch in parent_batches:
+            await super()._put(*batch, batch_size=batch_size, **kwargs)
+        return await super()._put(*last_batch, callback=callback, batch_size=batch_size, **kwargs)
 
     async def _put_file(
         self,
@@ -482,9 +492,9 @@ class DepotFileSystem(AsyncFileSystem):
         *args: Any,
         **kwargs: Any,
     ) -> None:
-        path1, path2 = await pair_paths(self, path1, self, path2, recursive, maxdepth)
-        # By default fsspec's recursive copy skips each file that is missing, and succeeds.
-        await super()._copy(path1, path2, recursive, on_error or "raise", maxdepth, *args, **kwargs)
+        for batch in order_parents_first(*await pair_paths(self, path1, self, path2, recursive, maxdepth)):
+            # By default fsspec's recursive copy skips each file that is missing, and succeeds.
+            await super()._copy(*batch, recursive, on_error or "raise", maxdepth, *args, **kwargs)
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
