@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -131,6 +132,31 @@ func isFailureText(text string) bool {
 		(!isPair || signal != "" && strings.Trim(signal, "0123456789") == "")
 }
 
+// sacctLinePattern matches a line whose fields each end in one space. Its groups are the job ID, the other columns, the state, the exit code and the rest.
+var sacctLinePattern = regexp.MustCompile(`^(?:([1-9]\d*(?:[_+][^ ]*|\.\w[^ ]*)?) )?(.* )?` +
+	`(COMPLETED|PREEMPTED|FAILED|TIMEOUT|CANCELLED|OUT_OF_ME|OUT_OF_MEMORY|NODE_FAIL|BOOT_FAIL|DEADLINE)\+? (?:by [^ ]+ )?(?:(\d+:\d+) )?(.*)$`)
+
+// evaluateSacctRows is the oracle for splitSacctRows.
+func evaluateSacctRows(text string) (remainingText string, hasFailedRow bool) {
+	lines, rows, lastStates := slices.Collect(strings.Lines(text)), map[int][]string{}, map[string]string{}
+	for index, line := range lines {
+		row := sacctLinePattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ReplaceAll(line, "|", " ")), " ") + " ")
+		if row != nil && (row[4] != "" || row[1]+row[2]+row[5] == "" && line[0] != '|' ||
+			row[1] != "" && (row[2] == "" || strings.Contains(text, "JobID") || strings.Contains(line, "|"))) {
+			rows[index], lastStates[row[1]] = row, row[3]
+		}
+	}
+	for index, row := range rows {
+		jobID, _, isStep := strings.Cut(row[1], ".")
+		if lastStates[jobID] == "COMPLETED" && (row[3] == "PREEMPTED" || isStep && slices.Contains([]string{"CANCELLED0:0", "CANCELLED0:15"}, row[3]+row[4])) {
+			lines[index] = ""
+		} else if row[3] != "COMPLETED" {
+			hasFailedRow = true
+		}
+	}
+	return strings.Join(lines, ""), hasFailedRow
+}
+
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "|FAILED", "preempted", "PREEMPTED COMPLETED", "PASSED 12 FAILED 0", "State ---- 42_1.bat+ TIMEOUT", "42. TIMEOUT", "99999999999999999999999"} {
 		f.Add(content)
@@ -139,11 +165,16 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 		content = content[:min(len(content), maxStatusLength)]
 		path := t.TempDir() + "/done"
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
-		hasEnded, err := untilFile(path).readStatus()
-		text := strings.TrimSpace(strings.TrimPrefix(content, "\ufeff"))
+		hasEnded, err := untilFile(path).readStatus(new(string))
+		text, hasFailedRow := evaluateSacctRows(strings.TrimPrefix(content, "\ufeff"))
+		text = strings.TrimSpace(text)
 		status, isInteger := new(big.Int).SetString(text, 10)
-		isList, hasFailure := strings.TrimLeft(text, ",;") == text, false
-		for field := range strings.FieldsSeq(strings.NewReplacer(",", " ", ";", " ").Replace(text)) {
+		numbers, hasHeader := strings.CutPrefix(strings.Join(strings.Fields(text), " "), "ExitCode ")
+		if hasHeader {
+			numbers = strings.TrimPrefix(numbers, "-------- ")
+		}
+		isList, hasFailure := strings.TrimLeft(numbers, ",;") == numbers, false
+		for field := range strings.FieldsSeq(strings.NewReplacer(",", " ", ";", " ").Replace(numbers)) {
 			unsigned := strings.TrimPrefix(field, "-")
 			isList = isList && unsigned != "" && strings.Trim(unsigned, "0123456789:") == ""
 			code, signal, isPair := strings.Cut(field, ":")
@@ -158,6 +189,6 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 			}
 		}
 		require.True(t, hasEnded)
-		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure || isFailureText(text), errors.Is(err, errRunFailed))
+		require.Equal(t, isInteger && status.Sign() != 0 || isList && hasFailure || isFailureText(text) || hasFailedRow, errors.Is(err, errRunFailed))
 	})
 }

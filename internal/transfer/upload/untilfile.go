@@ -23,6 +23,8 @@ var (
 	errRunFailed = errors.New("the run has failed")
 	// failurePattern matches a nonzero integer.
 	failurePattern = regexp.MustCompile(`^[+-]?0*[1-9][0-9]*$`)
+	// exitCodeHeaderPattern matches the header of "sacct --format ExitCode".
+	exitCodeHeaderPattern = regexp.MustCompile(`^ExitCode (-{8} )?`)
 	// numberListPattern matches a list such as the statuses of the steps of a job.
 	numberListPattern = regexp.MustCompile(`^-?[0-9:]+([,; ]+-?[0-9:]+)*[,; ]*$`)
 	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID.
@@ -40,27 +42,57 @@ var (
 type untilFile string
 
 // readStatus reports whether the file exists. It fails with errRunFailed if the file holds a nonzero integer, a list of numbers with a nonzero status or a failure in words, or may hold one.
-func (f untilFile) readStatus() (hasEnded bool, _ error) {
+// It does not parse *successText again, and sets that after a success, because each removal of a source reads the status.
+func (f untilFile) readStatus(successText *string) (hasEnded bool, _ error) {
 	if _, err := os.Lstat(string(f)); err != nil {
 		return false, nil //nolint:nilerr // the run goes on until the file is seen
 	}
 	if info, err := os.Stat(string(f)); err != nil || !info.Mode().IsRegular() {
 		return true, nil //nolint:nilerr // a directory or a dangling link has no status
 	}
-	var content []byte
-	file, err := os.Open(string(f))
-	if err == nil {
-		defer file.Close()
-		content, err = io.ReadAll(io.LimitReader(file, maxStatusLength))
-	}
+	text, err := f.readText()
 	if err != nil {
 		return true, fmt.Errorf("%w, as far as is known: %w", errRunFailed, err)
+	} else if text == *successText {
+		return true, nil
+	} else if failure := findFailure(text); failure != "" {
+		return true, fmt.Errorf("%w: %s holds the status %.20s; what it wrote is saved, and stays unfinished", errRunFailed, f, failure)
 	}
-	if status := strings.Join(strings.Fields(strings.TrimPrefix(string(content), "\ufeff")), " "); failurePattern.MatchString(status) || failureTextPattern.MatchString(status) ||
-		numberListPattern.MatchString(status) && listedFailurePattern.MatchString(timeOfDayPattern.ReplaceAllString(status, ":")) {
-		return true, fmt.Errorf("%w: %s holds the status %.20s; what it wrote is saved, and stays unfinished", errRunFailed, f, status)
-	}
+	*successText = text
 	return true, nil
+}
+
+// readText returns the first maxStatusLength bytes, or the whole file if they have a row of sacct.
+func (f untilFile) readText() (string, error) {
+	file, err := os.Open(string(f))
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	start, err := io.ReadAll(io.LimitReader(file, maxStatusLength))
+	text := strings.TrimPrefix(string(start), "\ufeff")
+	if rows, _ := splitSacctRows(text); err != nil || len(rows) == 0 {
+		return text, err
+	}
+	rest, err := io.ReadAll(file)
+	return text + string(rest), err
+}
+
+// findFailure returns the part of text that reports a failure, or "".
+func findFailure(text string) string {
+	rows, text := splitSacctRows(text)
+	for _, row := range rows {
+		if row.state != "COMPLETED" {
+			return row.state
+		}
+	}
+	status := strings.Join(strings.Fields(text[:min(len(text), maxStatusLength)]), " ")
+	numbers := exitCodeHeaderPattern.ReplaceAllString(status, "")
+	if failurePattern.MatchString(status) || failureTextPattern.MatchString(status) ||
+		numberListPattern.MatchString(numbers) && listedFailurePattern.MatchString(timeOfDayPattern.ReplaceAllString(numbers, ":")) {
+		return status
+	}
+	return ""
 }
 
 // isEntry reports whether entry is the file. It is never removed, since a watch that
@@ -78,9 +110,10 @@ func (f untilFile) isEntry(entry *localsource.Entry) bool {
 type runStatus struct {
 	untilFile
 
-	mutex    sync.Mutex // guards the fields below
-	hasEnded bool
-	failure  error
+	mutex       sync.Mutex // guards the fields below
+	hasEnded    bool
+	failure     error
+	successText string
 }
 
 // readStatus is that of the until-file, but a failure is final, and a success lasts only as long as the file.
@@ -88,7 +121,7 @@ func (s *runStatus) readStatus() (hasEnded bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure == nil {
-		if hasEnded, s.failure = s.untilFile.readStatus(); s.hasEnded && !hasEnded {
+		if hasEnded, s.failure = s.untilFile.readStatus(&s.successText); s.hasEnded && !hasEnded {
 			s.failure = fmt.Errorf("%w, as far as is known: %s was removed before the upload had ended, so another job may have begun", errRunFailed, s.untilFile)
 		}
 		s.hasEnded = s.hasEnded || hasEnded

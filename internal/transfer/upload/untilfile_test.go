@@ -3,10 +3,13 @@ package upload
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestUntilFileReportsAFailureInWords(t *testing.T) {
@@ -21,8 +24,40 @@ func TestUntilFileReportsAFailureInWords(t *testing.T) {
 	} {
 		path := t.TempDir() + "/done"
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		hasEnded, err := untilFile(path).readStatus()
+		hasEnded, err := untilFile(path).readStatus(new(string))
 		assert.True(t, hasEnded, "%q", content)
 		assert.Equal(t, isFailure, errors.Is(err, errRunFailed), "%q", content)
+	}
+}
+
+func TestUntilFileWithRowsOfSacct(t *testing.T) {
+	const header = "JobID JobName Partition Account AllocCPUS State ExitCode\n------ ------\n"
+	completedTasks := header + strings.Repeat("42_1 sim normal astro 4 COMPLETED 0:0\n", 200)
+	for content, isFailure := range map[string]bool{
+		header + "42 sim normal astro 4 PREEMPTED 0:0\n": true, "42 PREEMPTED": true, "State\n-----\n PREEMPTED\n": true,
+		"42_1 PREEMPTED 0:0\n42_2 COMPLETED 0:0\n": true, "42 PREEMPTED 0:0\n42.extern COMPLETED 0:0\n": true,
+		"42 PREEMPTED 0:0\n42.batch CANCELLED 0:15\n42 COMPLETED 0:0\n": false,
+		"42|sim|normal|astro|4|CANCELLED by 1000|0:0\n":                 true, "42|sim|TIMEOUT\n": true, "42+0 FAILED\n": true,
+		"JobID JobName State Elapsed\n42 sim FAILED 00:10:00\n": true,
+		completedTasks: false, completedTasks + "42_2 sim normal astro 4 FAILED 1:0\n": true,
+		"42 sim COMPLETED 0:0\n42.0 monitor CANCELLED 0:15\n": false, "42|sim|COMPLETED|0:0\n42.0|monitor|CANCELLED by 0|0:0\n": false,
+		"42 sim COMPLETED 0:0\n42.0 sim CANCELLED 0:11\n": true, "42 sim COMPLETED 0:0\n42.0 sim FAILED 1:0\n": true,
+		"42 sim RUNNING 0:0\n42.0 sim CANCELLED 0:15\n": true, "42 sim RUNNING 0:0\n42.0 sim COMPLETED 0:0\n": false,
+		"41 sim COMPLETED 0:0\n42.0 sim CANCELLED 0:15\n": true, "42_1+ COMPLETED 0:0\n42_1+ CANCELLED 0:15\n42_1+ COMPLETED 0:0\n": true,
+		"ExitCode \n-------- \n 0:0\n 1:0\n": true, "ExitCode \n-------- \n 0:0\n 0:0\n": false,
+		"12 PASSED 0 FAILED": false, "12 PASSED\n0 FAILED\n": false, "parameters:\nTIMEOUT = 300\n": false, "| PASSED | 12 | FAILED | 0 |": false,
+	} {
+		path := t.TempDir() + "/done"
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := untilFile(path).readStatus(new(string))
+		assert.Equal(t, isFailure, errors.Is(err, errRunFailed), "%q", content[max(0, len(content)-200):])
+	}
+}
+
+func TestUntilFileWithFreeText(t *testing.T) {
+	for content, isFailure := range map[string]bool{"job 123 FAILED": true, "status 200": false} {
+		t.Run(content, func(t *testing.T) {
+			knownbug.ExpectFailure(t, (findFailure(content) != "") == isFailure, "an until-file with free text is misread")
+		})
 	}
 }
