@@ -134,16 +134,40 @@ func TestKnownUploadBugs(t *testing.T) {
 			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
 			return watch.Wait().ExitCode != 6 || hasRemoteFile(first, "plt1/data")
 		},
-		"identical-file-without-a-source-ends-suspended-watch": func(first, second watchedRun) bool {
-			watch := first.startWatch("--remove-source")
-			first.writeAndWait("input")
+		"identical-file-after-own-removal-ends-suspended-watch": func(first, second watchedRun) bool {
+			watch := first.startWatch("--remove-source", "--keep-last", "0")
+			first.renameIntoPlace("plt1", "Header")
+			first.waitUntilRemoved("plt1/Header")
+			content := downloadFiles(first.t, first.user, first.remotePath+"/plt1")["Header"]
 			first.suspendUntilInterrupted(watch)
-			second.writeFile("plt1/Header", "header")
+			second.writeFile("plt1/Header", content)
 			runPut(second.user, second.source, second.remotePath, "--remove-source")
-			first.writeFile("plt1/Header", "header")
-			first.writeFile("plt2/data", "data")
 			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
 			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
+			return watch.Wait().ExitCode == 0
+		},
+		"rotation-of-rewritten-directories-leaves-stale-files": func(first, _ watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("a/first", "b/second", "c/third")
+			first.changeWithinOneScan(watch, func() {
+				first.exchangeEntries("a", "b")
+				first.exchangeEntries("a", "c")
+				first.writeFile("b/first", "next step")
+				first.writeFile("c/second", "next step")
+				first.writeFile("a/third", "next step")
+			})
+			first.endWatch(watch)
+			return !hasRemoteFile(first, "a/first")
+		},
+		"exchange-of-rewritten-file-and-directory-fails-watch": func(first, _ watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("a", "b/data")
+			first.changeWithinOneScan(watch, func() {
+				first.exchangeEntries("a", "b")
+				first.writeFile("a/data", "next step")
+				first.writeFile("b", "next step")
+			})
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
 			return watch.Wait().ExitCode == 0
 		},
 		"half-written-file-is-whole-until-job-fails": func(first, _ watchedRun) bool {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"maps"
 	"os"
 	"syscall"
 	"testing"
@@ -17,6 +18,9 @@ func TestUploadsBesideOtherUsersAndJobs(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, harness.User){
 		"advice keeps the only copies of another host": testAdviceKeepsOnlyCopiesOfAnotherHost,
 		"exchange moves changed and linked files":      testExchangeMovesChangedAndLinkedFiles,
+		"exchange removes replaced files":              testExchangeRemovesReplacedFiles,
+		"exchange of a file and a directory":           testExchangeOfFileAndDirectory,
+		"exchange leaves the parts of another host":    testExchangeLeavesPartsOfAnotherHost,
 		"revoked put says so":                          testRevokedPutSaysSo,
 		"deleted part beside a private one":            testDeletedPartBesidePrivateOne,
 		"removed sources confirm no declared rewrite":  testRemovedSourcesConfirmNoDeclaredRewrite,
@@ -83,6 +87,57 @@ func testAdviceKeepsOnlyCopiesOfAnotherHost(t *testing.T, user harness.User) {
 	messages := run.endUnfinishedWatch(run.startWatch("--remove-source"))
 	require.Contains(t, messages, `["/shared-header/plt1/rank0"]; they may be another host's part, with no other copy`)
 	require.NotContains(t, messages, "stale")
+}
+
+func (r watchedRun) exchangeEntries(first, second string) {
+	r.renameEntry(first, "exchanging")
+	r.renameEntry(second, first)
+	r.renameEntry("exchanging", second)
+}
+
+func testExchangeRemovesReplacedFiles(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/exchanged-and-replaced")
+	watch := run.startWatch()
+	run.writeAndWait("a/Header", "a/kept", "a/replaced", "a/level/replaced", "a/shared", "b/Header", "b/other", "b/shared")
+	run.changeWithinOneScan(watch, func() {
+		run.exchangeEntries("a", "b")
+		for _, name := range []string{"b/replaced", "b/level/replaced", "b/shared"} {
+			run.writeFile(name+".tmp", "next step")
+			run.renameEntry(name+".tmp", name)
+		}
+	})
+	run.endWatch(watch)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}
+
+func testExchangeLeavesPartsOfAnotherHost(t *testing.T, user harness.User) {
+	run, other := newWatchedRun(t, user, "/exchanged-by-one-host"), newWatchedRun(t, user, "/exchanged-by-one-host")
+	watch := run.startWatch()
+	run.writeAndWait("a/kept", "a/level/changed", "b/level/kept")
+	other.writeFile("a/level/other_a", "a")
+	other.writeFile("b/level/other_b", "b")
+	runPut(user, other.source, other.remotePath)
+	run.changeWithinOneScan(watch, func() {
+		run.exchangeEntries("a", "b")
+		run.writeFile("b/level/changed", "next step")
+	})
+	run.endWatch(watch)
+	expected := readFiles(t, run.source)
+	maps.Copy(expected, readFiles(t, other.source))
+	require.Equal(t, expected, downloadFiles(t, user, run.remotePath))
+}
+
+func testExchangeOfFileAndDirectory(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/exchanged-file-and-directory")
+	watch := run.startWatch()
+	run.writeAndWait("a/changed", "a/unchanged", "b/changed/data", "b/unchanged/data", "file", "directory/data")
+	run.changeWithinOneScan(watch, func() {
+		run.exchangeEntries("a", "b")
+		run.exchangeEntries("file", "directory")
+		run.writeFile("b/changed", "next step")
+	})
+	run.endWatch(watch)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
 }
 
 func testExchangeMovesChangedAndLinkedFiles(t *testing.T, user harness.User) {

@@ -63,6 +63,7 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename, mustMerge bool) e
 		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1], mustMerge)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
+	case rename.ObsoleteInode != 0 && (saved.Inode == rename.ObsoleteInode || remote.Type == exnode.TypeSymlink):
 	case !isFile || err == nil && entry.GetIdentity() == saved && (remotes[1].Type != exnode.TypeFile || hasSameReplicas(remote.Policy, remotes[1].Policy)):
 		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), false)
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:

@@ -209,7 +209,7 @@ func (w *watch) setLastExpectations(d *declarations, hasRunFailed, hasOtherHosts
 func (w *watch) collectChanges() {
 	w.applyResults()
 	for _, rename := range w.scanner.Scan() {
-		if !strings.HasPrefix(rename.NewPath, rename.OldPath+".") { // "plt1.old" may be half written
+		if rename.ObsoleteInode == 0 && !strings.HasPrefix(rename.NewPath, rename.OldPath+".") { // "plt1.old" may be half written
 			w.outputs.RecordFinished(rename.NewPath)
 		}
 		maps.DeleteFunc(w.goneEmptiedOutputs, func(output string, _ localsource.DirectoryIdentity) bool {

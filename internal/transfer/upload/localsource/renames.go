@@ -13,7 +13,11 @@ import (
 const unknownInode = 0
 
 // Rename says that a file or a directory has got another relative path.
-type Rename struct{ OldPath, NewPath string }
+type Rename struct {
+	OldPath, NewPath string
+	// ObsoleteInode, if set, is that of a file whose saved version must only leave OldPath. NewPath is saved anew.
+	ObsoleteInode uint64
+}
 
 // RenameFinder infers renames from what has left one path and appeared at another. An inode number alone is no evidence,
 // because a filesystem may give it to the next entry at once. It takes either a file with the same size and modification
@@ -27,6 +31,8 @@ type RenameFinder struct {
 	order                           []string          // of the old paths
 	// childRenames has, by the old path of a renamed directory, the renames of the entries in it.
 	childRenames map[string][]Rename
+	// newInodes has the inode of each new file by its path, and obsoleteInodes has [Rename.ObsoleteInode] by the old path.
+	newInodes, obsoleteInodes map[string]uint64
 }
 
 type goneEntry struct {
@@ -40,6 +46,7 @@ func NewRenameFinder() *RenameFinder {
 	return &RenameFinder{
 		goneFiles: map[fingerprint.Identity]goneEntry{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{},
 		renames: map[string]string{}, childRenames: map[string][]Rename{}, newFiles: map[string]uint64{},
+		newInodes: map[string]uint64{}, obsoleteInodes: map[string]uint64{},
 	}
 }
 
@@ -60,13 +67,17 @@ func (f *RenameFinder) IsEmpty() bool { return len(f.goneByInode) == 0 }
 // AddNew takes each directory before its contents.
 func (f *RenameFinder) AddNew(entry *Entry) {
 	newPath, inode := entry.RelativePath, entry.version.Inode
+	if len(f.goneDirectories) > 0 && !entry.IsDir() {
+		f.newInodes[newPath] = inode
+	}
 	if entry.IsDir() {
 		f.newDirectories[newPath] = inode
+		f.addExchange(entry)
 	} else if gone, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked && (gone.changeTime == 0 || readBirthTime(entry.Path) <= gone.changeTime) {
 		oldPath := gone.relativePath
 		for path.Base(oldPath) == path.Base(newPath) && f.mayBeSameDirectory(GetParent(oldPath), GetParent(newPath)) {
 			if _, isReused := f.goneDirectories[GetParent(newPath)]; isReused { // otherwise the directory is in no cycle
-				f.childRenames[GetParent(oldPath)] = append(f.childRenames[GetParent(oldPath)], Rename{oldPath, newPath})
+				f.childRenames[GetParent(oldPath)] = append(f.childRenames[GetParent(oldPath)], Rename{OldPath: oldPath, NewPath: newPath})
 			}
 			oldPath, newPath = GetParent(oldPath), GetParent(newPath)
 		}
@@ -78,6 +89,20 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 	for _, gone := range slices.Concat(f.goneByInode[inode], f.goneByInode[unknownInode]) {
 		if _, isDirectory := f.goneDirectories[gone.relativePath]; isDirectory == entry.IsDir() && gone.isRenamedTo(entry) {
 			f.addRename(gone.relativePath, newPath)
+		}
+	}
+}
+
+// addExchange takes a new directory, and finds a sibling with which it has exchanged its name, even if all their files have changed.
+// The creation time must show that the inode numbers were not reused.
+func (f *RenameFinder) addExchange(entry *Entry) {
+	newPath := entry.RelativePath
+	for _, gone := range f.goneByInode[entry.version.Inode] {
+		if inode, isNew := f.newDirectories[gone.relativePath]; !isNew || inode != f.goneDirectories[newPath] || GetParent(gone.relativePath) != GetParent(newPath) {
+			continue
+		} else if birthTime := readBirthTime(entry.Path); birthTime > 0 && birthTime <= gone.changeTime {
+			f.addRename(gone.relativePath, newPath)
+			f.addRename(newPath, gone.relativePath)
 		}
 	}
 }
@@ -128,17 +153,51 @@ func (f *RenameFinder) splitCycles() (newPathByOld map[string]string) {
 		for ; f.renames[current] != "" && !isVisited[current]; current = f.renames[current] {
 			chain, isVisited[current] = append(chain, current), true
 		}
-		if start := slices.Index(chain, current); start >= 0 {
+		if start := slices.Index(chain, current); start >= 0 && !f.breakMixedCycle(chain[start:]) {
 			for _, oldPath := range chain[start:] {
 				newPathByOld[oldPath] = f.renames[oldPath]
 				delete(f.renames, oldPath)
 				for _, child := range f.childRenames[oldPath] {
 					f.addRename(child.OldPath, child.NewPath)
+					if f.mayBeSameDirectory(child.NewPath, child.OldPath) { // a subdirectory that both have, even if all files of one have changed
+						f.addRename(child.NewPath, child.OldPath)
+					}
 				}
 			}
 		}
 	}
 	return newPathByOld
+}
+
+// breakMixedCycle makes the files of a cycle obsolete if it has a directory too, whose entries could not move below a file. It reports whether it has.
+func (f *RenameFinder) breakMixedCycle(oldPaths []string) bool {
+	files := slices.DeleteFunc(slices.Clone(oldPaths), f.isGoneDirectory)
+	if len(files) == 0 || len(files) == len(oldPaths) {
+		return false
+	}
+	for _, oldPath := range files {
+		f.obsoleteInodes[oldPath] = f.newInodes[f.renames[oldPath]]
+	}
+	return true
+}
+
+func (f *RenameFinder) isGoneDirectory(relativePath string) bool {
+	_, isDirectory := f.goneDirectories[relativePath]
+	return isDirectory
+}
+
+// addReplacedFiles takes the result of splitCycles, and makes each file obsolete that has another one at its path below the renamed directory.
+func (f *RenameFinder) addReplacedFiles(newPathByOld map[string]string) {
+	for _, gone := range f.goneFiles {
+		for parent := GetParent(gone.relativePath); parent != "" && f.renames[parent] == ""; parent = GetParent(parent) {
+			newParent, isSplit := newPathByOld[parent]
+			newPath := newParent + gone.relativePath[len(parent):]
+			if inode, isNew := f.newInodes[newPath]; isSplit && isNew && inode != gone.Inode && f.renames[gone.relativePath] == "" {
+				f.addRename(gone.relativePath, newPath)
+				f.obsoleteInodes[gone.relativePath] = gone.Inode
+			}
+		}
+	}
 }
 
 // addRemainingFiles takes the result of splitCycles, and adds the renames of the files that AddNew has not recognized,
@@ -159,6 +218,7 @@ func (f *RenameFinder) addRemainingFiles(newPathByOld map[string]string) {
 func (f *RenameFinder) TakeRenames() (renames []Rename) {
 	if newPathByOld := f.splitCycles(); len(newPathByOld) > 0 {
 		f.addRemainingFiles(newPathByOld)
+		f.addReplacedFiles(newPathByOld)
 		f.splitCycles()
 	}
 	taken := map[string]string{}
@@ -166,7 +226,10 @@ func (f *RenameFinder) TakeRenames() (renames []Rename) {
 	takeRename = func(oldPath string) {
 		if newPath, isFound := f.renames[oldPath]; isFound {
 			delete(f.renames, oldPath)
-			takeRename(newPath)
+			obsoleteInode := f.obsoleteInodes[oldPath]
+			if obsoleteInode == 0 {
+				takeRename(newPath)
+			}
 			taken[oldPath] = newPath
 			for parent := GetParent(oldPath); parent != ""; parent = GetParent(parent) {
 				if newParent, isTaken := taken[parent]; isTaken { // its directory has been renamed too
@@ -175,7 +238,7 @@ func (f *RenameFinder) TakeRenames() (renames []Rename) {
 				}
 			}
 			if oldPath != newPath {
-				renames = append(renames, Rename{oldPath, newPath})
+				renames = append(renames, Rename{OldPath: oldPath, NewPath: newPath, ObsoleteInode: obsoleteInode})
 			}
 		}
 	}

@@ -162,7 +162,7 @@ func (s *Scanner) takeRenames() []Rename {
 	s.renames, s.newEntries = NewRenameFinder(), nil
 	for _, rename := range renames {
 		for item := range s.walkItems(rename.NewPath) {
-			if item.pending != nil {
+			if item.pending != nil && rename.ObsoleteInode == 0 {
 				item.pending.readyAt = time.Now()
 			}
 		}

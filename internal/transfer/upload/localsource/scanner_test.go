@@ -140,16 +140,16 @@ func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
 		change   func() error
 		expected []Rename
 	}{
-		"directory":         {func() error { return os.Rename("chk1", "old") }, []Rename{{"chk1", "old"}}},
-		"file moved inside": {func() error { return os.Rename("out.tmp", "chk1/level/out") }, []Rename{{"out.tmp", "chk1/level/out"}}},
+		"directory":         {func() error { return os.Rename("chk1", "old") }, []Rename{{OldPath: "chk1", NewPath: "old"}}},
+		"file moved inside": {func() error { return os.Rename("out.tmp", "chk1/level/out") }, []Rename{{OldPath: "out.tmp", NewPath: "chk1/level/out"}}},
 		"file written until its rename": {
-			func() error { return errors.Join(grow("out.tmp"), os.Rename("out.tmp", "out")) }, []Rename{{"out.tmp", "out"}},
+			func() error { return errors.Join(grow("out.tmp"), os.Rename("out.tmp", "out")) }, []Rename{{OldPath: "out.tmp", NewPath: "out"}},
 		},
 		"directory written until it replaces another": {
 			func() error {
 				return errors.Join(grow("chk1.temp/level/data"), os.Rename("chk1", "chk1.old.7"), os.Rename("chk1.temp", "chk1"))
 			},
-			[]Rename{{"chk1", "chk1.old.7"}, {"chk1.temp", "chk1"}},
+			[]Rename{{OldPath: "chk1", NewPath: "chk1.old.7"}, {OldPath: "chk1.temp", NewPath: "chk1"}},
 		},
 		"exchanged": {
 			func() error {
@@ -160,7 +160,7 @@ func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
 		"backup rotated": {
 			func() error {
 				return errors.Join(os.Remove("chk1.bak"), os.Rename("chk1", "chk1.bak"), os.Mkdir("chk1", 0o755))
-			}, []Rename{{"chk1", "chk1.bak"}},
+			}, []Rename{{OldPath: "chk1", NewPath: "chk1.bak"}},
 		},
 		"removed and created": {
 			func() error {
