@@ -15,3 +15,4 @@
 - **Second cost:** Such an extent may be copied twice. In a full pool the second copy may purge more trash.
 - **Open:** The slow site is still of little use, so the other sites need room. A copy to it is given up after W/8 without progress, or at least 10 s,
   and its depots go offline when no renewal is confirmed for W/2. Until it answers, a slow disk looks like a hung one.
+- **Open test:** `TestCopyOutlastsASyncThatEndsWithinTheRepairWindow`, expected to fail. A fix would have to keep the stalled copy running beside its repetitions, and limit those at a hung disk.
