@@ -52,7 +52,7 @@ func (c *Client) Restore(ctx context.Context, remotePath string, options Restore
 		err = restorer.restoreTree(ctx, removal)
 	}
 	if err == nil && (removal.isIncomplete || restorer.hasLostPart) {
-		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, or belongs to other users", root, restorer.total.Entries)
+		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, was restored elsewhere, or belongs to other users", root, restorer.total.Entries)
 	}
 	return restorer.total, classifyError(err)
 }
@@ -97,7 +97,24 @@ func (c *Client) findLastRemoval(ctx context.Context, root, destination string) 
 	if len(removal.parts) == 1 && removal.parts[0].Path == root {
 		removal.parts = nil
 	}
-	return removal, nil
+	isSplit, err := c.hasRestoredPartElsewhere(ctx, removal.parts, destination)
+	removal.isIncomplete = removal.isIncomplete || isSplit
+	return removal, err
+}
+
+// hasRestoredPartElsewhere reports whether an interrupted restore has taken other items of the removal of parts, and its unfinished tree is not at destination.
+func (c *Client) hasRestoredPartElsewhere(ctx context.Context, parts []TrashItem, destination string) (bool, error) {
+	var uploadIDs []uint64
+	for _, part := range parts {
+		uploadIDs = append(uploadIDs, part.restoreUploadIDs...)
+	}
+	if len(uploadIDs) == 0 {
+		return false, nil
+	}
+	response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(destination)})
+	return slices.ContainsFunc(uploadIDs, func(id uint64) bool {
+		return !slices.ContainsFunc(response.GetUploads(), func(info *pb.UploadInfo) bool { return info.GetId() == id && string(info.GetRoot()) == destination })
+	}), err
 }
 
 // hashRestoreSource returns the source of the upload under which the parts of root are restored.
@@ -143,7 +160,8 @@ func (i TrashItem) isEmptyDirectory() bool {
 type treeRestorer struct {
 	*Client
 	root, destination string
-	uploadID          uint64 // whose marks the restored items get, if any
+	uploadID          uint64  // whose marks the restored items get, if any
+	lastID            TrashID // of the part that is restored last, if any
 
 	mutex       sync.Mutex // guards the fields below
 	total       TreeSize
@@ -153,7 +171,7 @@ type treeRestorer struct {
 func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id TrashID) error {
 	relativePath := strings.TrimPrefix(formerPath, strings.TrimSuffix(r.root, "/"))
 	response, err := r.files.RestoreTrash(ctx, &pb.RestoreTrashRequest{
-		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id), UploadId: r.uploadID,
+		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id), UploadId: r.uploadID, LastId: uint64(r.lastID),
 		Destination: []byte(path.Join(r.destination, relativePath)), Depth: uint32(strings.Count(relativePath, "/")),
 	})
 	r.mutex.Lock()
@@ -206,6 +224,9 @@ func findNewestPart(parts []TrashItem) (newest int) {
 // isWhole means that each path has an entry now, if only a newer one.
 func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) (isWhole bool, _ error) {
 	failures, newest := make([]error, len(parts)), findNewestPart(parts)
+	if r.lastID = parts[len(parts)-1].ID; newest >= 0 {
+		r.lastID = parts[newest].ID
+	}
 	restorePart := func(ctx context.Context, index int) error {
 		switch err := r.restoreItem(ctx, parts[index].Path, parts[index].ID); {
 		case connect.CodeOf(err) == connect.CodeUnavailable:

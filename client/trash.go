@@ -28,6 +28,7 @@ type TrashItem struct {
 
 	// The entry got its path at savedRevision, which is zero if that is unknown.
 	savedRevision, removedRevision uint64
+	restoreUploadIDs               []uint64 // as in pb.TrashItem
 }
 
 // TreeSize counts the entries of every type, and the bytes before replication, that a change covered.
@@ -78,7 +79,7 @@ func decodeTrashItem(item *pb.TrashItem) TrashItem {
 	return TrashItem{
 		ID: TrashID(item.GetId()), File: pbconv.DecodeFile(item.GetFile()), RemovedBy: item.GetRemovedBy(), WasOverwritten: item.GetOverwritten(),
 		Age: time.Duration(item.GetAgeNanos()), Remaining: time.Duration(item.GetRemainingNanos()),
-		savedRevision: item.GetSavedRevision(), removedRevision: item.GetRemovedRevision(),
+		savedRevision: item.GetSavedRevision(), removedRevision: item.GetRemovedRevision(), restoreUploadIDs: item.GetRestoreUploadIds(),
 	}
 }
 

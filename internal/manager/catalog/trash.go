@@ -39,7 +39,8 @@ type TrashItem struct {
 	// SavedRevision is the entry's LinkRevision before its removal, or zero if it is unknown.
 	SavedRevision Revision
 
-	fileMarks []*pb.FileMark
+	fileMarks        []*pb.FileMark
+	restoreUploadIDs []uint64
 }
 
 func (s Settings) getTrashRetention() time.Duration {
@@ -118,7 +119,7 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 	entry = entry.withParent(decodeAncestors(entry.Path, ancestors))
 	return TrashItem{
 		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
-		SavedRevision: Revision(record.GetSavedRevision()), fileMarks: record.GetFileMarks(),
+		SavedRevision: Revision(record.GetSavedRevision()), restoreUploadIDs: record.GetRestoreUploadIds(), fileMarks: record.GetFileMarks(),
 	}, err
 }
 
@@ -244,7 +245,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := cmp.Or(t.attachEntry(entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(t.restoreOpenName(item, destinationPath), t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath)); err != nil {
+	if err := cmp.Or(t.restoreOpenName(item, destinationPath), t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath), t.recordRestoreUpload(request)); err != nil {
 		return nil, err
 	}
 	// Uploads may have been granted the space that the trash occupies.

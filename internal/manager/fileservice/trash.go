@@ -71,10 +71,14 @@ func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashIt
 			expiry = min(expiry, content.ExpiresAt)
 		}
 	}
+	uploadIDs, err := p.view.ListUnfinishedRestores(item)
+	if err != nil {
+		return err
+	}
 	file, err := p.addEntry(item.Entry, false)
 	response.Items = append(response.Items, &pb.TrashItem{
 		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,
-		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision),
+		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision), RestoreUploadIds: uploadIDs,
 		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, expiry.Sub(p.view.Time()))),
 	})
 	return err

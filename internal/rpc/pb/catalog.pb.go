@@ -2958,18 +2958,19 @@ func (x *MarkRecord) GetRunningUploadIds() []uint64 {
 }
 
 type TrashRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path            []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	RemovedBy       string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	RemovalTime     int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
-	Overwritten     bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
-	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
-	SavedRevision   uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
-	FileMarks       []*FileMark            `protobuf:"bytes,9,rep,name=file_marks,json=fileMarks,proto3" json:"file_marks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path             []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	RemovedBy        string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	RemovalTime      int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
+	Overwritten      bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	PrivateAncestor  []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
+	Ancestors        []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
+	SavedRevision    uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
+	FileMarks        []*FileMark            `protobuf:"bytes,9,rep,name=file_marks,json=fileMarks,proto3" json:"file_marks,omitempty"`
+	RestoreUploadIds []uint64               `protobuf:"varint,10,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"` // as in TrashItem, but their trees may have been finished since
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrashRecord) Reset() {
@@ -3061,6 +3062,13 @@ func (x *TrashRecord) GetSavedRevision() uint64 {
 func (x *TrashRecord) GetFileMarks() []*FileMark {
 	if x != nil {
 		return x.FileMarks
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetRestoreUploadIds() []uint64 {
+	if x != nil {
+		return x.RestoreUploadIds
 	}
 	return nil
 }
@@ -4376,7 +4384,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fis_from_move\x18\n" +
 	" \x01(\bR\n" +
 	"isFromMove\x12,\n" +
-	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\"\xd0\x02\n" +
+	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\"\xfe\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -4388,7 +4396,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tancestors\x18\a \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12%\n" +
 	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\x123\n" +
 	"\n" +
-	"file_marks\x18\t \x03(\v2\x14.depotfs.v1.FileMarkR\tfileMarks\"W\n" +
+	"file_marks\x18\t \x03(\v2\x14.depotfs.v1.FileMarkR\tfileMarks\x12,\n" +
+	"\x12restore_upload_ids\x18\n" +
+	" \x03(\x04R\x10restoreUploadIds\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xd6\x01\n" +

@@ -2104,8 +2104,10 @@ type TrashItem struct {
 	RemainingNanos  int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
 	SavedRevision   uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // the entry's link_revision before its removal; zero if unknown
 	RemovedRevision uint64                 `protobuf:"varint,8,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The uploads that have restored other items of its removal, and whose trees are still unfinished.
+	RestoreUploadIds []uint64 `protobuf:"varint,9,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrashItem) Reset() {
@@ -2192,6 +2194,13 @@ func (x *TrashItem) GetRemovedRevision() uint64 {
 		return x.RemovedRevision
 	}
 	return 0
+}
+
+func (x *TrashItem) GetRestoreUploadIds() []uint64 {
+	if x != nil {
+		return x.RestoreUploadIds
+	}
+	return nil
 }
 
 // ListTrashRequest lists the items that were at or below path, in order of path and then of age,
@@ -2329,7 +2338,9 @@ type RestoreTrashRequest struct {
 	// parents of destination, if missing, get the owner, group and mode of those of path.
 	Depth uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	// If set, the caller's tree upload whose root contains destination. The parents stay unfinished until it completes.
-	UploadId      uint64 `protobuf:"varint,40,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	UploadId uint64 `protobuf:"varint,40,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// The item that the upload restores last, if any. It gets upload_id in its restore_upload_ids.
+	LastId        uint64 `protobuf:"varint,41,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2402,6 +2413,13 @@ func (x *RestoreTrashRequest) GetDepth() uint32 {
 func (x *RestoreTrashRequest) GetUploadId() uint64 {
 	if x != nil {
 		return x.UploadId
+	}
+	return 0
+}
+
+func (x *RestoreTrashRequest) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
 	}
 	return 0
 }
@@ -2907,7 +2925,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x123\n" +
 	"\tchecksums\x18\x02 \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"9\n" +
 	"\x14SetChecksumsResponse\x12!\n" +
-	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\x9a\x02\n" +
+	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\xc8\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12\x1d\n" +
@@ -2917,7 +2935,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\x12'\n" +
 	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\x12%\n" +
 	"\x0esaved_revision\x18\a \x01(\x04R\rsavedRevision\x12)\n" +
-	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\"e\n" +
+	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\x12,\n" +
+	"\x12restore_upload_ids\x18\t \x03(\x04R\x10restoreUploadIds\"e\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12%\n" +
@@ -2929,7 +2948,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x15last_omitted_removals\x18\x03 \x03(\v26.depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntryR\x13lastOmittedRemovals\x1aF\n" +
 	"\x18LastOmittedRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
 	"\x13RestoreTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2937,7 +2956,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x1b\n" +
-	"\tupload_id\x18( \x01(\x04R\buploadId\"\x9a\x01\n" +
+	"\tupload_id\x18( \x01(\x04R\buploadId\x12\x17\n" +
+	"\alast_id\x18) \x01(\x04R\x06lastId\"\x9a\x01\n" +
 	"\x14RestoreTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12-\n" +

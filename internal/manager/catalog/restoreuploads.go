@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A tree that was removed file by file is restored under an upload. The item that returns last records
+// that upload, so that a later restore can tell whether the trash has only the rest of the removal.
+
+// maxRestoreUploads bounds the uploads that one item records.
+const maxRestoreUploads = 8
+
+// ListUnfinishedRestores returns the uploads that have restored other items of the removal of item, and still have a mark.
+func (r *reader) ListUnfinishedRestores(item TrashItem) (uploadIDs []uint64, _ error) {
+	for _, id := range item.restoreUploadIDs {
+		if mark, err := r.getMark(UploadID(id)); err != nil {
+			return nil, err
+		} else if mark.record != nil {
+			uploadIDs = append(uploadIDs, id)
+		}
+	}
+	return uploadIDs, nil
+}
+
+// recordRestoreUpload does nothing unless the caller may restore the item that last_id names.
+func (t *transaction) recordRestoreUpload(request *pb.RestoreTrashRequest) error {
+	if request.GetLastId() == 0 || request.GetUploadId() == 0 || t.predatesFormat(4) {
+		return nil
+	}
+	name := TrashID(request.GetLastId()).getName()
+	record, found, err := rowstore.Get(&t.rows, encodeTrashKey(name), rowstore.DecodeMessage[pb.TrashRecord])
+	if !found || slices.Contains(record.GetRestoreUploadIds(), request.GetUploadId()) {
+		return err
+	}
+	item, err := t.requireTrashItem(name)
+	if err != nil {
+		return err
+	} else if mayRestore, err := t.access.MayRestore(item); !mayRestore {
+		return err
+	}
+	uploadIDs, err := t.ListUnfinishedRestores(item)
+	record.RestoreUploadIds = uploadIDs[:min(len(uploadIDs), maxRestoreUploads-1)]
+	record.RestoreUploadIds = append(record.RestoreUploadIds, request.GetUploadId())
+	t.setMessage(encodeTrashKey(name), record)
+	return err
+}
