@@ -162,7 +162,9 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 		return nil
 	}
 	if len(prefix) > 0 {
-		t.takeOverPrefix(content, prefix, *destination.existing, replaced)
+		if err := t.takeOverPrefix(content, prefix, *destination.existing, replaced); err != nil {
+			return err
+		}
 		destination.existing, destination.unlinked = nil, destination.existing
 	}
 	if t.predatesFormat(4) { // publishContent does it otherwise

@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -42,7 +45,11 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 	if hasMore || len(prefix) == 0 || prefix[len(prefix)-1].End() != commit.GetPrefixLength() {
 		return nil, reject(connect.CodeFailedPrecondition, "prefix_length %d is not the end of one of the first %d extents", commit.GetPrefixLength(), maxConcatenatedExtents)
 	}
-	if !t.budget.canAffordRows(estimateMovedRows(prefix)) { // the client then sends the whole file
+	tail, hasMore, err := t.collectTail(replaced, prefix)
+	if err != nil {
+		return nil, err
+	}
+	if hasMore || !t.budget.canAffordRows(estimateMovedRows(prefix)+estimateMovedRows(tail)) { // the client then sends the whole file
 		return nil, reject(connect.CodeFailedPrecondition, "the %d extents of the prefix have too many replicas to move in one command", len(prefix))
 	}
 	for _, extent := range prefix {
@@ -53,6 +60,14 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 		}
 	}
 	return prefix, nil
+}
+
+// collectTail returns the extents of replaced after prefix, which go to the trash. Before format 4 there are none.
+func (t *transaction) collectTail(replaced Content, prefix []Extent) (tail []Extent, hasMore bool, _ error) {
+	if end := prefix[len(prefix)-1].End(); end < replaced.Size && !t.predatesFormat(4) {
+		return Collect(t.ScanExtents(replaced.ID, end), BatchLimit)
+	}
+	return nil, false, nil
 }
 
 // estimateMovedRows returns an upper bound of the rows that takeOverPrefix is charged for extents.
@@ -70,17 +85,45 @@ func (t *transaction) outlivesRetention(content Content, retention time.Duration
 	return retention > 0 && (content.ExpiresAt == 0 || content.ExpiresAt > t.computeExpiryTime(retention))
 }
 
-// takeOverPrefix moves prefix to content, and deletes the rest of the replaced file. That does not go
-// to the trash, since the new version has all its bytes.
-func (t *transaction) takeOverPrefix(content *Content, prefix []Extent, existing Entry, replaced Content) {
-	for _, extent := range prefix {
+// takeOverPrefix moves prefix to content, and deletes the replaced file. Only its tail, if any, goes to the trash.
+func (t *transaction) takeOverPrefix(content *Content, prefix []Extent, existing Entry, replaced Content) error {
+	tail, _, err := t.collectTail(replaced, prefix)
+	if err != nil {
+		return err
+	}
+	t.moveExtents(prefix, content)
+	replaced.ExtentCount -= int64(len(prefix) + len(tail))
+	t.removeRow(existing)
+	t.discardContent(replaced)
+	if len(tail) == 0 {
+		return nil
+	}
+	return t.moveTailToTrash(tail, existing, replaced)
+}
+
+// moveExtents gives contiguous extents to content, with the first at offset zero.
+func (t *transaction) moveExtents(extents []Extent, content *Content) {
+	for _, extent := range extents {
 		t.deleteExtent(extent)
-		extent.Content = content.ID
+		extent.ExtentID = ExtentID{Content: content.ID, Offset: extent.Offset - extents[0].Offset}
 		t.insertExtent(content, extent)
 		t.updateUnsettled(content, extent)
 		t.insertedBytes -= extent.Length // these bytes use none of the upload's reservation
 	}
-	replaced.ExtentCount -= int64(len(prefix))
-	t.removeRow(existing)
-	t.discardContent(replaced)
+}
+
+// moveTailToTrash keeps tail as the overwritten file NAME.~from-OFFSET~. The new version
+// has the same bytes in other allocations, but a backup of the catalog lists only these.
+func (t *transaction) moveTailToTrash(tail []Extent, entry Entry, replaced Content) error {
+	content := Content{ID: t.allocateContentID(), Owner: replaced.Owner, Policy: replaced.Policy, Additions: replaced.Additions, ExpiresAt: replaced.ExpiresAt}
+	t.moveExtents(tail, &content)
+	if content.ExpiresAt != 0 {
+		t.setRow(encodeExpiryKey(content), nil)
+	}
+	entry.Content, entry.Size, entry.Attributes = content.ID, content.Size, proto.CloneOf(entry.Attributes)
+	entry.Attributes.SourceFingerprint, entry.Attributes.Metadata = nil, nil
+	t.insertRow(entry)
+	t.linkContent(&content, entry)
+	entry.Path = fingerprint.AppendNameSuffix(entry.Path, fmt.Sprintf(".~from-%d~", tail[0].Offset))
+	return t.moveToTrash(entry, true)
 }

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,44 @@ func TestAppendNeedsAWholeHealthyPrefixOfTheCallersFile(t *testing.T) {
 	result := s.saveFile(newAppend(saved, 2, 2), func(confirmation *pb.Confirmation) { confirmation.Contents = nil })
 	require.Equal(t, connect.CodeFailedPrecondition, connect.Code(result.GetErrorCode()))
 	require.Len(t, s.listExtents(saved), 2)
+}
+
+func TestReplacedTailStaysInTheTrash(t *testing.T) {
+	s := startSession(t)
+	first := s.mustSaveFile(catalogtest.NewFile("/log", 3))
+	original := s.listExtents(first)
+	merged := s.mustSaveFile(newAppend(first, 1, 1))
+	require.Equal(t, []string{"/log"}, s.listSortKeys())
+	require.Error(t, s.restore("/log", "/earlier"))
+
+	require.NoError(t, s.restore("/log.~from-100~", "/tail"))
+
+	entry, err := s.GetView().RequireEntry("/tail")
+	require.NoError(t, err)
+	tail := s.listExtents(&pb.FileResult{ContentId: uint64(entry.Content)})
+	require.Len(t, tail, 2)
+	for index, extent := range tail {
+		require.EqualValues(t, index*catalogtest.ExtentLength, extent.Offset)
+		require.Equal(t, original[1+index].Replicas, extent.Replicas)
+	}
+	s.mustSaveFile(newAppend(merged, 2, 2))
+	require.Error(t, s.restore("/log.~from-200~", ""), "a plain append has no tail")
+}
+
+func TestReplacedTailExpiresWithItsFile(t *testing.T) {
+	s := startSession(t)
+	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Minute)})
+	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
+	checkInvariants(t, s.GetView())
+	require.EqualValues(t, 4, s.GetView().Counters().Extents)
+
+	s.AdvanceTime(time.Hour)
+	command := &pb.ExpireFilesCommand{}
+	for _, content := range collectAll(t, s.GetView().ScanContents(0)) {
+		command.Contents = append(command.Contents, uint64(content.ID))
+	}
+	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
+
+	require.Len(t, command.GetContents(), 2)
+	require.Empty(t, s.listTrash())
 }
