@@ -142,13 +142,19 @@ func listDescriptorProblems(ownLimit int, managers []ManagerStatus, depotCount i
 }
 
 func listDepotProblems(depots []DepotStatus) (problems problemList) {
-	var offlineNames []string
+	var offlineNames, replacedNames []string
+	isNodeRunning := map[string]bool{} // a node with a new disk has a new depot ID
+	for _, depot := range depots {
+		isNodeRunning[depot.Name] = isNodeRunning[depot.Name] || depot.GetState() != DepotOffline
+	}
 	for _, depot := range depots {
 		switch state := depot.GetState(); {
 		case depot.Draining:
 		case state == DepotUnusable:
 			cause, remedy, _ := strings.Cut(depot.Problem, "; ")
 			problems.addProblem(CheckDepots, "On its host, "+cmp.Or(remedy, "read its log")+".", "%s at %s is unusable: %s", depot.Name, depot.Site, cause)
+		case state == DepotOffline && isNodeRunning[depot.Name]:
+			replacedNames = append(replacedNames, depot.Name)
 		case state == DepotOffline:
 			offlineNames = append(offlineNames, depot.Name)
 		}
@@ -156,7 +162,12 @@ func listDepotProblems(depots []DepotStatus) (problems problemList) {
 	slices.Sort(offlineNames)
 	if len(offlineNames) > 0 {
 		problems.addProblem(CheckDepots, `Start each one, and let it connect to the managers. For one that is gone for good, run "depotfs node revoke NAME".`,
-			"offline: %s", formatNames(offlineNames))
+			"offline: %s", formatNames(slices.Compact(offlineNames)))
+	}
+	slices.Sort(replacedNames)
+	if len(replacedNames) > 0 {
+		problems.addProblem(CheckDepots, "If the disk was replaced, wait until repair has replaced its replicas. Otherwise restart the node on its former disk before the leases end.",
+			"running on another disk than before: %s", formatNames(slices.Compact(replacedNames)))
 	}
 	return problems
 }

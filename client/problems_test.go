@@ -41,6 +41,13 @@ func TestDescriptorLimitOfAManagerDependsOnTheDepotCount(t *testing.T) {
 	require.Len(t, listDescriptorProblems(1024, managers, 600), 2)
 }
 
+func TestRunningNodeWithANewDiskIsNotOffline(t *testing.T) {
+	problems := listDepotProblems([]DepotStatus{{Name: "a"}, {Name: "a", Online: true}, {Name: "b"}, {Name: "b"}, {Name: "c", Online: true}})
+
+	require.Equal(t, []string{"offline: b", "running on another disk than before: a"}, listDescriptions(problems))
+	require.NotContains(t, problems[1].Remedy, "revoke")
+}
+
 func TestManagerProblems(t *testing.T) {
 	for expected, manager := range map[string]ManagerStatus{
 		"a is recovering": {State: ManagerRecovering},
