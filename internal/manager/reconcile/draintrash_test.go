@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestOnlyTrashThatAloneBlocksADrainIsPurged(t *testing.T) {
@@ -48,4 +49,25 @@ func TestTrashStaysIfASavedFileHasBlockedTheDrainSinceTheScan(t *testing.T) {
 	hasTrash, err := f.Catalog.GetView().HasTrash()
 	require.NoError(t, err)
 	require.True(t, hasTrash)
+}
+
+func TestLostFileInTheTrashDoesNotBlockADrain(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	for _, depot := range []catalog.DepotNumber{1, 2, 3} {
+		f.markReplicas(depot, pb.ReplicaState_REPLICA_STATE_CORRUPT)
+	}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/file")}}})
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+
+	d := newDispatcher(f.reconciler)
+	f.runRoundToCompletion(d)
+	result, err := d.queueWork(t.Context(), affectedScanner, func([]task, int64, bool) {})
+	require.NoError(t, err)
+	d.shortages.publishResult(affectedScanner, result)
+	require.NoError(t, (&displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}).runPass(t.Context()))
+	f.delistGarbage()
+
+	knownbug.ExpectFailure(t, f.Catalog.GetView().GetDepotUsage(3).Replicas == 0, "a drain waits for the corrupt replicas of a removed file")
 }
