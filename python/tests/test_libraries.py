@@ -81,3 +81,12 @@ def test_pyarrow_dataset_at_an_absolute_or_relative_path(run_url: str, prefix: s
 @pytest.mark.parametrize("method", ["cat", "rm", "put"])
 def test_method_can_be_sent_to_a_worker(method: str) -> None:
     assert cloudpickle.dumps(getattr(fsspec.filesystem("depotfs"), method))
+
+
+def test_kept_version_is_no_part_of_a_parquet_dataset(run_url: str, tmp_path: Path) -> None:
+    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part-0.parquet")
+    subprocess.run(["depotfs", "put", "--remove-source", tmp_path, run_url.removeprefix("depotfs://")], check=True)
+    pandas.DataFrame({"mass": [2]}).to_parquet(f"{run_url}/part-0.parquet")
+    assert list(pandas.read_parquet(run_url).mass) == [2]
+    (kept_path,) = fsspec.filesystem("depotfs").glob(f"{run_url}/.part-0.parquet.~*~")
+    assert list(pandas.read_parquet(f"depotfs://{kept_path}").mass) == [1]

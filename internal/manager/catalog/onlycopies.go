@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -116,8 +117,13 @@ func (t *transaction) preserveOnlyCopyAt(path string, commit *pb.FileCommit) err
 
 // moveToNumberedName writes nothing if it is rejected.
 func (t *transaction) moveToNumberedName(entry Entry) error {
+	stem := entry.Path
+	if !t.predatesFormat(4) && exnode.HasParquetExtension(stem) { // pyarrow reads all files of a dataset but the hidden ones
+		nameIndex := strings.LastIndexByte(stem, '/') + 1
+		stem = stem[:nameIndex] + "." + stem[nameIndex:]
+	}
 	for version := uint64(entry.Revision); ; version++ {
-		path := fingerprint.FormatNumberedName(entry.Path, version)
+		path := fingerprint.FormatNumberedName(stem, version)
 		numbered, err := t.findTarget(path)
 		if err := cmp.Or(ValidatePath(path), err, t.access.Check(RightUnlink, entry)); err != nil {
 			return err
