@@ -8,5 +8,5 @@
 - **Cost:** Each `cat` walks the stack; not measured. s3fs raised its error after 48 s of retries (one run), and only the gateway's log has the cause. In an outage each of its 25 attempts waits for `--timeout`. That applies to zarr 3 with a store of format 2 too, and to any key with a numeric name.
 - **Variants:** Another tester (a model) found that the gateway's rule missed a private chunk (403), the metadata keys, and a nested array named `c`, which it took for format 3. It now covers them, and looks for `c/.zarray`. So s3fs also reports a refusal of a chunk, and an outage in a format 3 store, as a closed connection after its retries.
 - **Still open:** In the mount, zarr 2 still reads fill values in an outage, where the lookup of the array's directory must fail too. `TestMountShowsASavedChunkToZarr2InAnOutage` is expected to fail.
-- **Still open in the gateway:** `"rho" in group` is false in an outage. It calls `isfile` of fsspec, which returns false after any exception, so no response can prevent it.
+- **Still open in the gateway:** `"rho" in group` is false in an outage. It calls `isfile` of fsspec, which returns false after any exception, so no response can prevent it. `test_membership_in_a_mapper_of_s3fs_raises_in_an_outage` is expected to fail.
 - **Also open:** Through s3fs it reads a private `.zattrs` as empty, because [a closed connection for metadata stalled listings](zarr-2-listing-stalls-on-private-array.md).

@@ -10,6 +10,7 @@ from pathlib import Path
 import fsspec
 import pytest
 import zarr
+from fsspec.asyn import AsyncFileSystem
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
@@ -102,3 +103,15 @@ def test_complete_store_below_an_unfinished_run_can_be_listed(run_url: str, tmp_
     zarr.create_group(tmp_path / "cube").create_array("rows", shape=(1,), dtype="i4")[0] = 1
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
     assert list(zarr.open_group(f"{run_url}/cube", mode="r").array_keys()) == ["rows"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the isfile that s3fs inherits hides every error")
+def test_membership_in_a_mapper_of_s3fs_raises_in_an_outage() -> None:
+    """zarr 2 answers ``"rho" in group`` in this way. No response of the gateway can make it raise."""
+
+    class UnreachableFileSystem(AsyncFileSystem):
+        async def _info(self, path: str, **_: object) -> None:
+            raise RuntimeError(f"the connection was closed during the request for {path}")
+
+    with pytest.raises(RuntimeError):
+        _ = "rho/.zarray" in UnreachableFileSystem().get_mapper("runs/store")

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -102,4 +103,24 @@ func TestRefusalClosesTheConnectionOfS3FSOnlyForAChunkOfAnAccessibleArray(t *tes
 		require.Equal(t, 403, getStatus(method, "a/group/sub/private/.zarray"))
 	}
 	knownbug.ExpectFailure(t, getStatus("GET", "a/0/.zattrs") == 0, "zarr 2 takes a private .zattrs for empty attributes")
+}
+
+// zarr 2 reads the metadata of an array once, and takes the status 403 for an absent chunk.
+func TestRefusalClosesTheConnectionOfS3FSForAChunkOfAnOpenArray(t *testing.T) {
+	t.Parallel()
+	const userAgent = "aiobotocore/2.25.0"
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	harness.WriteRandomFile(t, source+"/.zarray", 1)
+	harness.WriteRandomFile(t, source+"/0", 1)
+	cluster.MustRun("put", source, "/runs/rho")
+	cluster.MustRun("chmod", "-R", "a+rX", "/runs/rho")
+	c := newBucketClient(t, cluster.LogInNewUser("omar").StartGateway(), "runs")
+	c.mustSend("GET", "rho/.zarray", "", "User-Agent", userAgent)
+	cluster.MustRun("chmod", "go=", "/runs/rho")
+	received, err := c.http.Do(c.newSignedRequest("HEAD", "rho/0", "", "User-Agent", userAgent))
+	if err == nil {
+		require.NoError(t, received.Body.Close())
+		require.Equal(t, 403, received.StatusCode)
+	}
+	knownbug.ExpectFailure(t, errors.Is(err, io.EOF), "an open array of zarr 2 reads fill values once its metadata is private")
 }
