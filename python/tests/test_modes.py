@@ -190,3 +190,18 @@ def test_no_directory_of_a_tree_is_created_implicitly(run_url: str, tmp_path: Pa
     getattr(filesystem, method)(source, f"{run_url}/copy", recursive=True)
     entries = filesystem.find(f"{run_url}/copy", withdirs=True, detail=True)
     assert [entry["mode"] for entry in entries.values()] == [0o755] * 31
+
+
+@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o700), ("/", 0o755)])
+def test_put_gives_a_new_directory_the_permissions_of_its_source(
+    run_url: str, tmp_path: Path, suffix: str, expected_mode: int
+) -> None:
+    filesystem, modes = DepotFileSystem(), {"private": 0o700, "private/child": 0o755, "group": 0o750, "empty": 0o711}
+    (tmp_path / "run").mkdir(0o700)
+    for name, mode in modes.items():
+        (tmp_path / "run" / name).mkdir(mode)
+    filesystem.put(f"{tmp_path}/run{suffix}", f"{run_url}/copy", recursive=True)
+    (tmp_path / "run/group").chmod(0o700)  # an existing directory keeps its mode
+    filesystem.put(f"{tmp_path}/run/", f"{run_url}/copy", recursive=True)
+    assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
+    assert filesystem.info(f"{run_url}/copy")["mode"] == expected_mode

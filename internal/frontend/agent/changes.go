@@ -183,6 +183,7 @@ func (c *call) removeEntry() error {
 }
 
 // makeDirectory also creates missing parents. With "exclusive", the directory must be new.
+// With "permissions", in octal, a new directory gets that mode.
 func (c *call) makeDirectory() error {
 	directory, err := c.resolveDestination(c.path, false)
 	if err != nil {
@@ -190,7 +191,11 @@ func (c *call) makeDirectory() error {
 	}
 	_, err = c.Client.Stat(c.ctx, directory)
 	if errors.Is(err, client.ErrNotFound) {
-		if isNew, err := c.Client.MakeDirectory(c.ctx, directory, nil); isNew || err != nil {
+		isNew, err := c.Client.MakeDirectory(c.ctx, directory, nil)
+		if isNew && err == nil && c.query.Has("permissions") {
+			_, err = c.Client.ChangeAccess(c.ctx, directory, client.AccessChange{Mode: c.query.Get("permissions")})
+			return err
+		} else if isNew || err != nil {
 			return refineError(err, client.ErrPrecondition, syscall.ENOTDIR)
 		}
 	} else if err != nil {

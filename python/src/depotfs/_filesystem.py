@@ -44,7 +44,13 @@ from depotfs._cancellation import cancel_on_error, defer_cancellation, open_canc
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter, TextWriter
-from depotfs._local import download_file, find_source_root, list_parent_directories, upload_file
+from depotfs._local import (
+    download_file,
+    find_source_root,
+    get_directory_permissions,
+    list_parent_directories,
+    upload_file,
+)
 from depotfs._parquet import check_dataset_finished
 from depotfs._patterns import check_matches_finished
 from depotfs._symlinks import update_downloaded_symlinks
@@ -460,13 +466,24 @@ class DepotFileSystem(AsyncFileSystem):
         maxdepth: int | None = None,
         **kwargs: Any,
     ) -> Any:
+        async def make_directory(pair: tuple[str, str]) -> None:
+            await self._call("mkdir", pair[1], permissions=get_directory_permissions(pair[0], source_roots))
+
         lpath = normalize_argument(lpath)
         sources, destinations = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
-        kwargs["source_roots"] = set(map(find_source_root, to_path_list(lpath)))
-        *parent_batches, last_batch = order_parents_first(sources, destinations)
-        for batch in parent_batches:
-            await super()._put(*batch, batch_size=batch_size, **kwargs)
-        return await super()._put(*last_batch, callback=callback, batch_size=batch_size, **kwargs)
+        source_roots = set(map(find_source_root, to_path_list(lpath)))
+        file_sources, file_destinations = [], []
+        for batch in order_parents_first(sources, destinations):
+            directories = []
+            for source, destination in zip(*batch, strict=True):
+                if os.path.isdir(source):
+                    directories.append((source, destination))
+                else:
+                    file_sources.append(source)
+                    file_destinations.append(destination)
+            await gather_results(make_directory, directories)
+        kwargs.update(callback=callback, batch_size=batch_size, source_roots=source_roots)
+        return await super()._put(file_sources, file_destinations, **kwargs)
 
     async def _put_file(
         self,

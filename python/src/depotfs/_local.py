@@ -107,6 +107,12 @@ def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
     return permissions
 
 
+def get_directory_permissions(source: str, source_roots: Collection[Path]) -> str | bool:
+    """Return the octal mode for the copy of ``source``, or False for the default, 755, which a root always gets."""
+    mode = 0o755 if Path(source).absolute() in source_roots else 0o700 | os.stat(source).st_mode & 0o055
+    return mode != 0o755 and f"{mode:o}"
+
+
 def upload_file(
     client: Client, source: str, path: str, mode: str, callback: Callback, source_roots: Collection[Path]
 ) -> None:
