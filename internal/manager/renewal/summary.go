@@ -5,7 +5,7 @@ import "time"
 // Summary tells whether leases are being renewed, by this manager or by those that it hears from.
 type Summary struct {
 	// LeasedDepotCount counts the depots with a listed replica, and
-	// RenewedDepotCount those that are not offline, and whose last sweep is known and is not overdue.
+	// RenewedDepotCount those whose last sweep is known and is not overdue, and that have not gone offline since.
 	LeasedDepotCount, RenewedDepotCount int
 	// MinLeaseRemaining is the least lease on the renewed depots.
 	MinLeaseRemaining time.Duration
@@ -23,7 +23,9 @@ func (r *Renewer) Summarize() (summary Summary) {
 		}
 		summary.LeasedDepotCount++
 		remaining, _ := getLeaseRemaining(r.config.Resolver.Leases, view, depot)
-		if remaining == 0 || r.ensureState(depot.ID).overdue || r.config.Resolver.Directory.Get(depot.ID).IsOffline() {
+		state, entry := r.ensureState(depot.ID), r.config.Resolver.Directory.Get(depot.ID)
+		isStillSwept := entry.LastGrantAt.After(entry.OfflineSince) && state.failureCount == 0 // a depot may lack only its heartbeats
+		if remaining == 0 || state.overdue || entry.IsOffline() && !isStillSwept {
 			continue
 		}
 		if stallDuration := time.Duration(r.stallDuration.Load()); stallDuration > 0 {
