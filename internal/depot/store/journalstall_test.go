@@ -1,0 +1,42 @@
+package store
+
+import (
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/depot/disk/disktest"
+)
+
+func TestLeasesAreExtendedWhileAReadOfTheJournalIsBlocked(t *testing.T) {
+	s, fileSystem := newUnopenedStore(t), disktest.New()
+	s.open(Config{Directory: "/depot", Capacity: 1 << 30, MaxLease: testMaxLease, FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(s.Close)
+	ids := collectIDs(s.storeAllocations(1, 1, testMaxLease/4))
+	blocked, released := make(chan struct{}), make(chan struct{})
+	reportBlocked := sync.OnceFunc(func() { close(blocked) })
+	fileSystem.SetInterceptor(func(operation disktest.Operation, path string, call func() error) error {
+		if operation == disktest.Read && filepath.Dir(path) == "/depot" {
+			reportBlocked()
+			<-released
+		}
+		return call()
+	})
+	var refreshes sync.WaitGroup
+	defer refreshes.Wait()
+	defer close(released)
+	startRefresh := func(lease time.Duration) {
+		refreshes.Go(func() { _, _ = s.Refresh(ids, lease, func(int, error) {}) })
+	}
+
+	startRefresh(testMaxLease / 2)
+	<-blocked
+	previous := s.Describe(ids)[0].Deadline
+	startRefresh(testMaxLease)
+
+	require.Eventually(t, func() bool { return s.Describe(ids)[0].Deadline.Sub(previous) > testMaxLease/4 }, time.Minute, time.Millisecond)
+}
