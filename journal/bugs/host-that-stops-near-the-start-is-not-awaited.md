@@ -9,4 +9,4 @@
 
 Open: a host that began earlier than that, and stops within 2 s of the later start. It sends the same requests as a job that was killed just before its successor began (`TestKnownUploadBugs`, expected to fail).
 
-The same holds for a host that has just resumed an older upload, as in a resubmitted job: the catalog lists the age since the first opening only. Found by an independent tester (a model), and expected to fail in the same test. Not attempted: it needs the time of the last opening in the catalog, and would extend the cost above to every resumed job.
+A host that has resumed an older upload is [awaited too](resumed-host-is-not-awaited.md).

@@ -97,20 +97,25 @@ func TestKnownUploadBugs(t *testing.T) {
 			killCommand(first.t, watch)
 			return first.runGet("plt1").ExitCode == 6
 		},
-		"resumed-host-without-a-later-request-is-not-awaited": func(first, second watchedRun) bool {
+		"rename-between-jobs-omits-removed-files": func(first, _ watchedRun) bool {
+			first.writeFile("output/removed", "removed")
+			runPut(first.user, first.source, first.remotePath, "--remove-source")
 			watch := first.startWatch()
-			first.waitForScan()
-			first.suspendUntilInterrupted(watch)
+			first.writeAndWait("output/kept")
 			killCommand(first.t, watch)
-			watch = first.startWatch()
-			first.waitForScan()
-			killCommand(first.t, watch)
-			runPut(first.user, first.source, first.remotePath+"-barrier") // the catalog applies the last request of the watch first
-			first.writeFile("plt1/rank0", "first")
-			second.writeFile("plt1/rank1", "second")
+			first.renameEntry("output", "output_old")
+			first.writeFile("output/next", "next")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			first.startWatch().Wait()
+			return hasRemoteFile(first, "output_old/removed") || first.runGet("output_old").ExitCode != 0
+		},
+		"last-file-of-failed-job-leaves-next-job-unfinished": func(first, second watchedRun) bool {
+			watch := first.startWatch()
+			first.writeAndWait("plt_4.h5")
+			first.crashJob(watch)
+			second.writeFile("plt_5.h5", "next job")
 			require.NoError(first.t, os.WriteFile(second.untilFile, nil, 0o644))
-			second.startWatch("--min-age", "5s").Wait()
-			return first.runGet("plt1").ExitCode == 6
+			return second.startWatch().Wait().ExitCode == 0
 		},
 		"shared-header-leaves-run-of-restarted-host-unfinished": func(first, second watchedRun) bool {
 			watch := second.startWatch("--remove-source")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,8 @@ func TestUploadsBesideOtherUsersAndJobs(t *testing.T) {
 		"exchange removes replaced files":              testExchangeRemovesReplacedFiles,
 		"exchange of a file and a directory":           testExchangeOfFileAndDirectory,
 		"exchange leaves the parts of another host":    testExchangeLeavesPartsOfAnotherHost,
+		"resumed host is awaited":                      testResumedHostIsAwaited,
+		"moved output is not saved as empty":           testMovedOutputIsNotSavedAsEmpty,
 		"revoked put says so":                          testRevokedPutSaysSo,
 		"deleted part beside a private one":            testDeletedPartBesidePrivateOne,
 		"removed sources confirm no declared rewrite":  testRemovedSourcesConfirmNoDeclaredRewrite,
@@ -87,6 +90,44 @@ func testAdviceKeepsOnlyCopiesOfAnotherHost(t *testing.T, user harness.User) {
 	messages := run.endUnfinishedWatch(run.startWatch("--remove-source"))
 	require.Contains(t, messages, `["/shared-header/plt1/rank0"]; they may be another host's part, with no other copy`)
 	require.NotContains(t, messages, "stale")
+}
+
+// The host resumes an upload that is older than the other's --min-age, and stops before that starts. Its upload counts as running for 10 s.
+func testResumedHostIsAwaited(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/resumed-host"), newWatchedRun(t, user, "/resumed-host")
+	watch := first.startWatch()
+	first.waitForScan()
+	first.suspendUntilInterrupted(watch)
+	killCommand(t, watch)
+	first.writeFile("input", "input")
+	second.writeFile("plt1/rank1", "second")
+	require.NoError(t, os.WriteFile(second.untilFile, nil, 0o644))
+	resumedAt := time.Now()
+	watch = first.startWatch()
+	first.waitUntilSaved("input", []byte("input"))
+	killCommand(t, watch)
+	watch = second.startWatch("--min-age", "10s")
+	second.waitUntilSaved("plt1/rank1", []byte("second"))
+	delay, result := time.Since(resumedAt), watch.Wait()
+	if delay > 8*time.Second {
+		t.Skipf("the watches may have started %v apart, which is too close to --min-age", delay)
+	}
+	require.Contains(t, result.Stderr, "has stopped during this watch")
+	first.runGet("plt1").RequireExitCode(6)
+}
+
+func testMovedOutputIsNotSavedAsEmpty(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/moved-and-rewritten")
+	watch := run.startWatch("--remove-source", "--keep-last", "0")
+	run.renameIntoPlace("plt1", "density")
+	run.waitUntilRemoved("plt1/density")
+	run.renameEntry("plt1", "plt1.old.77")
+	run.waitForScan()
+	run.renameIntoPlace("plt1", "density")
+	require.NoError(t, os.Mkdir(run.source+"/plt2", 0o755))
+	run.endWatch(watch)
+	require.NotZero(t, run.runGet("plt1.old.77").ExitCode)
+	run.runGet("plt2").RequireExitCode(0)
 }
 
 func (r watchedRun) exchangeEntries(first, second string) {

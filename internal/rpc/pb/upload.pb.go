@@ -1690,6 +1690,7 @@ type UploadInfo struct {
 	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
 	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since
 	Source          []byte                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`                                           // as in OpenUploadRequest; only from ListUploads, for the caller's uploads that have not ended
+	OpenRevision    uint64                 `protobuf:"varint,11,opt,name=open_revision,json=openRevision,proto3" json:"open_revision,omitempty"`          // at which its client has opened or resumed it; only from ListUploads, if it is active
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1806,6 +1807,13 @@ func (x *UploadInfo) GetSource() []byte {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *UploadInfo) GetOpenRevision() uint64 {
+	if x != nil {
+		return x.OpenRevision
+	}
+	return 0
 }
 
 // AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
@@ -2239,7 +2247,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\x9a\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xbf\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2256,7 +2264,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12\"\n" +
 	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12\x16\n" +
 	"\x06source\x18\n" +
-	" \x01(\fR\x06source\"g\n" +
+	" \x01(\fR\x06source\x12#\n" +
+	"\ropen_revision\x18\v \x01(\x04R\fopenRevision\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +

@@ -27,7 +27,7 @@ func (p *pass) isEmptiedOutput(t task) (bool, error) {
 			return false, nil //nolint:nilerr // the walk reports it
 		}
 	}
-	if !p.removals.hasFileBelow(t.RelativePath) { // the log lacks the removals of an earlier job
+	if !p.removals.hasFileBelow(t.RelativePath) && !p.watch.goneIdentities[t.ReadDirectoryIdentity()] { // the log lacks the removals of an earlier job
 		if last == nil || outputs.FindDirectoryOutput(t.RelativePath) != t.RelativePath || !last.IsModifiedSinceCreation() {
 			return false, nil
 		}

@@ -101,10 +101,36 @@ func (w *watch) recordEarlierUploads() error {
 		return nil
 	}
 	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
-	if err == nil {
-		w.setEarlierUploads(listed.GetUploads(), time.Since(w.startTime))
+	if err != nil {
+		return err
 	}
-	return err
+	delay := time.Since(w.startTime)
+	recentIDs, err := w.selectRecentlyOpenedIDs(listed.GetUploads())
+	if err != nil {
+		return err
+	}
+	w.setEarlierUploads(listed.GetUploads(), delay)
+	for _, id := range recentIDs {
+		delete(w.earlierUploads, id)
+	}
+	return nil
+}
+
+// selectRecentlyOpenedIDs returns the other running uploads that were opened or resumed within the time that setEarlierUploads
+// allows. The age of a resumed one, as in a resubmitted job, counts from its first opening.
+func (w *watch) selectRecentlyOpenedIDs(uploads []*pb.UploadInfo) ([]uint64, error) {
+	if w.minAge <= catalogTimeResolution || !slices.ContainsFunc(uploads, w.isOtherActiveUpload) {
+		return nil, nil
+	}
+	changes, err := w.cluster.Files.PollChanges(w.ctx, &pb.PollChangesRequest{Path: []byte(w.root), AgeNanos: int64(w.minAge - catalogTimeResolution)})
+	if isOutage(err) {
+		return nil, err
+	} else if changes.GetPastRevision() == 0 {
+		return nil, nil
+	}
+	return selectUploadIDs(uploads, func(upload *pb.UploadInfo) bool {
+		return w.isOtherActiveUpload(upload) && upload.GetOpenRevision() > changes.GetPastRevision()
+	}), nil
 }
 
 // setEarlierUploads takes the first listing, and the time that the watch has waited for it. After an

@@ -80,6 +80,8 @@ type watch struct {
 	overwrittenOutputs map[string]bool
 	// goneEmptiedOutputs has those of emptiedOutputs that have left their path, until that is used again.
 	goneEmptiedOutputs map[string]localsource.DirectoryIdentity
+	// goneIdentities has the identities of all that have left their path.
+	goneIdentities map[localsource.DirectoryIdentity]bool
 	// emptiedOutputs has the directory outputs whose files this watch has passed to the remove stage.
 	emptiedOutputs   map[string]localsource.DirectoryIdentity
 	emptyParts       emptyParts
@@ -116,7 +118,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	w.rotations, w.emptiedOutputs, w.emptyParts = outputs.NewRotations(options.Watch.MinAge), map[string]localsource.DirectoryIdentity{}, newEmptyParts()
 	w.goneEmptiedOutputs, w.participantIDs = map[string]localsource.DirectoryIdentity{}, map[string][]uint64{}
 	w.directorySources, w.stoppedUploads, w.overwrittenOutputs = map[string]directorySource{}, map[uint64]bool{}, map[string]bool{}
-	w.minAge = options.Watch.MinAge
+	w.minAge, w.goneIdentities = options.Watch.MinAge, map[localsource.DirectoryIdentity]bool{}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
@@ -284,7 +286,7 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	if isDirectory {
 		output := outputs.FindDirectoryOutput(relativePath)
 		if identity, isEmptied := w.emptiedOutputs[output]; isEmptied {
-			w.goneEmptiedOutputs[output] = identity
+			w.goneEmptiedOutputs[output], w.goneIdentities[identity] = identity, identity.IsUnique()
 		}
 		delete(w.emptiedOutputs, output)
 		if w.marked[relativePath] && relativePath != "" {
