@@ -22,6 +22,7 @@ from depotfs._unwinding import (
     get_uncaught_error,
     is_explicit_write,
     is_implicit_cleanup,
+    is_library_exit,
 )
 
 # The agent caches and reads ahead. This buffer only saves a request for each tiny read.
@@ -62,7 +63,9 @@ class FileWriter(AbstractBufferedFile):
         self._client: Client = filesystem.client
         self._pid = self._last_writer_pid = os.getpid()
         self._conditions = conditions
-        self._errors_before_open = (sys.exception(), get_uncaught_error())
+        self._handled_error: BaseException | None = sys.exception()
+        self._handled_traceback: object = sys.exc_info()[2]
+        self._errors_before_open = (self._handled_error, get_uncaught_error())
         self._opening_task = CallingTask()
         self._callers = CallerMonitor()
         self._is_finalizing = False
@@ -91,7 +94,7 @@ class FileWriter(AbstractBufferedFile):
                 raise OSError(errno.EBADF, "Only the process that has opened a file can save it", self.path)
         elif self._is_finalizing and self._may_be_incomplete():
             self._discard_unclosed()
-        elif (error := get_propagating_error()) is not None and self._is_new_error(error):
+        elif (error := get_propagating_error()) is not None and self._was_raised_since_open(error):
             self.discard()
             error.add_note(f"depotfs has not saved {self.path!r}, because this exception was raised while it was open")
             if can_be_suppressed(error):  # the block must not end normally without its file
@@ -105,6 +108,12 @@ class FileWriter(AbstractBufferedFile):
     def _may_be_incomplete(self) -> bool:
         has_failed = self._callers.has_failed or self._is_new_error(get_uncaught_error())
         return has_failed or self.loc == 0 or self._opening_task.has_ended()
+
+    def _was_raised_since_open(self, error: BaseException) -> bool:
+        """A failed ``Future`` raises one object at each call, which extends its traceback."""
+        if error is not self._handled_error:
+            return True
+        return error.__traceback__ is not self._handled_traceback and is_library_exit(error)
 
     def _is_new_error(self, error: BaseException | None) -> bool:
         return error is not None and all(error is not earlier for earlier in self._errors_before_open)

@@ -10,6 +10,7 @@ import sys
 import traceback
 from types import FrameType
 
+EXIT_METHOD_NAMES = ("__exit__", "__aexit__")
 # Names of instructions.
 NO_FALLTHROUGH_PREFIXES = ("RERAISE", "RAISE_VARARGS", "JUMP_FORWARD", "JUMP_BACKWARD")
 RELEASING_PREFIXES = ("DELETE_", "POP_", "RETURN_", "STORE_")
@@ -23,12 +24,23 @@ WORKER_PACKAGES = ("concurrent", "multiprocessing", "threading")
 
 def get_propagating_error() -> BaseException | None:
     """Return the exception that leaves a ``with`` block, a ``finally`` clause or an ``except`` clause that raises."""
+    if (error := find_library_exit_error()) is not None:
+        return error
     error = sys.exception()
     if error is None or not is_failure(error):
         return None
     if (exit_frame := find_exit_frame(error)) is not None:
-        return error if has_argument(exit_frame, error) else None
+        return error if any(argument is error for argument in list_arguments(exit_frame)) else None
     return None if error.__traceback__ and can_resume(error.__traceback__.tb_frame) else error
+
+
+def find_library_exit_error() -> BaseException | None:
+    """Return the failure that a file's ``__exit__`` has received. An ``ExitStack`` may pass a newer one."""
+    frame = next((frame for frame in list_frames() if frame.f_code.co_name in EXIT_METHOD_NAMES), None)
+    if frame is None or get_package_name(frame) not in NON_SUPPRESSING_PACKAGES:
+        return None
+    errors = [argument for argument in list_arguments(frame) if isinstance(argument, BaseException)]
+    return next(filter(is_failure, errors), None)
 
 
 def is_failure(error: BaseException) -> bool:
@@ -87,15 +99,14 @@ def get_package_name(frame: FrameType) -> str:
 def find_exit_frame(error: BaseException) -> FrameType | None:
     """Return the innermost running ``__exit__`` method that was called since ``error`` was last caught."""
     frame, handler_frame = inspect.currentframe(), error.__traceback__ and error.__traceback__.tb_frame
-    while frame is not None and frame.f_code.co_name not in ("__exit__", "__aexit__"):
+    while frame is not None and frame.f_code.co_name not in EXIT_METHOD_NAMES:
         frame = None if frame is handler_frame else frame.f_back
     return frame
 
 
-def has_argument(frame: FrameType, value: object) -> bool:
+def list_arguments(frame: FrameType) -> list[object]:
     names, variadic_name, _, variables = inspect.getargvalues(frame)
-    arguments = [*map(variables.get, names), *variables.get(variadic_name or "", ())]
-    return any(argument is value for argument in arguments)
+    return [*map(variables.get, names), *variables.get(variadic_name or "", ())]
 
 
 def get_uncaught_error() -> BaseException | None:
