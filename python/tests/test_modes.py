@@ -108,8 +108,8 @@ def test_upload_keeps_a_private_directory_private_for_each_spelling_of_the_sourc
         (results / name).mkdir(mode, parents=True)
         (results / name / "table").write_bytes(b"new")
     (tmp_path / "link").symlink_to("results/public")
-    filesystem.info(run_url)  # starts the agent with the cluster's HOME
-    monkeypatch.setenv("HOME", str(results))
+    expand_user = os.path.expanduser  # the agent needs the cluster's HOME
+    monkeypatch.setattr(os.path, "expanduser", lambda path: str(results) if path == "~" else expand_user(path))
     monkeypatch.chdir(tmp_path if str(source).startswith("link") else results / "public")
     if method == "put":
         filesystem.put(source, f"{run_url}/copy", recursive=True)
