@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -115,3 +116,15 @@ def test_membership_in_a_mapper_of_s3fs_raises_in_an_outage() -> None:
 
     with pytest.raises(RuntimeError):
         _ = "rho/.zarray" in UnreachableFileSystem().get_mapper("runs/store")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the interpreter never runs the file's finalizer")
+def test_file_that_is_still_referenced_at_exit_is_saved_or_reported(file_url: str) -> None:
+    program = f"""
+import fsspec, threading, time
+threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
+output = fsspec.filesystem("depotfs").open({file_url!r}, "w")
+output.write("new")
+"""
+    errors = subprocess.run([sys.executable, "-c", program], check=True, capture_output=True).stderr
+    assert b"has not saved" in errors or DepotFileSystem().cat_file(file_url) == b"new"
