@@ -7,4 +7,4 @@
 - **Test:** `TestUploadsBesideOtherUsersAndJobs/moved_output_is_not_saved_as_empty`.
 - **Cost:** One map entry for each such output. It needs a file system with creation times.
 
-Open (`TestKnownUploadBugs`, expected to fail): after `mv output output_old; mkdir output` between two jobs, the removed files stay in the remote `output`. The catalog has no inode numbers of directories, so the next `put` sees the same as after `mkdir output_old; mv output/* output_old`, where moving them would be wrong. No fix was tried.
+Open (`TestKnownUploadBugs`, expected to fail): after `mv output output_old; mkdir output` between two jobs, the removed files stay in the remote `output`. The catalog has no inode numbers of directories, so without creation times the next `put` sees the same as after `mkdir output_old; mv output/* output_old`, where moving them would be wrong. A rule that compares creation times with those of the removed files was not tried.
