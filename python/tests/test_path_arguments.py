@@ -1,5 +1,7 @@
 """``put``, ``get`` and ``copy`` with arguments other than a ``str``."""
 
+import errno
+import os
 from pathlib import Path
 
 import fsspec
@@ -102,3 +104,19 @@ def test_put_of_the_parent_directory_stays_in_its_destination(source: Path, dest
 def test_get_through_a_cache_keeps_the_tree_of_a_path_object(source: Path, destination: Path) -> None:
     fsspec.filesystem("simplecache", fs=DepotFileSystem()).get(source, str(destination), recursive=True)
     assert read_tree("get", destination) == TREE
+
+
+@pytest.mark.parametrize("method", ["put"])
+def test_put_reports_an_unreadable_directory_after_the_other_files(
+    source: Path, destination: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def scan_directory(path: str) -> object:
+        if path == str(source / "plt2"):  # no mode would refuse root
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
+        return original_scandir(path)
+
+    original_scandir = os.scandir
+    with monkeypatch.context() as patch, pytest.raises(PermissionError):
+        patch.setattr(os, "scandir", scan_directory)
+        DepotFileSystem().put(source, destination, recursive=True)
+    assert read_tree("put", destination) == {"plt1/Header": b"1"}

@@ -45,6 +45,7 @@ from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._compression import CompressedWriter
 from depotfs._file import FileReader, FileWriter, TextWriter
 from depotfs._local import (
+    check_directories_readable,
     download_file,
     find_source_root,
     get_directory_permissions,
@@ -483,7 +484,10 @@ class DepotFileSystem(AsyncFileSystem):
                     file_destinations.append(destination)
             await gather_results(make_directory, directories)
         kwargs.update(callback=callback, batch_size=batch_size, source_roots=source_roots)
-        return await super()._put(file_sources, file_destinations, **kwargs)
+        results = await super()._put(file_sources, file_destinations, **kwargs)
+        if recursive:
+            check_directories_readable(set(sources).difference(file_sources))
+        return results
 
     async def _put_file(
         self,

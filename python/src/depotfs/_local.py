@@ -6,7 +6,7 @@ import re
 import secrets
 from collections import defaultdict
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from glob import has_magic
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -111,6 +111,13 @@ def get_directory_permissions(source: str, source_roots: Collection[Path]) -> st
     """Return the octal mode for the copy of ``source``, or False for the default, 755, which a root always gets."""
     mode = 0o755 if Path(source).absolute() in source_roots else 0o700 | os.stat(source).st_mode & 0o055
     return mode != 0o755 and f"{mode:o}"
+
+
+def check_directories_readable(directories: Collection[str]) -> None:
+    """fsspec's ``find`` takes a directory that it cannot list for an empty one."""
+    for directory in sorted(directories):
+        with suppress(FileNotFoundError):
+            os.scandir(directory).close()
 
 
 def upload_file(
