@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -14,9 +15,12 @@ import (
 // same space. Each admitted byte is in a reservation until its extent is
 // registered, and in the ledger from then on.
 
-// ReadPool joins a proposer's estimate of the sites to what the catalog has admitted. The trash counts as free.
+// ReadPool joins a proposer's estimate of the sites to what the catalog has admitted. The trash counts as free, except during the hold.
 func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
 	pool, err := r.readPoolWithoutTrash(space)
+	if isHeld, holdErr := r.isAdmissionHeld(); isHeld || holdErr != nil {
+		return pool, cmp.Or(err, holdErr)
+	}
 	// The trash has at most one replica of each byte at a site, and is purged as uploads need its space.
 	trashBytes := r.CountTrashBytes()
 	for index, site := range pool.Sites {
@@ -24,6 +28,14 @@ func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
 		pool.Sites[index].FreeBytes += purgeableBytes - min(site.DeficitBytes, max(0, purgeableBytes))
 	}
 	return pool, err
+}
+
+// isAdmissionHeld reports whether the hold keeps the trash from being purged, under the rules that consider that.
+func (r *reader) isAdmissionHeld() (bool, error) {
+	if r.predatesFormat(4) || r.CountTrashBytes() == 0 {
+		return false, nil
+	}
+	return r.IsHeld()
 }
 
 // CountTrashBytes returns the size of the trash before replication.
@@ -78,6 +90,9 @@ func (r *reader) checkSpace(space *pb.ClusterSpace, check func(admission.Pool) e
 		return err
 	}
 	if err := check(pool); err != nil {
+		if isHeld, _ := r.isAdmissionHeld(); isHeld { // ReadPool has read the same rows
+			err = fmt.Errorf(`%w; the trash keeps its space until an admin runs "depotfs catalog release"`, err)
+		}
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return nil
