@@ -14,10 +14,11 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
-// A restore or recovery takes effect when its manager starts, which may be days later. So that start repeats the check for a leader.
+// A restore or recovery takes effect when its manager starts, which may be days later. So that start repeats the check for a better copy.
 const (
 	// pendingRebuildFile is beside the membership file, from a rebuild without Force until the manager's first start.
 	pendingRebuildFile    = "rebuild.json"
@@ -29,6 +30,9 @@ type pendingRebuild struct {
 	Version  int      `json:"version"`
 	Epoch    uint64   `json:"epoch"`
 	Managers []string `json:"managers"`
+	// LastTerm and LastIndex are the end of the manager's log before a recovery, and zero for a restore.
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
 }
 
 func (c Config) getPendingRebuildPath() string {
@@ -45,15 +49,15 @@ func (c Config) removePendingRebuild() error {
 }
 
 // savePendingRebuild takes the replies of the rebuild's own survey.
-func (c Config) savePendingRebuild(epoch uint64, replies []survey.Reply) error {
-	rebuild := pendingRebuild{Version: pendingRebuildVersion, Epoch: epoch}
+func (c Config) savePendingRebuild(epoch uint64, last *pb.RaftPosition, replies []survey.Reply) error {
+	rebuild := pendingRebuild{Version: pendingRebuildVersion, Epoch: epoch, LastTerm: last.GetTerm(), LastIndex: last.GetIndex()}
 	for _, reply := range replies {
 		rebuild.Managers = append(rebuild.Managers, reply.Address)
 	}
 	return jsonfile.Write(c.getPendingRebuildPath(), rebuild)
 }
 
-// CheckFirstStart fails if starting the manager would replace a working catalog, which the operator has not forced.
+// CheckFirstStart fails if starting the manager would replace a working or more recent catalog, which the operator has not forced.
 // Call it before listening, because the survey waits for this manager's address too.
 func CheckFirstStart(ctx context.Context, config Config) error {
 	var rebuild pendingRebuild
@@ -64,13 +68,21 @@ func CheckFirstStart(ctx context.Context, config Config) error {
 	}
 	client := config.Dialer.NewClient(identity.RoleManager)
 	defer client.CloseIdleConnections()
-	leader, hasLeader := groupclient.FindLeader(survey.QueryManagers(ctx, client, rebuild.Managers, firstStartTimeout))
+	replies := survey.QueryManagers(ctx, client, rebuild.Managers, firstStartTimeout)
+	leader, hasLeader := groupclient.FindLeader(replies)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if hasLeader && leader.Status.GetLast().GetIndex()/consensus.EpochLength <= rebuild.Epoch {
 		return fmt.Errorf(`a restore or recovery was prepared here, but the catalog is working, with %s as its leader; `+
 			`to keep that catalog, this manager must be removed from the group and joined again; to replace it, run "depotfs manager recover --force" here`, leader.Status.GetName())
+	}
+	// A majority that has restarted elects no leader, because it waits for this manager.
+	own := &pb.GetGroupStatusResponse{Last: &pb.RaftPosition{Term: rebuild.LastTerm, Index: rebuild.LastIndex}}
+	best := groupclient.FindMostAdvanced(append([]survey.Reply{{Status: own}}, replies...))
+	if best != own && best.GetAppliedIndex() > 0 && best.GetLast().GetIndex()/consensus.EpochLength <= rebuild.Epoch {
+		return fmt.Errorf(`a restore or recovery was prepared here, but %s has a more recent log (index %d); to keep that catalog, run "depotfs manager recover" there, `+
+			`then remove this manager from the group and join it again; to replace it, run "depotfs manager recover --force" here`, best.GetName(), best.GetLast().GetIndex())
 	}
 	return config.removePendingRebuild()
 }

@@ -88,8 +88,9 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 			return err
 		}
 	}
+	var last *pb.RaftPosition
 	if o.Backup == nil {
-		err = consensus.ForceNewGroup(node, highestIndex)
+		last, err = own.GetLast(), consensus.ForceNewGroup(node, highestIndex)
 	} else {
 		err = consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
 			backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
@@ -99,7 +100,7 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	case o.Force:
 		err = config.removePendingRebuild()
 	default:
-		err = config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, replies)
+		err = config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, last, replies)
 	}
 	if err != nil {
 		return err

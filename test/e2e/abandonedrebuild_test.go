@@ -34,7 +34,8 @@ func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 			c.MustRun(append(arguments, "--dir", string(abandoned.Directory), fmt.Sprint("--force=", strings.Contains(name, "forced")))...)
 			c.Start(c.Depots()...)
 			c.MustRun(append(arguments, "--dir", string(working[0].Directory))...)
-			c.Start(working...)
+			c.Start(working[0]) // first, because the other's log may be longer
+			c.Start(working[1])
 			waitForVoters(t, c, working)
 			putMarkerFile(c, "/later")
 

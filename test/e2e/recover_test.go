@@ -69,7 +69,8 @@ func testAbandonedRecovery(t *testing.T, isStarted bool) {
 		}
 	}
 	c.MustRun("manager", "recover", "--dir", string(survivors[0].Directory))
-	c.Start(survivors...)
+	c.Start(survivors[0]) // first, because the other's log may be longer
+	c.Start(survivors[1])
 	c.MustRun("manager", "remove", abandoned.Name)
 	waitForManagers(t, c, 2)
 	requireManagerExpelled(t, c, abandoned)
