@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -61,6 +63,9 @@ func (c *Client) MoveTree(ctx context.Context, source, destination string) (move
 	return TreeSize{Entries: response.GetEntries(), RestrictedEntries: response.GetRestrictedEntries()}, classifyError(err)
 }
 
+// maxConditionalRemovals bounds the attempts at a path that keeps changing. The next one has no condition.
+const maxConditionalRemovals = 4
+
 // RemoveOptions selects what [Client.Remove] may remove.
 type RemoveOptions struct {
 	// Recursive removes a directory with its contents. Otherwise it must be empty.
@@ -85,12 +90,28 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return 0, err
 	}
-	var ifVersion exnode.Version
 	if options.IfVersion != nil {
-		if ifVersion = *options.IfVersion; ifVersion == 0 {
+		if *options.IfVersion == 0 {
 			return 0, fmt.Errorf("%w: IfVersion is 0, but a path that does not exist cannot be removed", ErrInvalid)
 		}
+		return c.sendRemoval(ctx, remotePath, options, *options.IfVersion)
 	}
+	// A request can reach a manager long after its call has failed. With a condition, it cannot remove what has been saved at the path since.
+	for attempt := 0; attempt < maxConditionalRemovals && !options.DryRun; attempt++ {
+		entry, err := c.Stat(ctx, remotePath)
+		if errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+			return 0, cmp.Or(err, ctx.Err())
+		}
+		// Every entry is newer than version 1. After any other failure of the lookup, the removal reports its own error.
+		if entryCount, err = c.sendRemoval(ctx, remotePath, options, max(entry.Version, 1)); !errors.Is(err, ErrConflict) {
+			return entryCount, err
+		}
+	}
+	return c.sendRemoval(ctx, remotePath, options, 0)
+}
+
+// sendRemoval has no version condition if ifVersion is zero.
+func (c *Client) sendRemoval(ctx context.Context, remotePath string, options RemoveOptions, ifVersion exnode.Version) (entryCount int64, _ error) {
 	response, err := c.files.Remove(ctx, &pb.RemoveRequest{
 		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Recursive: options.Recursive, Purge: options.Purge, DryRun: options.DryRun,
 		ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion), IfFinished: options.IfFinished, IfRecreatable: options.IfRecreatable,

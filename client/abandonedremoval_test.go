@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// removalFixture is a client whose removals and moves pass through intercept, which may call deliver at any time.
+type removalFixture struct {
+	*fileservicetest.Client
+	client    *Client
+	ctx       context.Context
+	saveFile  func(path string)
+	intercept func(deliver func() error) error
+}
+
+func newRemovalFixture(t *testing.T) *removalFixture {
+	catalog := catalogtest.New(t)
+	catalog.AddSites(3)
+	f := &removalFixture{Client: fileservicetest.NewClient(catalog.Catalog, "alice"), ctx: catalogtest.WithUser(t.Context(), "alice")}
+	f.client = &Client{files: f, entries: &listing.StatBatcher{Files: f}}
+	f.saveFile = func(path string) {
+		require.Positive(t, catalog.SaveFiles(f.ctx, catalog.MustOpenUpload(f.ctx, nil), catalogtest.NewFile(path, 1))[0].GetVersion())
+	}
+	return f
+}
+
+func (f *removalFixture) Remove(ctx context.Context, request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	return nil, f.intercept(func() error {
+		_, err := f.Client.Remove(ctx, request)
+		return err
+	})
+}
+
+func (f *removalFixture) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
+	return nil, f.intercept(func() error {
+		_, err := f.Client.Move(ctx, request)
+		return err
+	})
+}
+
+// keepsLaterSave calls change twice, saves /run/file, and then delivers the request of the first call, which has failed.
+func (f *removalFixture) keepsLaterSave(t *testing.T, change func() error) bool {
+	var deliverLate func() error
+	f.intercept = func(deliver func() error) error {
+		deliverLate = deliver
+		return connect.NewError(connect.CodeUnavailable, errors.New("injected timeout"))
+	}
+	require.ErrorIs(t, change(), ErrUnavailable)
+	f.intercept = func(deliver func() error) error { return deliver() }
+	if err := change(); !errors.Is(err, ErrNotFound) {
+		require.NoError(t, err)
+	}
+	f.saveFile("/run/file")
+	_ = deliverLate()
+	_, err := f.client.Stat(f.ctx, "/run/file")
+	return err == nil
+}
+
+func TestAbandonedRemovalKeepsALaterSave(t *testing.T) {
+	for _, path := range []string{"/run/file", "/run"} {
+		for _, exists := range []bool{true, false} {
+			f := newRemovalFixture(t)
+			if exists {
+				f.saveFile("/run/file")
+			}
+			require.True(t, f.keepsLaterSave(t, func() error {
+				_, err := f.client.Remove(f.ctx, path, RemoveOptions{Recursive: true, Purge: true})
+				return err
+			}), "path %s, exists %t", path, exists)
+		}
+	}
+}
+
+func TestRemovalSucceedsBesideContinualSaves(t *testing.T) {
+	for path, expectedCount := range map[string]int{"/run/file": maxConditionalRemovals + 1, "/run": 1} {
+		f, requestCount := newRemovalFixture(t), 0
+		f.saveFile("/run/file")
+		f.intercept = func(deliver func() error) error {
+			requestCount++
+			f.saveFile("/run/file")
+			return deliver()
+		}
+
+		_, err := f.client.Remove(f.ctx, path, RemoveOptions{Recursive: true})
+
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, requestCount, path)
+		_, err = f.client.Stat(f.ctx, path)
+		require.ErrorIs(t, err, ErrNotFound)
+	}
+}
+
+func TestAbandonedMoveKeepsALaterSave(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.saveFile("/run/file")
+	isKept := f.keepsLaterSave(t, func() error {
+		_, err := f.client.Move(f.ctx, "/run/file", "/moved")
+		return err
+	})
+	knownbug.ExpectFailure(t, isKept, "a move that has timed out takes effect after its source was saved again")
+}
