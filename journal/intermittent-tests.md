@@ -79,3 +79,12 @@ Only the first test below failed, once. The fault run of CI passed 8 of 8 times.
 | `TestTrashGivesWayOldestFirst` | 2 of 2 runs on one slow machine under the race detector; 0 of 36 with three clusters on each core of another | Probably the product; not reproduced whole. Depots had 1.5 s and a heartbeat to free the space of a purge, and then the next item was purged for the same need | The purge counts until online depots have freed its own allocations, for at most 20 s. Waiting for empty free queues was wrong: one unrelated `rm --purge` a second kept the used space counted, and a `put` into a pool full of trash failed in 3 of 3 runs. The whole wait stays within W/8, which is 1 s in this test, so the test can still fail on a slow machine. [A floor of 10 s](fault-run.md#a-floor-under-the-wait-for-a-purge) made repairs late |
 | `TestCacheIsASourceForAnotherSite` | The same 2 runs | Product. [Requests that only waited for a core were replaced](starved-cores.md) | Timeouts include the scheduling delay |
 | `TestAPI/truncated` | 1 run of CI | Product. If an upload was cancelled during a dispatch, no new hop counted, so `startHops` started them forever. 190 repeats under the race detector missed it; without the detector, a loop of truncated requests hung within a minute or two, and a stack dump showed 8,000 hops | The loop checks the context |
+
+## Two failures with no recorded message
+
+A model repeated both tests on 0e032b51 for half an hour, at a load average of 17 to 83 on 32 cores. Neither failure recurred, so their causes are still unknown.
+
+| Test | Trial | Result |
+|---|---|---|
+| `TestSuspendedPutContinues` | The whole cluster and 8 threads of each process on one core | 0 of 60 runs failed |
+| The clean-up of `TestGuideDeliversARunUnderFaults` | Seeds 0 to 26, without the WAN and the notebook | No clean-up failed. The test itself failed at 7 of the 13 seeds that give each job its own scratch disk: the last `put` exits 6, because no later job writes a crashed job's newest numbered file again |

@@ -59,3 +59,10 @@ Each trial ran once unless it gives a count, so "not reproduced" is weak evidenc
 | One user starves others at the managers | Eight uploads of 30,000 files each, beside another user's `ls` and `put` from another site | Not reproduced: 64 commands succeeded, the slowest in 2 s |
 | `trash restore` is refused just after a restart | Restarted the managers, the depots, or both, 5 times each | Reproduced with the managers alone, and [fixed](bugs/trash-restore-is-refused-after-manager-restart.md). `augment`, `trim`, `import`, `mv`, `put`, `drain` and `verify` succeeded |
 | A store fails on a stale connection | Restarted a depot six times during one `put -`, with only k depots | Not reproduced |
+
+## Later trials
+
+| Suspicion | Trial | Result |
+|---|---|---|
+| A hung read of a depot's journal blocks renewals | Blocked that read in a store | Not a bug of its own. A refresh extends the leases in memory before it waits for the journal, as it does if a write hangs (`TestLeasesAreExtendedWhileAReadOfTheJournalIsBlocked`) |
+| A proposal that outlives its leader lists a reclaimed copy | Read `reclaim.go` and `consensus`; not run | Still possible: a paused leader must resume within T, after its successor has reclaimed a copy that renewal had extended. A sweep finds it absent, and no removal counts it unread. The catalog does not see terms, and a wait of T after each election would delay the repairs that need that space |
