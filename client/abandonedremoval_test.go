@@ -83,7 +83,7 @@ func TestAbandonedRemovalKeepsALaterSave(t *testing.T) {
 }
 
 func TestRemovalSucceedsBesideContinualSaves(t *testing.T) {
-	for path, expectedCount := range map[string]int{"/run/file": maxConditionalRemovals + 1, "/run": 1} {
+	for path, expectedCount := range map[string]int{"/run/file": maxConditionalAttempts + 1, "/run": 1} {
 		f, requestCount := newRemovalFixture(t), 0
 		f.saveFile("/run/file")
 		f.intercept = func(deliver func() error) error {
@@ -108,5 +108,34 @@ func TestAbandonedMoveKeepsALaterSave(t *testing.T) {
 		_, err := f.client.Move(f.ctx, "/run/file", "/moved")
 		return err
 	})
-	knownbug.ExpectFailure(t, isKept, "a move that has timed out takes effect after its source was saved again")
+	require.True(t, isKept)
+}
+
+func TestAbandonedRemovalOfATreeKeepsAFileThatIsAddedLater(t *testing.T) {
+	f, isFirstCall := newRemovalFixture(t), true
+	f.saveFile("/run/earlier")
+	isKept := f.keepsLaterSave(t, func() (err error) {
+		if isFirstCall { // the removal is not repeated
+			_, err = f.client.Remove(f.ctx, "/run", RemoveOptions{Recursive: true})
+		}
+		isFirstCall = false
+		return err
+	})
+	knownbug.ExpectFailure(t, isKept, "an rm -r that has timed out takes what is saved into its directory afterwards")
+}
+
+func TestMoveToExistingDirectoryDoesNotRecreateIt(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.intercept = func(deliver func() error) error { return deliver() }
+	f.saveFile("/file")
+	f.saveFile("/directory/output")
+	_, err := f.client.Move(f.ctx, "/directory", "/archive")
+	require.NoError(t, err)
+
+	_, err = f.client.MoveToExistingDirectory(f.ctx, "/file", "/directory/file")
+	require.ErrorIs(t, err, ErrNotFound)
+	_, err = f.client.MoveToExistingDirectory(f.ctx, "/file", "/archive/file")
+	require.NoError(t, err)
+	_, err = f.client.MoveToExistingDirectory(f.ctx, "/archive/file", "/file")
+	require.NoError(t, err)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -53,18 +54,35 @@ func (c *Client) Move(ctx context.Context, source, destination string) (entryCou
 
 // MoveTree is [Client.Move], but also counts the entries that got a stricter mode. It counts no bytes.
 func (c *Client) MoveTree(ctx context.Context, source, destination string) (moved TreeSize, err error) {
+	return c.moveEntry(ctx, source, destination, false)
+}
+
+// MoveToExistingDirectory is [Client.MoveTree], but fails with [ErrNotFound] instead of creating the parent of destination.
+func (c *Client) MoveToExistingDirectory(ctx context.Context, source, destination string) (moved TreeSize, err error) {
+	return c.moveEntry(ctx, source, destination, true)
+}
+
+func (c *Client) moveEntry(ctx context.Context, source, destination string, requiresParent bool) (moved TreeSize, err error) {
 	if source, err = cleanPath(source); err != nil {
 		return moved, err
 	}
 	if destination, err = cleanPath(destination); err != nil {
 		return moved, err
 	}
-	response, err := c.files.Move(ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(source), Destination: []byte(destination)})
-	return TreeSize{Entries: response.GetEntries(), RestrictedEntries: response.GetRestrictedEntries()}, classifyError(err)
+	err = c.changeCurrentEntry(ctx, source, func(ifVersion exnode.Version) error {
+		request := &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(source), Destination: []byte(destination), IfSourceVersion: uint64(ifVersion)}
+		if requiresParent {
+			request.RequiredDirectory = []byte(path.Dir(destination))
+		}
+		response, err := c.files.Move(ctx, request)
+		moved = TreeSize{Entries: response.GetEntries(), RestrictedEntries: response.GetRestrictedEntries()}
+		return classifyError(err)
+	})
+	return moved, err
 }
 
-// maxConditionalRemovals bounds the attempts at a path that keeps changing. The next one has no condition.
-const maxConditionalRemovals = 4
+// maxConditionalAttempts bounds the attempts at a path that keeps changing. The next one has no condition.
+const maxConditionalAttempts = 4
 
 // RemoveOptions selects what [Client.Remove] may remove.
 type RemoveOptions struct {
@@ -96,18 +114,30 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 		}
 		return c.sendRemoval(ctx, remotePath, options, *options.IfVersion)
 	}
-	// A request can reach a manager long after its call has failed. With a condition, it cannot remove what has been saved at the path since.
-	for attempt := 0; attempt < maxConditionalRemovals && !options.DryRun; attempt++ {
+	if options.DryRun {
+		return c.sendRemoval(ctx, remotePath, options, 0)
+	}
+	err = c.changeCurrentEntry(ctx, remotePath, func(ifVersion exnode.Version) (err error) {
+		entryCount, err = c.sendRemoval(ctx, remotePath, options, ifVersion)
+		return err
+	})
+	return entryCount, err
+}
+
+// changeCurrentEntry calls change with the version of remotePath, and again after a conflict. A request can reach a
+// manager long after its call has failed. With that condition, it cannot affect what has been saved at the path since.
+func (c *Client) changeCurrentEntry(ctx context.Context, remotePath string, change func(ifVersion exnode.Version) error) error {
+	for range maxConditionalAttempts {
 		entry, err := c.Stat(ctx, remotePath)
 		if errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
-			return 0, cmp.Or(err, ctx.Err())
+			return cmp.Or(err, ctx.Err())
 		}
-		// Every entry is newer than version 1. After any other failure of the lookup, the removal reports its own error.
-		if entryCount, err = c.sendRemoval(ctx, remotePath, options, max(entry.Version, 1)); !errors.Is(err, ErrConflict) {
-			return entryCount, err
+		// Every entry is newer than version 1. After any other failure of the lookup, the change reports its own error.
+		if err := change(max(entry.Version, 1)); !errors.Is(err, ErrConflict) {
+			return err
 		}
 	}
-	return c.sendRemoval(ctx, remotePath, options, 0)
+	return change(0)
 }
 
 // sendRemoval has no version condition if ifVersion is zero.

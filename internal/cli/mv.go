@@ -35,11 +35,7 @@ leaves a private directory stays private until "depotfs chmod" opens it.`,
 			if err != nil {
 				return err
 			}
-			destination, err := resolveMoveDestination(ctx, c, source, arguments[1])
-			if err != nil {
-				return err
-			}
-			moved, err := c.MoveTree(ctx, source, destination)
+			destination, moved, err := moveToArgument(ctx, c, source, arguments[1])
 			if err != nil {
 				return err
 			}
@@ -55,26 +51,45 @@ func (a *app) reportRestrictedEntries(entryCount int64) {
 	}
 }
 
+// moveToArgument resolves argument once more if it was a directory, and that has gone before the move.
+func moveToArgument(ctx context.Context, c *client.Client, source, argument string) (string, client.TreeSize, error) {
+	for isRepeated := false; ; isRepeated = true {
+		destination, isImplied, err := resolveMoveDestination(ctx, c, source, argument)
+		if err != nil {
+			return "", client.TreeSize{}, err
+		}
+		move := c.MoveTree
+		if isImplied {
+			move = c.MoveToExistingDirectory
+		}
+		if moved, err := move(ctx, source, destination); isRepeated || !isImplied || !errors.Is(err, client.ErrNotFound) {
+			return destination, moved, err
+		}
+	}
+}
+
 // resolveMoveDestination returns the exact new path of source. A directory is not moved into an existing
 // directory implicitly, so that two racing commands cannot nest one run inside the other.
-func resolveMoveDestination(ctx context.Context, c *client.Client, source, argument string) (string, error) {
+// isImplied means that the path is inside argument only because that is a directory now.
+func resolveMoveDestination(ctx context.Context, c *client.Client, source, argument string) (destination string, isImplied bool, err error) {
 	if isDirectoryArgument(argument) {
-		return c.ResolveDestination(ctx, argument+"/"+path.Base(source), false)
+		destination, err = c.ResolveDestination(ctx, argument+"/"+path.Base(source), false)
+		return destination, false, err
 	}
-	destination, err := c.ResolveDestination(ctx, argument, false)
+	destination, err = c.ResolveDestination(ctx, argument, false)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	destinationEntry, err := c.Stat(ctx, destination)
 	if errors.Is(err, client.ErrNotFound) {
-		return destination, nil
+		return destination, false, nil
 	}
 	if err != nil || destinationEntry.Type != exnode.TypeDirectory {
-		return destination, err
+		return destination, false, err
 	}
 	sourceEntry, err := c.Stat(ctx, source)
 	if err != nil || sourceEntry.Type == exnode.TypeDirectory {
-		return destination, err
+		return destination, false, err
 	}
-	return path.Join(destination, path.Base(source)), nil
+	return path.Join(destination, path.Base(source)), true, nil
 }

@@ -20,7 +20,7 @@ const levelsPerMergedEntry = 32
 func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error) {
 	source, err := t.access.RequireEntry(string(request.GetSource()))
 	destinationPath := string(request.GetDestination())
-	if err := cmp.Or(err, ValidatePath(destinationPath)); err != nil {
+	if err := cmp.Or(err, ValidatePath(destinationPath), t.checkRequiredDirectory(string(request.GetRequiredDirectory()))); err != nil {
 		return nil, err
 	}
 	if exnode.IsWithin(destinationPath, source.Path) || source.IsDirectory() && exnode.IsWithin(source.Path, destinationPath) {

@@ -1441,14 +1441,15 @@ func (x *MakeDirectoryResponse) GetCreated() bool {
 // Any tree moves atomically. A file replaces a file, which goes to the trash. A directory merges
 // into an existing one, unless that would replace a file: then nothing moves.
 type MoveRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RequestId       []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Source          []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Destination     []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Cursor          []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                                             // only in log entries of catalog format 1, which moved a tree in batches
-	IfSourceVersion uint64                 `protobuf:"varint,5,opt,name=if_source_version,json=ifSourceVersion,proto3" json:"if_source_version,omitempty"` // if set, the move fails if the source has changed after this version
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RequestId         []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Source            []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Destination       []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Cursor            []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                // only in log entries of catalog format 1, which moved a tree in batches
+	IfSourceVersion   uint64                 `protobuf:"varint,5,opt,name=if_source_version,json=ifSourceVersion,proto3" json:"if_source_version,omitempty"`    // if set, the move fails if the source has changed after this version
+	RequiredDirectory []byte                 `protobuf:"bytes,6,opt,name=required_directory,json=requiredDirectory,proto3" json:"required_directory,omitempty"` // if set, the move is not_found unless this is a directory
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MoveRequest) Reset() {
@@ -1514,6 +1515,13 @@ func (x *MoveRequest) GetIfSourceVersion() uint64 {
 		return x.IfSourceVersion
 	}
 	return 0
+}
+
+func (x *MoveRequest) GetRequiredDirectory() []byte {
+	if x != nil {
+		return x.RequiredDirectory
+	}
+	return nil
 }
 
 type MoveResponse struct {
@@ -2858,14 +2866,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x10replace_metadata\x18\x04 \x01(\bR\x0freplaceMetadata\x12-\n" +
 	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectory\"1\n" +
 	"\x15MakeDirectoryResponse\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"\xaa\x01\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\"\xd9\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12*\n" +
-	"\x11if_source_version\x18\x05 \x01(\x04R\x0fifSourceVersion\"\x8c\x01\n" +
+	"\x11if_source_version\x18\x05 \x01(\x04R\x0fifSourceVersion\x12-\n" +
+	"\x12required_directory\x18\x06 \x01(\fR\x11requiredDirectory\"\x8c\x01\n" +
 	"\fMoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
