@@ -43,6 +43,9 @@ func (d Directory) WithStoppedManager(operation func(manager.Config) error) erro
 	if err != nil {
 		return err
 	}
+	if err := d.checkFileOwner(); err != nil {
+		return err
+	}
 	return d.runOffline(config, operation)
 }
 
