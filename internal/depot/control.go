@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // controlService implements pbconnect.DepotServiceHandler.
@@ -123,7 +124,7 @@ func (s controlService) Free(_ context.Context, request *pb.FreeRequest) (*pb.Fr
 	return &pb.FreeResponse{}, nil
 }
 
-func (s controlService) GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {
+func (s controlService) GetDepotStatus(ctx context.Context, _ *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {
 	status := s.GetStatus()
 	return &pb.GetDepotStatusResponse{
 		Id:              status.ID[:],
@@ -134,6 +135,8 @@ func (s controlService) GetDepotStatus(context.Context, *pb.GetDepotStatusReques
 		MaxLeaseNanos:   int64(status.MaxLease),
 		ActiveTransfers: uint32(status.ActiveTransfers),
 		Load:            s.getLoad(),
+
+		IsAcceptingConnections: transport.IsAcceptingConnections(ctx),
 	}, nil
 }
 

@@ -113,6 +113,9 @@ func (d *Depot) Restart() {
 	}
 }
 
+// ClosePort refuses new connections for the rest of the test. Established ones keep working.
+func (d *Depot) ClosePort() { require.NoError(d.t, d.network.port.Close()) }
+
 // Wipe restarts the depot on an empty directory, which changes d.ID.
 func (d *Depot) Wipe() {
 	d.t.Helper()

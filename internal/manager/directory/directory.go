@@ -39,6 +39,7 @@ type record struct {
 	heardAt           time.Duration // in Directory.listeningTime
 	renewalFailing    bool
 	isPortClosed      bool
+	isPortFiltered    bool
 	isUnreadable      bool
 	reportedFreeBytes int64 // before shareDiskSpace
 	outages           outageHistory
@@ -144,7 +145,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if age < 0 || age > d.getSilenceTimeout() {
 		return
 	}
-	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead && !record.isUnreadable {
+	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead && !record.isUnreadable && !record.isPortFiltered {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
 			return

@@ -22,6 +22,8 @@ func (r *record) getBlocker() string {
 	switch {
 	case r.isPortClosed:
 		return fmt.Sprintf("no manager can connect to %s; open the port, or correct --address", r.Address)
+	case r.isPortFiltered:
+		return fmt.Sprintf("no manager can open a new connection to %s; open the port in the firewall", r.Address)
 	case r.HasStalledRead:
 		return reasonStalledRead
 	case r.isUnreadable:
@@ -36,6 +38,11 @@ func (r *record) getBlocker() string {
 // SetPortClosed keeps a depot offline, despite its heartbeats, while no manager can connect to it.
 func (d *Directory) SetPortClosed(id exnode.DepotID, isClosed bool) {
 	d.updateBlocker(id, isClosed, func(record *record) { record.isPortClosed = isClosed })
+}
+
+// SetPortFiltered keeps a depot offline, despite its heartbeats and grants, while only established connections to it work.
+func (d *Directory) SetPortFiltered(id exnode.DepotID, isFiltered bool) {
+	d.updateBlocker(id, isFiltered, func(record *record) { record.isPortFiltered = isFiltered })
 }
 
 // SetUnreadable keeps a depot offline, despite its heartbeats and grants, while this manager can load no block from it.

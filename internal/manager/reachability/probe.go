@@ -65,7 +65,7 @@ func (s Service) ListDepots() []catalog.Depot { return s.getDepotTable().List() 
 func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
 	ctx, cancel := s.Directory.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	table, answers := s.getDepotTable(), make(chan catalog.Depot, len(request.GetDepotNumbers()))
+	table, answers := s.getDepotTable(), make(chan probeAnswer, len(request.GetDepotNumbers()))
 	var probes sync.WaitGroup
 	isSilent := map[exnode.Site]bool{}
 	for _, number := range request.GetDepotNumbers() {
@@ -76,8 +76,8 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 			probes.Go(func() {
 				// Without a quorum, only the directory knows a depot's new address.
 				depot.Address = cmp.Or(s.Directory.Get(depot.ID).Address, depot.Address)
-				if _, err := s.Depots.GetStatus(ctx, depot.Depot); err == nil {
-					answers <- depot
+				if answer, err := s.probeDepot(ctx, depot, request.GetDialsPort()); err == nil {
+					answers <- answer
 				}
 			})
 		}
@@ -88,6 +88,9 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 	for depot := range answers {
 		isSilent[depot.Site] = false
 		response.AnsweredDepotNumbers = append(response.AnsweredDepotNumbers, uint32(depot.Number))
+		if depot.isPortFiltered {
+			response.FilteredDepotNumbers = append(response.FilteredDepotNumbers, uint32(depot.Number))
+		}
 		if s.Directory.IsHeard(depot.ID) {
 			response.ConnectedDepotNumbers = append(response.ConnectedDepotNumbers, uint32(depot.Number))
 			sites[depot.Site] = true
@@ -98,6 +101,19 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 		s.SilentSites.recordProbes(isSilent)
 	}
 	return response, nil
+}
+
+type probeAnswer struct {
+	catalog.Depot
+	isPortFiltered bool
+}
+
+// probeDepot dials during the request, so that each has all the time of ctx.
+func (s Service) probeDepot(ctx context.Context, depot catalog.Depot, dialsPort bool) (probeAnswer, error) {
+	isBlocked := make(chan bool, 1)
+	go func() { isBlocked <- dialsPort && s.Depots.IsPortBlocked(ctx, depot.Depot) }()
+	status, err := s.Depots.GetStatus(ctx, depot.Depot)
+	return probeAnswer{Depot: depot, isPortFiltered: status.GetIsAcceptingConnections() && <-isBlocked}, err
 }
 
 func isConnected(member consensus.MemberStatus) bool { return member.Connected }

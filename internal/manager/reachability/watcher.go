@@ -56,7 +56,7 @@ type link struct {
 	nextCheckAt time.Time
 	// isSilent means that the depot did not answer this manager's last check.
 	isSilent bool
-	// failureCount is the number of checks in a row in which it answered no manager.
+	// failureCount is the number of checks in a row in which it answered no manager, or only on established connections.
 	failureCount int
 }
 
@@ -133,20 +133,25 @@ func (w *Watcher) fetchHeartbeats(ctx context.Context, workers *sync.WaitGroup) 
 
 // recordRelays records those of relays, by depot number, whose depots answer this manager.
 func (w *Watcher) recordRelays(ctx context.Context, relays map[uint32]*pb.RelayedHeartbeat) {
-	for _, number := range w.probeLocally(ctx, slices.Collect(maps.Keys(relays))) {
+	response, _ := w.LocalProber.ProbeDepots(ctx, &pb.ProbeDepotsRequest{DepotNumbers: slices.Collect(maps.Keys(relays))}) // a failure leaves no answers
+	for _, number := range response.GetAnsweredDepotNumbers() {
 		if err := w.Directory.RecordRelay(relays[number]); err != nil {
 			w.Logger.Debug("ignoring a relayed heartbeat", "depot_number", number, "error", err)
 		}
 	}
 }
 
-// probeLocally returns the numbers of the depots that answer this manager.
-func (w *Watcher) probeLocally(ctx context.Context, numbers []uint32) []uint32 {
-	response, _ := w.LocalProber.ProbeDepots(ctx, &pb.ProbeDepotsRequest{DepotNumbers: numbers}) // a failure leaves no answers
-	return response.GetAnsweredDepotNumbers()
+// excludeNumbers returns a copy of numbers without the excluded ones.
+func excludeNumbers(numbers, excluded []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool { return slices.Contains(excluded, number) })
 }
 
-// checkPorts probes the running depots that are due, and has the peers probe those that are silent.
+// listOpenPorts returns the numbers of the depots that answered, and whose ports are not filtered.
+func listOpenPorts(response *pb.ProbeDepotsResponse) []uint32 {
+	return excludeNumbers(response.GetAnsweredDepotNumbers(), response.GetFilteredDepotNumbers())
+}
+
+// checkPorts probes the running depots that are due, and has the peers probe those that are silent or filtered.
 func (w *Watcher) checkPorts(ctx context.Context) {
 	depots, due := w.ListDepots(), map[uint32]exnode.DepotID{}
 	for _, depot := range depots {
@@ -155,15 +160,16 @@ func (w *Watcher) checkPorts(ctx context.Context) {
 		}
 	}
 	numbers := slices.Collect(maps.Keys(due))
-	answered := w.probeLocally(ctx, numbers)
-	silent := slices.DeleteFunc(numbers, func(number uint32) bool { return slices.Contains(answered, number) })
-	if peers := w.ListPeers(); len(silent) > 0 && len(peers) > 0 {
-		responses := askPeers(ctx, peers, computePeerTimeout(w.GetGroupStatus().Delay), Peer.ProbeDepots, &pb.ProbeDepotsRequest{DepotNumbers: silent})
-		if len(answered) == 0 && cmp.Or(responses...) == nil {
+	own, _ := w.LocalProber.ProbeDepots(ctx, &pb.ProbeDepotsRequest{DepotNumbers: numbers, DialsPort: true}) // a failure leaves no answers
+	answered, open := own.GetAnsweredDepotNumbers(), listOpenPorts(own)
+	silent, suspects := excludeNumbers(numbers, answered), excludeNumbers(numbers, open)
+	if peers := w.ListPeers(); len(suspects) > 0 && len(peers) > 0 {
+		responses := askPeers(ctx, peers, computePeerTimeout(w.GetGroupStatus().Delay), Peer.ProbeDepots, &pb.ProbeDepotsRequest{DepotNumbers: suspects, DialsPort: true})
+		if len(open) == 0 && cmp.Or(responses...) == nil {
 			return // this manager hears nobody, which says nothing about the depots
 		}
 		for _, response := range responses {
-			answered = append(answered, response.GetAnsweredDepotNumbers()...)
+			answered, open = append(answered, response.GetAnsweredDepotNumbers()...), append(open, listOpenPorts(response)...)
 		}
 	}
 	interval := max(minPortCheckInterval, time.Duration(len(depots))*portCheckIntervalPerDepot)
@@ -174,9 +180,11 @@ func (w *Watcher) checkPorts(ctx context.Context) {
 	}
 	for number, id := range due {
 		// A depot that has stopped meanwhile is down, which says nothing about its port.
-		hasFailed := !slices.Contains(answered, number) && w.Directory.IsHeard(id) && ctx.Err() == nil
+		hasFailed := !slices.Contains(open, number) && w.Directory.IsHeard(id) && ctx.Err() == nil
 		w.updateLink(id, func(l *link) { l.recordCheck(slices.Contains(silent, number), hasFailed, interval) })
-		w.Directory.SetPortClosed(id, w.getLink(id).failureCount >= closedPortFailureCount)
+		isBlocked, hasAnswered := w.getLink(id).failureCount >= closedPortFailureCount, slices.Contains(answered, number)
+		w.Directory.SetPortClosed(id, isBlocked && !hasAnswered)
+		w.Directory.SetPortFiltered(id, isBlocked && hasAnswered)
 	}
 }
 
@@ -195,7 +203,7 @@ func (l *link) recordCheck(isSilent, hasFailed bool, interval time.Duration) {
 		l.failureCount = 0
 	}
 	l.isSilent = isSilent
-	if isSilent {
+	if isSilent || hasFailed {
 		interval /= 10
 	}
 	l.nextCheckAt = time.Now().Add(interval/2 + rand.N(interval)) // spreads the checks of a site

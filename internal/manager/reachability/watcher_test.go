@@ -59,3 +59,43 @@ func TestDepotIsUnusableOnlyIfNoManagerConnectsToIt(t *testing.T) {
 	outbound, _ := watcher.ListBlockedSites()
 	require.Equal(t, []string{"site-01"}, outbound)
 }
+
+// checkPortsNow runs roundCount checks of every depot, each after a heartbeat.
+func checkPortsNow(t *testing.T, c *audittest.Cluster, watcher *Watcher, roundCount int) {
+	for range roundCount {
+		for number, depot := range c.Depots {
+			c.SendHeartbeat(number)
+			watcher.scheduleSite(watcher.ListDepots(), depot.Site)
+		}
+		watcher.checkPorts(t.Context())
+	}
+}
+
+// openPortPeer is a manager that opens a connection to every depot.
+type openPortPeer struct{ Peer }
+
+func (openPortPeer) ProbeDepots(_ context.Context, request *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
+	return &pb.ProbeDepotsResponse{AnsweredDepotNumbers: request.GetDepotNumbers()}, nil
+}
+
+func TestDepotThatAnswersOnlyOnEstablishedConnectionsIsUnusable(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	watcher, filtered := newWatcher(c, c.Resolver.Directory), c.Depots[2]
+	_, err := c.DepotClient.GetStatus(t.Context(), filtered.Depot)
+	require.NoError(t, err)
+	filtered.ClosePort()
+	checkPortsNow(t, c, watcher, closedPortFailureCount-1)
+	require.True(t, watcher.Directory.Get(filtered.ID).Online)
+
+	checkPortsNow(t, c, watcher, 1)
+	c.SendHeartbeat(2)
+	watcher.Directory.ReportGrant(filtered.ID, time.Now())
+	require.True(t, watcher.Directory.Get(filtered.ID).IsOffline())
+	require.Contains(t, watcher.Directory.Get(filtered.ID).DescribeProblem(time.Second), "no manager can open a new connection to "+filtered.Address)
+	require.True(t, watcher.Directory.Get(c.Depots[1].ID).Online)
+
+	watcher.ListPeers = func() []Peer { return []Peer{openPortPeer{}} }
+	checkPortsNow(t, c, watcher, closedPortFailureCount+1)
+	require.True(t, watcher.Directory.Get(filtered.ID).Online, "one manager connects to it")
+}

@@ -1313,17 +1313,18 @@ func (*GetDepotStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetDepotStatusResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	CapacityBytes   int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	UsedBytes       int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	FreeBytes       int64                  `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	AllocationCount int64                  `protobuf:"varint,5,opt,name=allocation_count,json=allocationCount,proto3" json:"allocation_count,omitempty"`
-	MaxLeaseNanos   int64                  `protobuf:"varint,6,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
-	ActiveTransfers uint32                 `protobuf:"varint,7,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
-	Load            *DepotLoad             `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"` // unset by a depot that has no Fill
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Id                     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	CapacityBytes          int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes              int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	FreeBytes              int64                  `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	AllocationCount        int64                  `protobuf:"varint,5,opt,name=allocation_count,json=allocationCount,proto3" json:"allocation_count,omitempty"`
+	MaxLeaseNanos          int64                  `protobuf:"varint,6,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
+	ActiveTransfers        uint32                 `protobuf:"varint,7,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
+	Load                   *DepotLoad             `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"`                                                                      // unset by a depot that has no Fill
+	IsAcceptingConnections bool                   `protobuf:"varint,9,opt,name=is_accepting_connections,json=isAcceptingConnections,proto3" json:"is_accepting_connections,omitempty"` // false if new connections have recently waited for its connection limit
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetDepotStatusResponse) Reset() {
@@ -1410,6 +1411,13 @@ func (x *GetDepotStatusResponse) GetLoad() *DepotLoad {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *GetDepotStatusResponse) GetIsAcceptingConnections() bool {
+	if x != nil {
+		return x.IsAcceptingConnections
+	}
+	return false
 }
 
 // StoreEvent is one frame of the response to POST /v1/store. It has progress,
@@ -2167,7 +2175,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x0eoutbound_bytes\x18\x05 \x01(\x03R\routboundBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x06 \x01(\x03R\tfreeBytes\"\x17\n" +
-	"\x15GetDepotStatusRequest\"\xb6\x02\n" +
+	"\x15GetDepotStatusRequest\"\xf0\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -2178,7 +2186,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x10allocation_count\x18\x05 \x01(\x03R\x0fallocationCount\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x06 \x01(\x03R\rmaxLeaseNanos\x12)\n" +
 	"\x10active_transfers\x18\a \x01(\rR\x0factiveTransfers\x12)\n" +
-	"\x04load\x18\b \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\"\xdf\x01\n" +
+	"\x04load\x18\b \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\x128\n" +
+	"\x18is_accepting_connections\x18\t \x01(\bR\x16isAcceptingConnections\"\xdf\x01\n" +
 	"\n" +
 	"StoreEvent\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x125\n" +

@@ -24,6 +24,7 @@ const (
 type ProbeDepotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumbers  []uint32               `protobuf:"varint,1,rep,packed,name=depot_numbers,json=depotNumbers,proto3" json:"depot_numbers,omitempty"` // unregistered ones are ignored
+	DialsPort     bool                   `protobuf:"varint,2,opt,name=dials_port,json=dialsPort,proto3" json:"dials_port,omitempty"`                 // also open a TCP connection to each, since the request may use an established one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,12 +66,20 @@ func (x *ProbeDepotsRequest) GetDepotNumbers() []uint32 {
 	return nil
 }
 
+func (x *ProbeDepotsRequest) GetDialsPort() bool {
+	if x != nil {
+		return x.DialsPort
+	}
+	return false
+}
+
 type ProbeDepotsResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ConnectedDepotNumbers []uint32               `protobuf:"varint,1,rep,packed,name=connected_depot_numbers,json=connectedDepotNumbers,proto3" json:"connected_depot_numbers,omitempty"` // that answered, and whose heartbeats arrive
 	SiteCount             uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`                                              // of those depots
 	AnsweredDepotNumbers  []uint32               `protobuf:"varint,3,rep,packed,name=answered_depot_numbers,json=answeredDepotNumbers,proto3" json:"answered_depot_numbers,omitempty"`    // with or without heartbeats
 	ManagerSiteCount      uint32                 `protobuf:"varint,4,opt,name=manager_site_count,json=managerSiteCount,proto3" json:"manager_site_count,omitempty"`                       // with a manager that this one exchanges messages with, its own included
+	FilteredDepotNumbers  []uint32               `protobuf:"varint,5,rep,packed,name=filtered_depot_numbers,json=filteredDepotNumbers,proto3" json:"filtered_depot_numbers,omitempty"`    // with dials_port: that answered, but whose port takes no new connection
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -131,6 +140,13 @@ func (x *ProbeDepotsResponse) GetManagerSiteCount() uint32 {
 		return x.ManagerSiteCount
 	}
 	return 0
+}
+
+func (x *ProbeDepotsResponse) GetFilteredDepotNumbers() []uint32 {
+	if x != nil {
+		return x.FilteredDepotNumbers
+	}
+	return nil
 }
 
 type RelayHeartbeatsRequest struct {
@@ -286,15 +302,18 @@ var File_depotfs_v1_reachability_proto protoreflect.FileDescriptor
 const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\n" +
 	"\x1ddepotfs/v1/reachability.proto\x12\n" +
-	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"9\n" +
+	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"X\n" +
 	"\x12ProbeDepotsRequest\x12#\n" +
-	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xd0\x01\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\x12\x1d\n" +
+	"\n" +
+	"dials_port\x18\x02 \x01(\bR\tdialsPort\"\x86\x02\n" +
 	"\x13ProbeDepotsResponse\x126\n" +
 	"\x17connected_depot_numbers\x18\x01 \x03(\rR\x15connectedDepotNumbers\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x02 \x01(\rR\tsiteCount\x124\n" +
 	"\x16answered_depot_numbers\x18\x03 \x03(\rR\x14answeredDepotNumbers\x12,\n" +
-	"\x12manager_site_count\x18\x04 \x01(\rR\x10managerSiteCount\"5\n" +
+	"\x12manager_site_count\x18\x04 \x01(\rR\x10managerSiteCount\x124\n" +
+	"\x16filtered_depot_numbers\x18\x05 \x03(\rR\x14filteredDepotNumbers\"5\n" +
 	"\x16RelayHeartbeatsRequest\x12\x1b\n" +
 	"\tdepot_ids\x18\x01 \x03(\fR\bdepotIds\"W\n" +
 	"\x17RelayHeartbeatsResponse\x12<\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 type connKey struct{}
@@ -27,4 +28,16 @@ func GetConnectionContext(ctx context.Context) context.Context {
 		return conn.ctx
 	}
 	return context.Background()
+}
+
+// IsAcceptingConnections reports whether the Server of a request has been below its connection limit for backlogDrainTime.
+// Otherwise its listen backlog may be full, and the kernel then drops connection attempts as a firewall does.
+func IsAcceptingConnections(ctx context.Context) bool {
+	conn := getInboundConn(ctx)
+	if conn == nil {
+		return false
+	}
+	conn.table.mutex.Lock()
+	defer conn.table.mutex.Unlock()
+	return time.Since(conn.table.lastFullAt) >= backlogDrainTime
 }

@@ -14,6 +14,8 @@ const (
 	newSlotDivisor = 8
 	// minHandshakeTime is how long a new connection is safe from being closed for a newer one.
 	minHandshakeTime = 500 * time.Millisecond
+	// backlogDrainTime is how long the listen backlog may still be full after the table was.
+	backlogDrainTime = 10 * time.Second
 )
 
 // inboundTable bounds a server's connections without ever making the cluster's own traffic wait
@@ -27,6 +29,7 @@ type inboundTable struct {
 	fresh, clients connectionGroups
 	count          int
 	freshCount     int
+	lastFullAt     time.Time
 }
 
 // connectionGroups maps an owner to its *inboundConn values, least recently used first.
@@ -96,6 +99,7 @@ func (t *inboundTable) addConn(socket net.Conn) *inboundConn {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for t.count >= t.maxCount {
+		t.lastFullAt = time.Now()
 		victim := t.fresh.findVictim(func(*inboundConn) bool { return true })
 		if victim != nil && time.Since(victim.acceptedAt) >= minHandshakeTime {
 			t.evictConn(victim)
