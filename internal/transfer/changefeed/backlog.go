@@ -275,7 +275,7 @@ func (f *Feed) recheckAbsentPath(itemPath string) {
 	})
 	if isLost {
 		f.consumer.DiscardUnit(itemPath)
-		f.consumer.ReportLoss(itemPath, false)
+		f.reportLoss(itemPath, false, f.revision)
 	}
 }
 

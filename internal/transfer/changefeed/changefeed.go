@@ -201,7 +201,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 		position := f.GetPosition()
 		f.withLock(func() { f.lastConsistent = &position })
 	}
-	f.applyRemovals(response.GetRemovals())
+	f.applyRemovals(response.GetRemovals(), exnode.Version(response.GetRevision()))
 	f.withLock(func() {
 		after := f.revision
 		f.history.recordPoll(after, response)

@@ -6,6 +6,12 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
+// reportLoss takes a revision by which the entry had left. A restore of an earlier backup can bring it back, undelivered.
+func (f *Feed) reportLoss(path string, isApproximate bool, revision exnode.Version) {
+	f.withLock(func() { f.history.BaseRevision = max(f.history.BaseRevision, revision) })
+	f.consumer.ReportLoss(path, isApproximate)
+}
+
 // tookPartOfUnit reports whether a removal may have taken undelivered data out of a directory unit that is in the backlog.
 func (f *Feed) tookPartOfUnit(removal *pb.Removal) bool {
 	source := f.decodePath(removal.GetPath())
@@ -31,14 +37,14 @@ func (f *Feed) reportDeselectedMove(removal *pb.Removal, isIncomplete bool, unde
 	source, destination, isDirectory := f.decodePath(removal.GetPath()), f.decodePath(removal.GetDestination()), removal.GetIsDirectory()
 	if !f.consumer.IsRequired(destination, isDirectory) || f.consumer.FindUnit(source, isDirectory) != "" && f.consumer.FindUnit(destination, isDirectory) == "" {
 		if isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
-			f.consumer.ReportLoss(source, false)
+			f.reportLoss(source, false, exnode.Version(removal.GetRevision()))
 		}
 		return
 	}
 	for _, item := range undelivered {
 		newPath := listing.ReplaceRoot(string(item.Path), source, destination)
 		if f.consumer.FindUnit(newPath, false)+f.consumer.FindUnit(newPath, true) == "" && (!item.IsUnreadable || !f.consumer.IsRequired(newPath, true)) {
-			f.consumer.ReportLoss(string(item.Path), false)
+			f.reportLoss(string(item.Path), false, exnode.Version(removal.GetRevision()))
 		}
 	}
 }
@@ -48,6 +54,6 @@ func (f *Feed) reportDeselectedUnit(e entry) {
 	m, formerPath := f.findMove(e)
 	if formerPath != "" && formerPath != m.source && m.isNewEntry(e) &&
 		f.consumer.FindUnit(formerPath, e.isDirectory()) == formerPath && f.consumer.FindUnit(e.Path, e.isDirectory()) == "" {
-		f.consumer.ReportLoss(formerPath, false)
+		f.reportLoss(formerPath, false, m.revision)
 	}
 }

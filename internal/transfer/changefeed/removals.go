@@ -22,7 +22,7 @@ type followedMove struct {
 }
 
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
-func (f *Feed) applyRemovals(removals []*pb.Removal) {
+func (f *Feed) applyRemovals(removals []*pb.Removal, pollRevision exnode.Version) {
 	f.withLock(func() { clear(f.moves) })
 	unnamedVacancies := f.listUnnamedVacancies()
 	f.setUnnamedRemovals(removals)
@@ -39,14 +39,14 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 		case removal.GetIsApproximate():
 			f.withLock(func() { f.scheduleRechecks(source) })
 			if isIncomplete || f.tookPartOfUnit(removal) {
-				f.consumer.ReportLoss(source, true)
+				f.reportLoss(source, true, pollRevision)
 			}
 			continue
 		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
 			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
 		default:
 			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
-				f.consumer.ReportLoss(source, false)
+				f.reportLoss(source, false, exnode.Version(removal.GetRevision()))
 			}
 		}
 		if removal.GetIsDirectory() {

@@ -15,7 +15,7 @@ type History struct {
 	SkippedRevision exnode.Version `json:"skipped_revision,omitempty"`
 	// LastChange is that of the last poll that had a change, or zero if that is unknown.
 	LastChange exnode.Version `json:"last_change,omitempty"`
-	// BaseRevision is that of the first poll, or of the last retirement. The copy may lack what had left the tree by then.
+	// BaseRevision is that of the first poll, or of the last retirement or loss. The copy may lack what had left the tree by then.
 	BaseRevision exnode.Version `json:"base_revision,omitempty"`
 	// ForkRevision is the last one that the feed is known to have seen before its present epoch, or zero.
 	ForkRevision exnode.Version `json:"fork_revision,omitempty"`

@@ -151,3 +151,39 @@ func TestSubscriberGetsOutputsOfANewerBackupOfAnEarlierEpoch(t *testing.T) {
 		f.requireEntries("first second")
 	})
 }
+
+func TestSubscriberGetsARestoredOutputThatWasRemovedBeforeItsDelivery(t *testing.T) {
+	for _, earlierRestoreCount := range []uint64{0, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			position := f.subscribeDuring("put /run/first", changefeed.Position{})
+			f.runScript("put /run/result")
+			f.backUpCatalog()
+			restoreOldest := f.backUpCatalogForEpoch(earlierRestoreCount + 1)
+			f.runScript("rm /run/result")
+			position = f.subscribeDuring("wait", position)
+			for index := range earlierRestoreCount {
+				f.backUpCatalogForEpoch(index + 1)()
+				position = f.subscribeDuring("wait", position)
+			}
+			f.requireEntries("first")
+			restoreOldest()
+			f.subscribeDuring("wait", position)
+			f.requireEntries("first result")
+		})
+	}
+}
+
+func TestSubscriberRepeatsNoOutputIfItsLossPrecedesTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/first /run/deleted", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+		f.runScript("put /run/lost; rm /run/lost")
+		restore := f.backUpCatalog()
+		position = f.subscribeDuring("put /run/later", position)
+		restore()
+		f.subscribeDuring("wait", position)
+		f.requireEntries("first later")
+	})
+}
