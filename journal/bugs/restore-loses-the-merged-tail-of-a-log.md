@@ -5,4 +5,5 @@
 - **Cause:** After 256 appends, `put` sends the short extents again as one. The catalog freed the old ones at once, and the backup listed only those.
 - **Fix:** They go to the trash, as the overwritten file `NAME.~from-OFFSET~`. So they last as long as any replaced version.
 - **Test:** `TestReplacedTailStaysInTheTrash` and `TestReplacedTailExpiresWithItsFile`. The tester's script passes too.
-- **Cost:** One trash item of up to 64 MiB for every 256 saves of a growing file. `trash empty` of the file's own path does not cover it; that of its directory does.
+- **Cost:** One trash item of up to 64 MiB for every 256 saves of a growing file.
+- **Open:** A backup that is restored after the item's purge, 6 W later at most, still lacks the tail. A fix needs adoption of allocations with other boundaries, and was not tried. `TestMergedTailOutlivesItsTrashItem` is expected to fail.

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -112,6 +114,16 @@ func (t *transaction) moveExtents(extents []Extent, content *Content) {
 	}
 }
 
+const tailMarker = ".~from-"
+
+func formatTailSuffix(offset int64) string { return fmt.Sprintf("%s%d~", tailMarker, offset) }
+
+// isTailOf reports whether the item has the form that moveTailToTrash gives to a tail of the file at path.
+func (i TrashItem) isTailOf(path string) bool {
+	offset, err := strconv.ParseInt(strings.TrimSuffix(strings.TrimPrefix(i.Entry.Path, path+tailMarker), "~"), 10, 64)
+	return err == nil && i.Overwritten && i.Entry.Path == path+formatTailSuffix(offset)
+}
+
 // moveTailToTrash keeps tail as the overwritten file NAME.~from-OFFSET~. The new version
 // has the same bytes in other allocations, but a backup of the catalog lists only these.
 func (t *transaction) moveTailToTrash(tail []Extent, entry Entry, replaced Content) error {
@@ -124,6 +136,6 @@ func (t *transaction) moveTailToTrash(tail []Extent, entry Entry, replaced Conte
 	entry.Attributes.SourceFingerprint, entry.Attributes.Metadata = nil, nil
 	t.insertRow(entry)
 	t.linkContent(&content, entry)
-	entry.Path = fingerprint.AppendNameSuffix(entry.Path, fmt.Sprintf(".~from-%d~", tail[0].Offset))
+	entry.Path = fingerprint.AppendNameSuffix(entry.Path, formatTailSuffix(tail[0].Offset))
 	return t.moveToTrash(entry, true)
 }

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // newAppend returns an update that keeps the first keptCount extents of saved, and adds the one with newIndex.
@@ -88,4 +90,43 @@ func TestReplacedTailExpiresWithItsFile(t *testing.T) {
 
 	require.Len(t, command.GetContents(), 2)
 	require.Empty(t, s.listTrash())
+}
+
+func TestEmptyingTheTrashOfAFilePurgesOnlyItsTails(t *testing.T) {
+	s := startSession(t)
+	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
+	otherPaths := []string{"/log.~from-1~.old", "/log.~from-2~/file", "/log.~from-x~"}
+	for _, path := range otherPaths {
+		s.mustSaveFile(catalogtest.NewFile(path, 0))
+		s.mustSaveFile(catalogtest.NewFile(path, 0))
+	}
+	require.Len(t, collectAll(t, s.GetView().ScanTrash("/log", "")), 1)
+
+	require.NoError(t, s.emptyTrash("/log"))
+
+	require.Equal(t, otherPaths, s.listTrash())
+}
+
+func TestEmptyingTheTrashOfAFileWithALongNamePurgesItsTails(t *testing.T) {
+	s, path := startSession(t), "/"+strings.Repeat("n", 255)
+	update := newAppend(s.mustSaveFile(catalogtest.NewFile(path, 3)), 1, 1)
+	update.Path = []byte(path)
+	s.mustSaveFile(update)
+	require.Len(t, s.listTrash(), 1)
+
+	require.NoError(t, s.emptyTrash(path))
+
+	knownbug.ExpectFailure(t, len(s.listTrash()) == 0, "the shortened name of a tail does not identify its file")
+}
+
+func TestMergedTailOutlivesItsTrashItem(t *testing.T) {
+	s := startSession(t)
+	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
+	require.EqualValues(t, 4, s.GetView().Counters().Extents)
+
+	_, err := s.PurgeTrash(t.Context(), 1)
+	require.NoError(t, err)
+	collectAllGarbage(t, s.Fixture)
+
+	knownbug.ExpectFailure(t, len(listQueuedFrees(t, s.GetView())) == 0, "an earlier backup of a growing file needs the extents of a purged tail")
 }

@@ -135,12 +135,20 @@ func (r *reader) scanTrashKeys(keys rowstore.Range) Scan[TrashItem] {
 	})
 }
 
-// ScanTrash iterates over everyone's items that were at or below a canonical path, in
+// ScanTrash iterates over everyone's items that were at or below a canonical path, and the tails of a file there, in
 // order of path and then of age, starting after a cursor, which may be empty.
 func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
 	return func(yield func(TrashItem, error) bool) {
-		for _, prefix := range []key{encodeTrashPathKey(path, ""), newKey(tableTrashPath).withString(exnode.DirectoryPrefix(path))} {
-			for item, err := range r.scanTrashKeys(rowstore.WithPrefix(prefix).StartAfter(newKey(tableTrashPath).withString(cursor))) {
+		for _, prefix := range []string{path + "\x00", path + tailMarker, exnode.DirectoryPrefix(path)} {
+			selectsTails := prefix == path+tailMarker
+			if selectsTails && (path == rootPath || r.predatesFormat(4)) {
+				continue
+			}
+			keys := rowstore.WithPrefix(newKey(tableTrashPath).withString(prefix))
+			for item, err := range r.scanTrashKeys(keys.StartAfter(newKey(tableTrashPath).withString(cursor))) {
+				if selectsTails && err == nil && !item.isTailOf(path) {
+					continue
+				}
 				if !yield(item, err) || err != nil {
 					return
 				}
