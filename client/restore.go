@@ -97,24 +97,38 @@ func (c *Client) findLastRemoval(ctx context.Context, root, destination string) 
 	if len(removal.parts) == 1 && removal.parts[0].Path == root {
 		removal.parts = nil
 	}
-	isSplit, err := c.hasRestoredPartElsewhere(ctx, removal.parts, destination)
+	isSplit, err := c.hasRestoredPartElsewhere(ctx, removal.parts, root, destination)
 	removal.isIncomplete = removal.isIncomplete || isSplit
 	return removal, err
 }
 
-// hasRestoredPartElsewhere reports whether an interrupted restore has taken other items of the removal of parts, and its unfinished tree is not at destination.
-func (c *Client) hasRestoredPartElsewhere(ctx context.Context, parts []TrashItem, destination string) (bool, error) {
-	var uploadIDs []uint64
+// hasRestoredPartElsewhere reports whether an interrupted restore has taken other items of the removal of parts,
+// and its unfinished tree is not where a restore of root to destination would put them.
+func (c *Client) hasRestoredPartElsewhere(ctx context.Context, parts []TrashItem, root, destination string) (bool, error) {
+	uploadIDs := map[uint64]bool{}
 	for _, part := range parts {
-		uploadIDs = append(uploadIDs, part.restoreUploadIDs...)
+		for _, id := range part.restoreUploadIDs {
+			uploadIDs[id] = true
+		}
 	}
-	if len(uploadIDs) == 0 {
-		return false, nil
+	// The parents of root and destination have the same mapping as long as the last elements are equal.
+	for source, target := root, destination; len(uploadIDs) > 0; source, target = path.Dir(source), path.Dir(target) {
+		response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(target)})
+		if err != nil {
+			return false, err
+		}
+		for _, info := range response.GetUploads() {
+			uploadRoot := string(info.GetRoot())
+			expectedSource := hashRestoreSource(path.Join(source, strings.TrimPrefix(uploadRoot, target)))
+			if uploadRoot == destination || exnode.IsWithin(uploadRoot, target) && bytes.Equal(info.GetSource(), expectedSource) {
+				delete(uploadIDs, info.GetId())
+			}
+		}
+		if target == "/" || path.Base(source) != path.Base(target) {
+			break
+		}
 	}
-	response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(destination)})
-	return slices.ContainsFunc(uploadIDs, func(id uint64) bool {
-		return !slices.ContainsFunc(response.GetUploads(), func(info *pb.UploadInfo) bool { return info.GetId() == id && string(info.GetRoot()) == destination })
-	}), err
+	return len(uploadIDs) > 0, nil
 }
 
 // hashRestoreSource returns the source of the upload under which the parts of root are restored.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -67,4 +68,62 @@ func TestRestoreOfATreeIsRepeatedAfterANameConflict(t *testing.T) {
 
 	user.MustRun("get", "/run", t.TempDir())
 	require.Equal(t, "second", user.MustRun("cat", "/run/b").Stdout)
+}
+
+// interruptRestoreOfFourFiles leaves the oldest directory of /parent/run half restored, and the newest file in the trash.
+func interruptRestoreOfFourFiles(t *testing.T) harness.User {
+	admin := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}).User
+	user := logInNewUser(t, admin, "rosa")
+	putText(user, "/parent/run/old/small", "1").RequireExitCode(0)
+	largePaths := []string{"/parent/run/old/large", "/parent/run/new/a", "/parent/run/new/b"}
+	for _, path := range largePaths {
+		putText(user, path, "more than the quota").RequireExitCode(0)
+	}
+	user.MustRun(append([]string{"rm", "/parent/run/old/small"}, largePaths...)...)
+	admin.MustRun("user", "quota", "rosa", "5")
+	user.Run("trash", "restore", "/parent/run").RequireExitCode(4)
+	admin.MustRun("user", "quota", "rosa", "unlimited")
+	require.Equal(t, 1, countRemoteFiles(user, "/parent/run"))
+	return user
+}
+
+func TestRestoreOfASubdirectoryContinuesAnInterruptedRestore(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+
+	user.MustRun("trash", "restore", "/parent/run/new")
+	user.MustRun("trash", "restore", "/parent/run")
+
+	require.Equal(t, 4, countRemoteFiles(user, "/parent/run"))
+	user.MustRun("get", "/parent/run", t.TempDir())
+}
+
+func TestRestoreOfTheRestToASubdirectoryFails(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+
+	result := user.Run("trash", "restore", "/parent/run", "/parent/run/run")
+
+	require.Contains(t, result.RequireExitCode(1).Stderr, "restored only a part")
+}
+
+func TestRestoreOfASubdirectoryFailsIfItsRestoredPartWasMoved(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+	user.MustRun("mv", "/parent/run", "/aside")
+
+	exitCode := user.Run("trash", "restore", "/parent/run/old").ExitCode
+
+	require.Equal(t, 1, countRemoteFiles(user, "/parent/run/old"))
+	knownbug.ExpectFailure(t, exitCode != 0, "only the newest item of a removal records an interrupted restore")
+}
+
+func TestRestoreOfTheParentFinishesAnInterruptedRestore(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+
+	user.MustRun("trash", "restore", "/parent")
+
+	require.Equal(t, 4, countRemoteFiles(user, "/parent"))
+	knownbug.ExpectFailure(t, user.Run("get", "/parent", t.TempDir()).ExitCode == 0, "only a restore of the same root closes the upload of an interrupted one")
 }
