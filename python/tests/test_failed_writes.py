@@ -4,10 +4,11 @@ import asyncio
 import errno
 import gc
 import gzip
+import io
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, closing, suppress
 
 import fsspec
 import pandas
@@ -215,3 +216,20 @@ def test_change_during_an_append_is_stale(file_url: str, change: str, block_size
             filesystem.pipe_file(url, b"new")
         output.write(b"row")
     assert failure.value.errno == errno.ESTALE
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+def test_failed_callback_of_an_exit_stack_discards_a_compressed_file(file_url: str, compression: str) -> None:
+    with pytest.raises(ZeroDivisionError), ExitStack() as stack:
+        stack.enter_context(DepotFileSystem().open(file_url, "wb", compression=compression)).write(b"part")
+        stack.callback(divmod, 1, 0)
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no frame of the package receives the exception")
+@pytest.mark.parametrize("wrapper_type", [closing, io.BufferedWriter])
+def test_failed_callback_of_an_exit_stack_discards_a_wrapped_file(file_url: str, wrapper_type: type) -> None:
+    with pytest.raises(ZeroDivisionError), ExitStack() as stack:
+        stack.enter_context(wrapper_type(DepotFileSystem().open(file_url, "wb"))).write(b"part")
+        stack.callback(divmod, 1, 0)
+    assert DepotFileSystem().cat_file(file_url) == b"old"

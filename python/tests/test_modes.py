@@ -205,3 +205,54 @@ def test_put_gives_a_new_directory_the_permissions_of_its_source(
     filesystem.put(f"{tmp_path}/run/", f"{run_url}/copy", recursive=True)
     assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
     assert filesystem.info(f"{run_url}/copy")["mode"] == expected_mode
+
+
+@pytest.mark.parametrize("mode", [0o755, 0o750, 0o711])
+def test_put_recreates_a_removed_directory_no_more_open_than_it_was(run_url: str, tmp_path: Path, mode: int) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://") + "/copy"
+    (tmp_path / "run").mkdir(mode)
+    (tmp_path / "run/data").touch()
+    filesystem.put(f"{tmp_path}/run", path, recursive=True)
+    run_depotfs("chmod", "700", path)
+    filesystem.rm(path, recursive=True)
+    filesystem.put(f"{tmp_path}/run", path, recursive=True)
+    assert filesystem.info(path)["mode"] == 0o700
+
+
+@pytest.mark.parametrize("source", ["../plot", "../data/plot", "../private/data/plot"])
+def test_root_of_a_list_element_does_not_apply_to_its_parent(
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str
+) -> None:
+    tmp_path.chmod(0o700)
+    (tmp_path / "private").mkdir(0o700)
+    (tmp_path / "work").mkdir()
+    monkeypatch.chdir(tmp_path / "work")
+    for path in map(Path, ("notes", source)):
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    DepotFileSystem().put(["notes", source], f"{run_url}/")
+    assert DepotFileSystem().info(f"{run_url}/plot")["mode"] == 0o644
+
+
+def test_copy_gives_a_new_directory_the_permissions_of_its_source(run_url: str, tmp_path: Path) -> None:
+    filesystem, modes = DepotFileSystem(), {"private": 0o700, "public": 0o755, "public/unlisted": 0o711}
+    for name, mode in modes.items():
+        (tmp_path / "run" / name).mkdir(mode, parents=True)
+    run_depotfs("put", tmp_path / "run", run_url.removeprefix("depotfs://") + "/run")
+    filesystem.copy(f"{run_url}/run", f"{run_url}/copy", recursive=True)
+    run_depotfs("chmod", "700", run_url.removeprefix("depotfs://") + "/run/public")  # an existing copy keeps its mode
+    filesystem.copy(f"{run_url}/run/", f"{run_url}/copy", recursive=True)
+    assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory that is no source is created implicitly")
+@pytest.mark.parametrize("method", ["put", "copy"])
+def test_pattern_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
+    filesystem, source = DepotFileSystem(), str(tmp_path / "run")
+    for name, mode in (("private", 0o700), ("public", 0o755)):
+        Path(source, name).mkdir(mode, parents=True)
+        Path(source, name, "data").touch()
+    if method == "copy":
+        run_depotfs("put", source, source := run_url.removeprefix("depotfs://") + "/run")
+    getattr(filesystem, method)(f"{source}/*/data", f"{run_url}/copy/")
+    assert filesystem.info(f"{run_url}/copy/private")["mode"] == 0o700

@@ -2,10 +2,13 @@
 
 import errno
 import os
+from contextlib import nullcontext
 from pathlib import Path
+from typing import Any
 
 import fsspec
 import pytest
+from fsspec.implementations.local import LocalFileSystem
 
 from depotfs import DepotFileSystem
 
@@ -48,11 +51,22 @@ def test_path_object_keeps_the_tree(method: str, source: Path, destination: Path
     assert read_tree(method, destination) == TREE
 
 
-def test_path_object_of_a_file_is_copied_like_a_str(method: str, source: Path, destination: Path) -> None:
-    transfer = getattr(DepotFileSystem(), method)
-    transfer(source / "plt1/Header", destination / "renamed")
-    transfer(source / "plt2/Header", destination)
-    assert read_tree(method, destination) == {"renamed": b"1", "Header": b"2"}
+@pytest.mark.parametrize("destination_type", [str, Path])
+def test_path_object_of_a_file_goes_into_the_destination(
+    method: str, source: Path, destination: Path, destination_type: type
+) -> None:
+    fsspec.filesystem("file" if method == "put" else "depotfs").pipe_file(str(source / "log"), b"3")
+    for name in ("plt1/Header", "log"):
+        getattr(DepotFileSystem(), method)(source / name, destination_type(destination))
+    assert read_tree(method, destination) == {"Header": b"1", "log": b"3"}
+
+
+@pytest.mark.parametrize("method", ["put"])
+def test_repeated_put_of_a_directory_to_a_path_object_updates_it(source: Path, destination: Path) -> None:
+    DepotFileSystem().put(str(source), destination, recursive=True)
+    (source / "plt1/Header").write_bytes(b"new")
+    DepotFileSystem().put(str(source), destination, recursive=True)
+    assert read_tree("put", destination) == TREE | {"plt1/Header": b"new"}
 
 
 @pytest.mark.parametrize("sequence_type", [list, tuple])
@@ -120,3 +134,35 @@ def test_put_reports_an_unreadable_directory_after_the_other_files(
         patch.setattr(os, "scandir", scan_directory)
         DepotFileSystem().put(source, destination, recursive=True)
     assert read_tree("put", destination) == {"plt1/Header": b"1"}
+
+
+@pytest.mark.parametrize("method", ["put"])
+@pytest.mark.parametrize(("maxdepth", "is_refused"), [(None, True), (5, True), (2, True), (1, False)])
+def test_put_reports_a_directory_that_it_cannot_search(
+    source: Path, destination: Path, monkeypatch: pytest.MonkeyPatch, maxdepth: int | None, is_refused: bool
+) -> None:
+    class DeniedEntry(str):
+        def stat(self, **_: object) -> None:
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), self)
+
+    def scan_directory(path: str) -> object:
+        if path == str(source / "plt2"):  # no mode would refuse root
+            return nullcontext(iter([DeniedEntry(f"{path}/Header")]))
+        return original_scandir(path)
+
+    def get_status(path: str, **options: Any) -> object:
+        return path.stat() if isinstance(path, DeniedEntry) else original_info(LocalFileSystem(), path, **options)
+
+    original_scandir, original_info = os.scandir, LocalFileSystem.info
+    with monkeypatch.context() as patch, pytest.raises(PermissionError) if is_refused else nullcontext():
+        patch.setattr(os, "scandir", scan_directory)
+        patch.setattr(LocalFileSystem, "info", staticmethod(get_status))
+        DepotFileSystem().put(source, destination, recursive=True, maxdepth=maxdepth)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's local find does not enter a symlink")
+@pytest.mark.parametrize("method", ["put"])
+def test_put_saves_the_files_below_a_symlink_to_a_directory(source: Path, destination: Path) -> None:
+    (source / "latest").symlink_to("plt2")
+    DepotFileSystem().put(source, destination, recursive=True)
+    assert read_tree("put", destination) == TREE | {"latest/Header": b"2"}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -108,7 +109,7 @@ func (c *call) explainTypeConflict(err error, destination string) error {
 	return errnoError{syscall.ENOTDIR, err}
 }
 
-// copyFile copies from depot to depot. For a directory, it creates an empty one.
+// copyFile copies from depot to depot. For a directory, it creates an empty one that is no more open.
 func (c *call) copyFile() error {
 	source, err := c.findEntry(c.path, true, c.Client.Stat)
 	if err != nil {
@@ -119,7 +120,7 @@ func (c *call) copyFile() error {
 		return err
 	}
 	if source.Type == exnode.TypeDirectory {
-		_, err = c.Client.MakeDirectory(c.ctx, destination, nil)
+		_, err = c.createDirectory(destination, source.Mode)
 	} else if err = c.checkReadable(source); err == nil {
 		source.ModTime, source.SourceFingerprint = time.Now(), nil
 		if source.Mode, err = c.Client.GetCopyMode(c.ctx, source, destination); err == nil {
@@ -183,7 +184,7 @@ func (c *call) removeEntry() error {
 }
 
 // makeDirectory also creates missing parents. With "exclusive", the directory must be new.
-// With "permissions", in octal, a new directory gets that mode.
+// With "permissions", in octal, a new directory is no more open than that mode.
 func (c *call) makeDirectory() error {
 	directory, err := c.resolveDestination(c.path, false)
 	if err != nil {
@@ -191,11 +192,8 @@ func (c *call) makeDirectory() error {
 	}
 	_, err = c.Client.Stat(c.ctx, directory)
 	if errors.Is(err, client.ErrNotFound) {
-		isNew, err := c.Client.MakeDirectory(c.ctx, directory, nil)
-		if isNew && err == nil && c.query.Has("permissions") {
-			_, err = c.Client.ChangeAccess(c.ctx, directory, client.AccessChange{Mode: c.query.Get("permissions")})
-			return err
-		} else if isNew || err != nil {
+		permissions, _ := strconv.ParseUint(cmp.Or(c.query.Get("permissions"), "755"), 8, 32) // zero if it is malformed
+		if isNew, err := c.createDirectory(directory, fs.FileMode(permissions)); isNew || err != nil {
 			return refineError(err, client.ErrPrecondition, syscall.ENOTDIR)
 		}
 	} else if err != nil {
@@ -206,6 +204,22 @@ func (c *call) makeDirectory() error {
 		return newPathError(c.path, syscall.EEXIST)
 	}
 	return err
+}
+
+// createDirectory removes from a new directory the read and search bits of its group and others that permissions lacks.
+// It adds no bit, because a directory that is recreated can be more private than the default.
+func (c *call) createDirectory(directory string, permissions fs.FileMode) (isNew bool, err error) {
+	var clauses []string
+	for bit, clause := range map[fs.FileMode]string{0o040: "g-r", 0o010: "g-x", 0o004: "o-r", 0o001: "o-x"} {
+		if permissions&bit == 0 {
+			clauses = append(clauses, clause)
+		}
+	}
+	isNew, err = c.Client.MakeDirectory(c.ctx, directory, nil)
+	if isNew && err == nil && len(clauses) > 0 {
+		_, err = c.Client.ChangeAccess(c.ctx, directory, client.AccessChange{Mode: strings.Join(clauses, ",")})
+	}
+	return isNew, err
 }
 
 // findTarget returns the entry that remotePath leads to, or a zero one if it leads to none.

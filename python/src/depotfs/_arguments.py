@@ -36,6 +36,13 @@ class LocalPaths:
             raise FileNotFoundError(errno.ENOENT, "Nothing matches", argument)
         return sorted(paths)
 
+    async def list_entered_directories(self, argument: Any, maxdepth: int) -> set[str]:
+        """Return the directories whose entries a recursive ``_expand_path`` with ``maxdepth`` selects."""
+        paths = list(map(self._strip_protocol, to_path_list(argument)))
+        with suppress(FileNotFoundError):
+            paths += await self._expand_path(argument, True, maxdepth - 1) if maxdepth > 1 else []
+        return set(filter(os.path.isdir, paths))
+
 
 def is_single_path(argument: Any) -> bool:
     return isinstance(argument, str | os.PathLike)
@@ -62,8 +69,13 @@ async def pair_paths(
     """Return each path that ``source`` selects, and its destination, as two lists, which fsspec takes literally.
 
     These are fsspec's rules for a ``str`` and a ``list``, except that an existing name is no pattern, that a final
-    ``..`` selects entries like a final slash, and that two files of a list cannot get one destination.
+    ``..`` selects entries like a final slash, and that two files of a list cannot get one destination. As in fsspec,
+    a ``Path`` of a file is a list of one, so that it goes into ``destination``.
     """
+    if isinstance(source, os.PathLike):
+        path = source_fs._strip_protocol(stringify_path(source))
+        if not await is_pattern(source_fs, path) and not await source_fs._isdir(path):
+            source = [source]
     source, destination = normalize_argument(source), normalize_argument(destination)
     if isinstance(source, list) and isinstance(destination, list):
         return source, destination

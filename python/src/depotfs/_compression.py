@@ -47,6 +47,10 @@ class CompressedWriter(io.BufferedIOBase):
                 raise
             self._writer.close()
 
+    def __exit__(self, *_exception_info: object) -> None:
+        """Unlike the built-in method, this has arguments that ``FileWriter.close`` can read."""
+        self.close()
+
     def _dealloc_warn(self, source: object) -> None:
         self._writer._dealloc_warn(source)
 

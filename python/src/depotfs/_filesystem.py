@@ -470,9 +470,12 @@ class DepotFileSystem(AsyncFileSystem):
         async def make_directory(pair: tuple[str, str]) -> None:
             await self._call("mkdir", pair[1], permissions=get_directory_permissions(pair[0], source_roots))
 
-        lpath = normalize_argument(lpath)
+        lpath = lpath if is_single_path(lpath) else list(lpath)
+        source_roots = set(map(find_source_root, to_path_list(normalize_argument(lpath))))
+        is_str_to_path = isinstance(lpath, str) and isinstance(rpath, os.PathLike)
+        if is_str_to_path and os.path.isdir(LocalPaths._strip_protocol(lpath)):
+            lpath += "/"  # as in fsspec, the Path is the directory's copy, even if it exists
         sources, destinations = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
-        source_roots = set(map(find_source_root, to_path_list(lpath)))
         file_sources, file_destinations = [], []
         for batch in order_parents_first(sources, destinations):
             directories = []
@@ -485,8 +488,10 @@ class DepotFileSystem(AsyncFileSystem):
             await gather_results(make_directory, directories)
         kwargs.update(callback=callback, batch_size=batch_size, source_roots=source_roots)
         results = await super()._put(file_sources, file_destinations, **kwargs)
-        if recursive:
+        if recursive and maxdepth is None:
             check_directories_readable(set(sources).difference(file_sources))
+        elif recursive and maxdepth:
+            check_directories_readable(await LocalPaths().list_entered_directories(lpath, maxdepth))
         return results
 
     async def _put_file(

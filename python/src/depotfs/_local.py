@@ -101,8 +101,14 @@ def get_upload_permissions(source: str, source_roots: Collection[Path]) -> int:
     if not os.path.isfile(source):
         return 0o644
     permissions = 0o600 | os.stat(source).st_mode & 0o044
-    for directory in Path(source).absolute().parents:
-        if any(parent in source_roots for parent in directory.parents) and directory not in source_roots:
+    directories, roots = Path(source).absolute().parents, set()
+    for directory in directories:
+        if directory in source_roots:
+            roots.add(directory)
+        if roots and directory.name == "..":  # any further root belongs to another element of a list
+            break
+    for directory in directories:
+        if not roots.isdisjoint(directory.parents) and directory not in roots:
             permissions &= 0o600 | (directory.stat().st_mode & 0o011) << 2
     return permissions
 
@@ -114,10 +120,11 @@ def get_directory_permissions(source: str, source_roots: Collection[Path]) -> st
 
 
 def check_directories_readable(directories: Collection[str]) -> None:
-    """fsspec's ``find`` takes a directory that it cannot list for an empty one."""
+    """fsspec's ``find`` takes a directory that it cannot list or search for an empty one."""
     for directory in sorted(directories):
-        with suppress(FileNotFoundError):
-            os.scandir(directory).close()
+        with suppress(FileNotFoundError), os.scandir(directory) as entries:
+            if (entry := next(entries, None)) is not None:
+                entry.stat(follow_symlinks=False)
 
 
 def upload_file(
