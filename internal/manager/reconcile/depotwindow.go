@@ -13,8 +13,6 @@ import (
 type depotQueue struct {
 	queuedCost, newCost atomic.Int64
 	recentCost          float64
-	// repeatedBatch is running, and has been queued again for a faster depot of the site. This depot gets no other batch meanwhile.
-	repeatedBatch *copyBatch
 }
 
 func (p *pacer) getDepotQueue(target exnode.Depot) *depotQueue {
@@ -50,5 +48,5 @@ func (l *siteLink) updateDepots(decay float64) {
 // admitsDepot reports whether target's own queue is within windowShare of its window.
 func (p *pacer) admitsDepot(target exnode.Depot, work urgency, windowShare float64) bool {
 	depot := p.getDepotQueue(target)
-	return depot.repeatedBatch == nil && float64(depot.queuedCost.Load()) < windowShare*p.computeWindow(target.Site, depot.recentCost, work)
+	return float64(depot.queuedCost.Load()) < windowShare*p.computeWindow(target.Site, depot.recentCost, work)
 }

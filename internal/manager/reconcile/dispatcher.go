@@ -44,7 +44,6 @@ type dispatcher struct {
 	targets          backoffTable
 	readPenalties    penaltyTable[exnode.DepotID]
 	copyRates        *simplelru.LRU[string, copyRate]
-	depotRates       *simplelru.LRU[siteRoute, depotRate]
 	sourceTrials     map[exnode.DepotID]sourceTrial
 	syncs            syncTracker
 }
@@ -61,7 +60,6 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		sources:    backoffTable{},
 		targets:    backoffTable{},
 		copyRates:  newCopyRateTable(),
-		depotRates: newDepotRateTable(),
 
 		sourceTrials: map[exnode.DepotID]sourceTrial{},
 		syncs:        syncTracker{slowSites: map[catalog.ExtentID][]exnode.Site{}},
@@ -180,9 +178,6 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		d.postEvent(ctx, func() {
 			link.queuedCost.Add(countedBytes.Load() - batch.cost)
 			queue.queuedCost.Add(countedBytes.Load() - batch.cost)
-			if queue.repeatedBatch == batch {
-				queue.repeatedBatch = nil
-			}
 			finishUrgentBatch()
 			d.finishSourceTrial(batch)
 			d.pool.FinishTransfer(batch.target.ID, 0)
@@ -194,7 +189,6 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
 			d.recordPenalties(batch.target.Depot, transfer, time.Now())
 			d.recordCopyRate(batch.target.Site, transfer, time.Since(startedAt))
-			d.recordDepotRate(batch.target.Depot, transfer, time.Since(startedAt))
 		})
 		outcome := d.completeWithChecks(ctx, batch, transfer, startedAt)
 		d.postEvent(ctx, func() {

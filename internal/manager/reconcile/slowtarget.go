@@ -89,14 +89,10 @@ func (d *dispatcher) hasFallenBelowK(batch *copyBatch) bool {
 	})
 }
 
-// checkCopyRate turns a running batch with a slow target into a trial. It keeps the target's site penalized while it runs, unless that has a faster depot.
+// checkCopyRate turns a running batch with a slow target into a trial, and keeps the target's site penalized while it runs.
 func (d *dispatcher) checkCopyRate(batch *copyBatch, receivedBytes int64, duration time.Duration) {
-	hasFasterDepot, isFasterDepotIdle := d.findFasterDepot(batch, receivedBytes, duration)
-	if !batch.isTrial && (isFasterDepotIdle && batch.missesDeadline(receivedBytes, duration) || d.hasSlowTarget(batch, receivedBytes, duration)) {
-		batch.isTrial, batch.isSlow = true, !hasFasterDepot
-		if hasFasterDepot {
-			d.pacer.getBatchQueue(batch).repeatedBatch = batch
-		}
+	if !batch.isTrial && d.hasSlowTarget(batch, receivedBytes, duration) {
+		batch.isTrial, batch.isSlow = true, true
 		for _, item := range batch.items {
 			d.copyRates.Add(item.encodeSourceSites(), copyRate{repeatedAt: time.Now()}) // if the sources have become slow, no third copy starts at once
 			d.releaseCopy(item.task.ExtentID)
