@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/logqueue"
 	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -116,22 +117,22 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 	flags := addNodeFlags(command.Flags(), role)
 	stopOnEOF := command.Flags().Bool("stop-on-eof", false, "stop when standard input ends, as it does when a supervising process exits")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		config, err := flags.updateStoredConfig()
-		if errors.Is(err, os.ErrNotExist) {
-			config, err = a.joinCluster(command.Context(), flags, cmp.Or(*token, os.Getenv(tokenVariable)))
-		}
-		if err != nil {
-			return err
-		}
 		slog.SetDefault(slog.New(slog.NewJSONHandler(&logqueue.Writer{Destination: a.stderr}, nil)))
 		ctx := command.Context()
 		if *stopOnEOF {
 			ctx = a.cancelAtEndOfInput(ctx)
 		}
+		config, err := flags.updateStoredConfig()
+		if errors.Is(err, os.ErrNotExist) {
+			config, err = a.joinCluster(command.Context(), flags, cmp.Or(*token, os.Getenv(tokenVariable)))
+		}
+		if err != nil {
+			return failstop.RetryStart(ctx, err)
+		}
 		if flags.isUnsaved {
 			go flags.directory.RetrySaveConfig(ctx, config, slog.Default())
 		}
-		return flags.directory.Run(ctx, config, slog.Default())
+		return failstop.RetryStart(ctx, flags.directory.Run(ctx, config, slog.Default()))
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package failstop
 
 import (
+	"context"
 	"encoding/json"
 	"log/slog"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 // faultVariable carries a Fault to the next program image, since the disk cannot.
@@ -16,6 +19,8 @@ const faultVariable = "DEPOTFS_STORAGE_FAULT"
 
 // stableUptime is how long storage must work before earlier faults are forgotten.
 const stableUptime = time.Hour
+
+const startRetryInterval = time.Second
 
 // Kind is the way in which a manager's storage has failed. It is empty if the storage works.
 type Kind string
@@ -67,9 +72,27 @@ func Restart(kind Kind, cause string) {
 	}
 	encoded, _ := json.Marshal(fault) // strings and integers always encode
 	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, faultVariable+"=") })
+	replaceProgram(append(environment, faultVariable+"="+string(encoded)))
+}
+
+// RetryStart repeats the start of a program that [Restart] has started, if err is a disk error: the disk
+// that has failed may hold the node's configuration too. Otherwise, or if ctx ends, it returns err.
+func RetryStart(ctx context.Context, err error) error {
+	if os.Getenv(faultVariable) == "" || !IsDiskError(err) {
+		return err
+	}
+	slog.Error("the manager renews no lease until its disk works again", "error", err.Error())
+	if wait.Sleep(ctx, startRetryInterval) == nil {
+		restartMutex.Lock()
+		replaceProgram(os.Environ())
+	}
+	return err
+}
+
+func replaceProgram(environment []string) {
 	path, err := os.Executable()
 	if err == nil {
-		err = syscall.Exec(path, os.Args, append(environment, faultVariable+"="+string(encoded)))
+		err = syscall.Exec(path, os.Args, environment)
 	}
 	slog.Error("exiting because the manager cannot restart itself", "error", err)
 	os.Exit(1)

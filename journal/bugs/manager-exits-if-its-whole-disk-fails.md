@@ -1,0 +1,8 @@
+# A manager exited if its whole disk failed for a few seconds
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** After 6 s of `EIO` below its node directory, a manager had exited. With the other managers down, the leases then lapsed.
+- **Cause:** It restarts itself after a storage fault, and the new program reads its configuration and keys from the disk that has just failed.
+- **Fix:** Such a program repeats its start every second while that fails with a disk error.
+- **Test:** `TestManagerWaitsForItsNodeDirectoryAfterAStorageFault`.
+- **Cost:** One error line each second until the disk works. The manager renews nothing meanwhile.
