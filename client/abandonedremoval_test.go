@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -15,7 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// removalFixture is a client whose removals and moves pass through intercept, which may call deliver at any time.
+// removalFixture is a client whose removals, moves and access changes pass through intercept, which may call deliver at any time.
 type removalFixture struct {
 	*fileservicetest.Client
 	client    *Client
@@ -49,15 +50,27 @@ func (f *removalFixture) Move(ctx context.Context, request *pb.MoveRequest) (*pb
 	})
 }
 
-// keepsLaterSave calls change twice, saves /run/file, and then delivers the request of the first call, which has failed.
-func (f *removalFixture) keepsLaterSave(t *testing.T, change func() error) bool {
-	var deliverLate func() error
+func (f *removalFixture) ChangeAccess(ctx context.Context, request *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
+	return nil, f.intercept(func() error {
+		_, err := f.Client.ChangeAccess(ctx, request)
+		return err
+	})
+}
+
+// abandonRequest makes change time out, and returns a function that delivers its request. Later requests are delivered at once.
+func (f *removalFixture) abandonRequest(t *testing.T, change func() error) (deliverLate func() error) {
 	f.intercept = func(deliver func() error) error {
 		deliverLate = deliver
 		return connect.NewError(connect.CodeUnavailable, errors.New("injected timeout"))
 	}
 	require.ErrorIs(t, change(), ErrUnavailable)
 	f.intercept = func(deliver func() error) error { return deliver() }
+	return deliverLate
+}
+
+// keepsLaterSave calls change twice, saves /run/file, and then delivers the request of the first call, which has failed.
+func (f *removalFixture) keepsLaterSave(t *testing.T, change func() error) bool {
+	deliverLate := f.abandonRequest(t, change)
 	if err := change(); !errors.Is(err, ErrNotFound) {
 		require.NoError(t, err)
 	}
@@ -111,6 +124,45 @@ func TestAbandonedMoveKeepsALaterSave(t *testing.T) {
 	require.True(t, isKept)
 }
 
+func TestAbandonedMoveKeepsALaterSaveAtItsDestination(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.saveFile("/run/file")
+	deliverLate := f.abandonRequest(t, func() error {
+		_, err := f.client.Move(f.ctx, "/run/file", "/final/file")
+		return err
+	})
+	f.saveFile("/final/file")
+	saved, err := f.client.Stat(f.ctx, "/final/file")
+	require.NoError(t, err)
+
+	_ = deliverLate()
+
+	current, err := f.client.Stat(f.ctx, "/final/file")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, current.Version == saved.Version, "an mv that has timed out replaces what is saved at its destination afterwards")
+}
+
+func TestAbandonedChmodKeepsALaterMode(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.saveFile("/run/file")
+	changeMode := func(mode string) error {
+		_, err := f.client.ChangeAccess(f.ctx, "/run/file", AccessChange{Mode: mode})
+		return err
+	}
+	deliverLate := f.abandonRequest(t, func() error { return changeMode("644") })
+	require.NoError(t, changeMode("644"))
+	require.NoError(t, changeMode("600"))
+	private, err := f.client.Stat(f.ctx, "/run/file")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, private.Mode.Perm())
+
+	_ = deliverLate()
+
+	current, err := f.client.Stat(f.ctx, "/run/file")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, current.Mode == private.Mode, "a chmod that has timed out undoes a later one")
+}
+
 func TestAbandonedRemovalOfATreeKeepsAFileThatIsAddedLater(t *testing.T) {
 	f, isFirstCall := newRemovalFixture(t), true
 	f.saveFile("/run/earlier")
@@ -138,4 +190,25 @@ func TestMoveToExistingDirectoryDoesNotRecreateIt(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.client.MoveToExistingDirectory(f.ctx, "/archive/file", "/file")
 	require.NoError(t, err)
+}
+
+func TestMoveResolvesItsDestinationAgainIfTheDirectoryHasGone(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.intercept = func(deliver func() error) error { return deliver() }
+	f.saveFile("/file")
+	f.saveFile("/directory/output")
+
+	destination, _, err := f.client.MoveToResolvedDestination(f.ctx, "/file", func() (string, bool, error) {
+		if _, err := f.client.Stat(f.ctx, "/directory"); errors.Is(err, ErrNotFound) {
+			return "/directory", false, nil
+		}
+		_, err := f.client.Move(f.ctx, "/directory", "/archive") // between the lookup and the move
+		return "/directory/file", true, err
+	})
+
+	require.NoError(t, err)
+	require.Equal(t, "/directory", destination)
+	entry, err := f.client.Stat(f.ctx, "/directory")
+	require.NoError(t, err)
+	require.Equal(t, exnode.TypeFile, entry.Type)
 }

@@ -62,6 +62,24 @@ func (c *Client) MoveToExistingDirectory(ctx context.Context, source, destinatio
 	return c.moveEntry(ctx, source, destination, true)
 }
 
+// MoveToResolvedDestination is [Client.MoveTree] to the path that resolve returns. isImplied means that resolve chose
+// the path only because its parent is a directory now. If that has gone before the move, resolve is called once more.
+func (c *Client) MoveToResolvedDestination(ctx context.Context, source string, resolve func() (destination string, isImplied bool, err error)) (destination string, moved TreeSize, err error) {
+	for isRepeated := false; ; isRepeated = true {
+		destination, isImplied, err := resolve()
+		if err != nil {
+			return "", TreeSize{}, err
+		}
+		move := c.MoveTree
+		if isImplied {
+			move = c.MoveToExistingDirectory
+		}
+		if moved, err := move(ctx, source, destination); isRepeated || !isImplied || !errors.Is(err, ErrNotFound) {
+			return destination, moved, err
+		}
+	}
+}
+
 func (c *Client) moveEntry(ctx context.Context, source, destination string, requiresParent bool) (moved TreeSize, err error) {
 	if source, err = cleanPath(source); err != nil {
 		return moved, err

@@ -35,7 +35,9 @@ leaves a private directory stays private until "depotfs chmod" opens it.`,
 			if err != nil {
 				return err
 			}
-			destination, moved, err := moveToArgument(ctx, c, source, arguments[1])
+			destination, moved, err := c.MoveToResolvedDestination(ctx, source, func() (string, bool, error) {
+				return resolveMoveDestination(ctx, c, source, arguments[1])
+			})
 			if err != nil {
 				return err
 			}
@@ -48,23 +50,6 @@ leaves a private directory stays private until "depotfs chmod" opens it.`,
 func (a *app) reportRestrictedEntries(entryCount int64) {
 	if entryCount > 0 {
 		fmt.Fprintf(a.stderr, "depotfs: %s from a private directory got a stricter mode, to stay private; \"depotfs chmod\" changes that\n", terminal.FormatCount(entryCount, "entry"))
-	}
-}
-
-// moveToArgument resolves argument once more if it was a directory, and that has gone before the move.
-func moveToArgument(ctx context.Context, c *client.Client, source, argument string) (string, client.TreeSize, error) {
-	for isRepeated := false; ; isRepeated = true {
-		destination, isImplied, err := resolveMoveDestination(ctx, c, source, argument)
-		if err != nil {
-			return "", client.TreeSize{}, err
-		}
-		move := c.MoveTree
-		if isImplied {
-			move = c.MoveToExistingDirectory
-		}
-		if moved, err := move(ctx, source, destination); isRepeated || !isImplied || !errors.Is(err, client.ErrNotFound) {
-			return destination, moved, err
-		}
 	}
 }
 

@@ -21,7 +21,10 @@ import (
 // maxBufferedWriteBytes bounds a body that is kept in memory, so that it can be saved again at another path.
 const maxBufferedWriteBytes = 4 << 20
 
-var errPathHasSymlink = errors.New("the path has a symlink")
+var (
+	errPathHasSymlink      = errors.New("the path has a symlink")
+	errDestinationIsSource = errors.New("the destination is the source")
+)
 
 // writeFile saves the body, if that arrives whole. A short one is sent to depots while its path is being
 // resolved, which saves two round trips. It is committed at that path only if there is no symlink in it.
@@ -138,23 +141,36 @@ func (c *call) moveEntry() error {
 	if err != nil || isRepeatedMarker(source) {
 		return err
 	}
-	destination, err := c.resolveDestination(c.query.Get("destination"), false)
-	if err != nil || destination == source.Path {
+	destination, _, err := c.Client.MoveToResolvedDestination(c.ctx, source.Path, func() (string, bool, error) {
+		destination, isImplied, err := c.resolveMoveDestination(source.Path)
+		if err == nil && destination == source.Path {
+			err = errDestinationIsSource
+		}
+		return destination, isImplied, err
+	})
+	switch {
+	case errors.Is(err, errDestinationIsSource):
+		return nil
+	case destination == "": // it was not resolved
 		return err
+	}
+	return c.explainTypeConflict(err, destination)
+}
+
+// resolveMoveDestination returns the exact new path of source; see [client.Client.MoveToResolvedDestination].
+func (c *call) resolveMoveDestination(source string) (destination string, isImplied bool, err error) {
+	destination, err = c.resolveDestination(c.query.Get("destination"), false)
+	if err != nil || destination == source {
+		return destination, false, err
 	}
 	switch existing, err := c.findTarget(destination); {
-	case err != nil:
-		return err
-	case existing.Type == exnode.TypeDirectory && existing.Path != source.Path && c.query.Has("into"):
-		destination = path.Join(existing.Path, path.Base(source.Path))
-	case existing.Type == exnode.TypeDirectory:
-		destination = existing.Path
+	case err != nil || existing.Type != exnode.TypeDirectory:
+		return destination, false, err
+	case existing.Path != source && c.query.Has("into"):
+		return path.Join(existing.Path, path.Base(source)), true, nil
+	default:
+		return existing.Path, false, nil
 	}
-	if destination == source.Path {
-		return nil
-	}
-	_, err = c.Client.Move(c.ctx, source.Path, destination)
-	return c.explainTypeConflict(err, destination)
 }
 
 // isRepeatedMarker reports whether entry is a marker that a pattern such as "*.parquet" matches. A move or removal of the matches skips it.
