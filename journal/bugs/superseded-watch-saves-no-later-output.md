@@ -9,4 +9,4 @@
 - **Cost:** One map entry for each such path, and two listings for each rename while there is one. A conflict after the new session has opened leaves the run unfinished, until either command is repeated.
 
 Open: the watch saves no later output if two hosts merely share a name, because the other version may be a later job's (`TestKnownUploadBugs`, expected to fail).
-The same holds for [identical bytes](superseded-watch-rejects-identical-only-copy.md) once the watch has removed its own source of that name.
+With `--remove-source` on both hosts, identical bytes count as a conflict too, because `findPrefix` does not compare a file with one whose source was removed. [A fix](superseded-watch-rejects-identical-only-copy.md) was reverted.

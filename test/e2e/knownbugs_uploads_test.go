@@ -139,6 +139,18 @@ func TestKnownUploadBugs(t *testing.T) {
 			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
 			return watch.Wait().ExitCode != 6 || hasRemoteFile(first, "plt1/data")
 		},
+		"identical-file-without-a-source-ends-suspended-watch": func(first, second watchedRun) bool {
+			watch := first.startWatch("--remove-source")
+			first.writeAndWait("input")
+			first.suspendUntilInterrupted(watch)
+			second.writeFile("plt1/Header", "header")
+			runPut(second.user, second.source, second.remotePath, "--remove-source")
+			first.writeFile("plt1/Header", "header")
+			first.writeFile("plt2/data", "data")
+			require.NoError(first.t, os.WriteFile(first.untilFile, nil, 0o644))
+			require.NoError(first.t, watch.Process.Signal(syscall.SIGCONT))
+			return watch.Wait().ExitCode == 0
+		},
 		"identical-file-after-own-removal-ends-suspended-watch": func(first, second watchedRun) bool {
 			watch := first.startWatch("--remove-source", "--keep-last", "0")
 			first.renameIntoPlace("plt1", "Header")

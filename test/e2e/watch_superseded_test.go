@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"maps"
 	"os"
 	"strings"
 	"syscall"
@@ -110,35 +109,6 @@ func testSupersededWatchContinuesPutOfItsSource(t *testing.T, user harness.User)
 	require.Equal(t, []string{"Header", "data"}, listRemoteNames(user, silent.remotePath+"/plt1"))
 }
 
-// The first header exists when the watch continues, and the others are written or renamed into place later.
-func testSupersededWatchAcceptsIdenticalOnlyCopy(t *testing.T, user harness.User) {
-	silent, other := newWatchedRun(t, user, "/identical-only-copy"), newWatchedRun(t, user, "/identical-only-copy")
-	watch := silent.startWatch("--remove-source")
-	silent.writeAndWait("input")
-	silent.suspendUntilInterrupted(watch)
-	expected := map[string]string{"input": "input", "plt4/rank0": "plt4/rank0"}
-	for _, output := range []string{"plt1", "plt2", "plt3"} {
-		other.writeFile(output+"/Header", "header")
-		other.writeFile(output+"/rank1", "other")
-		expected[output+"/Header"], expected[output+"/rank0"], expected[output+"/rank1"] = "header", output+"/rank0", "other"
-	}
-	runPut(user, other.source, other.remotePath, "--remove-source")
-	silent.writeFile("plt1/Header", "header")
-	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
-	silent.writeAndWait("plt1/rank0")
-	silent.writeFile("plt2/Header", "header")
-	silent.writeAndWait("plt2/rank0")
-	silent.writeFile("plt3.temp/Header", "header")
-	silent.writeFile("plt3.temp/rank0", "plt3/rank0")
-	silent.waitUntilSaved("plt3.temp/rank0", []byte("plt3/rank0"))
-	silent.renameEntry("plt3.temp", "plt3")
-	silent.writeAndWait("plt4/rank0")
-	silent.endWatch(watch)
-	files := downloadFiles(t, user, silent.remotePath)
-	maps.DeleteFunc(files, func(name, _ string) bool { return strings.Contains(name, "/Header.~") }) // the other host's only copies
-	require.Equal(t, expected, files)
-}
-
 func testSupersededWatchReplacesNoOnlyCopy(t *testing.T, user harness.User) {
 	silent, other := newWatchedRun(t, user, "/different-only-copy"), newWatchedRun(t, user, "/different-only-copy")
 	watch := silent.startWatch("--remove-source")
@@ -151,4 +121,19 @@ func testSupersededWatchReplacesNoOnlyCopy(t *testing.T, user harness.User) {
 	silent.writeFile("plt1/Header", "silent")
 	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, "another version of /different-only-copy/plt1/Header")
 	require.Equal(t, "second", user.MustRun("cat", "/different-only-copy/plt1/Header").Stdout)
+}
+
+func testSupersededWatchReopensNoLaterOutput(t *testing.T, user harness.User) {
+	silent, later := newWatchedRun(t, user, "/not-reopened"), newWatchedRun(t, user, "/not-reopened")
+	watch := silent.startWatch("--remove-source")
+	silent.writeAndWait("input")
+	silent.suspendUntilInterrupted(watch)
+	expected := later.writeVersion("plt1", "Header data", "later")
+	runPut(user, later.source, later.remotePath, "--remove-source")
+	require.NoError(t, watch.Process.Signal(syscall.SIGCONT))
+	silent.writeAndWait("notes")
+	silent.writeFile("plt1/Header", "later")
+	require.NoError(t, os.WriteFile(silent.untilFile, nil, 0o644))
+	watch.Wait()
+	require.Equal(t, expected, downloadFiles(t, user, later.remotePath+"/plt1"))
 }

@@ -148,7 +148,7 @@ func TestWatch(t *testing.T) {
 		"late move keeps newer files":                         testLateMoveKeepsNewerFiles,
 		"superseded watch keeps the later job":                testSupersededWatchKeepsTheLaterJob,
 		"superseded watch changes nothing after a conflict":   testSupersededWatchChangesNothingAfterConflict,
-		"superseded watch accepts an identical only copy":     testSupersededWatchAcceptsIdenticalOnlyCopy,
+		"superseded watch reopens no later output":            testSupersededWatchReopensNoLaterOutput,
 		"superseded watch replaces no only copy":              testSupersededWatchReplacesNoOnlyCopy,
 		"superseded watch moves no later output":              testSupersededWatchMovesNoLaterOutput,
 		"superseded watch replaces no later output":           testSupersededWatchReplacesNoLaterOutput,

@@ -1,14 +1,10 @@
 package upload
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
@@ -51,12 +47,7 @@ func (p *pipeline) newConflictError(relativePath string) error {
 // checkLaterFile takes a result of the compare stage, and fails if saving it would replace one of p.laterFiles.
 func (p *pipeline) checkLaterFile(t task) error {
 	if p.laterFiles[t.RelativePath] && (t.replacedPolicy != nil || t.isRemoteSymlink) && !t.hasContent() && t.prefix == nil {
-		remotes, err := p.statPaths(p.ctx, []string{t.RelativePath}, true)
-		if err != nil {
-			return err
-		} else if isCopy, err := p.isIdenticalOnlyCopy(t.Entry, remotes[0]); err != nil || !isCopy {
-			return cmp.Or(err, p.newConflictError(t.RelativePath))
-		}
+		return p.newConflictError(t.RelativePath)
 	}
 	delete(p.laterFiles, t.RelativePath)
 	return nil
@@ -99,21 +90,5 @@ func (p *pipeline) conflictsWithSource(relativePath string, remote listing.Entry
 	if !isDecided {
 		c, err = p.compareContent(p.ctx, entry, remote)
 	}
-	if err != nil || c.hasContent() || c.prefix != nil {
-		return false, err
-	}
-	isCopy, err := p.isIdenticalOnlyCopy(entry, remote)
-	return !isCopy, err
-}
-
-// isIdenticalOnlyCopy reports whether remote has lost its source, and has exactly the bytes of entry. findPrefix does not compare those.
-func (p *pipeline) isIdenticalOnlyCopy(entry *localsource.Entry, remote listing.Entry) (bool, error) {
-	if remote.Type != exnode.TypeFile || !entry.Mode().IsRegular() || remote.Size != entry.Size() || remote.Unreadable || !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
-		return false, nil
-	}
-	err := checkDigests(p.ctx, entry, p.reader.Extents(p.ctx, remote))
-	if errors.Is(err, errMismatch) {
-		return false, nil
-	}
-	return err == nil, ignoreInaccessible(err)
+	return !c.hasContent() && c.prefix == nil, err
 }
