@@ -9,12 +9,16 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
 // maxStatusLength is more than any exit status needs.
 const maxStatusLength = 4 << 10
+
+// untilFileWriterTimeout limits the wait for the writer of an empty until-file, which may keep it open until the watch has exited.
+const untilFileWriterTimeout = 30 * time.Second
 
 // failedStatePattern matches Slurm's states of a failed job, which sacct may truncate.
 const failedStatePattern = `(FAILED|TIMEOUT|CANCELLED|OUT_OF_ME(MORY)?|NODE_FAIL|BOOT_FAIL|DEADLINE)`
@@ -25,6 +29,8 @@ var (
 	failurePattern = regexp.MustCompile(`^[+-]?0*[1-9][0-9]*$`)
 	// exitCodeHeaderPattern matches the header of "sacct --format ExitCode".
 	exitCodeHeaderPattern = regexp.MustCompile(`^ExitCode (-{8} )?`)
+	// trailingDelimiterPattern matches the end of a line of "sacct --parsable --format ExitCode".
+	trailingDelimiterPattern = regexp.MustCompile(`(ExitCode|:[0-9]+)\|( |$)`)
 	// numberListPattern matches a list such as the statuses of the steps of a job.
 	numberListPattern = regexp.MustCompile(`^-?[0-9:]+([,; ]+-?[0-9:]+)*[,; ]*$`)
 	// listedFailurePattern matches a nonzero status in such a list, also in Slurm's form "STATUS:SIGNAL", but no job ID.
@@ -87,12 +93,26 @@ func findFailure(text string) string {
 		}
 	}
 	status := strings.Join(strings.Fields(text[:min(len(text), maxStatusLength)]), " ")
-	numbers := exitCodeHeaderPattern.ReplaceAllString(status, "")
+	numbers := exitCodeHeaderPattern.ReplaceAllString(trailingDelimiterPattern.ReplaceAllString(status, "$1$2"), "")
 	if failurePattern.MatchString(status) || failureTextPattern.MatchString(status) ||
 		numberListPattern.MatchString(numbers) && listedFailurePattern.MatchString(timeOfDayPattern.ReplaceAllString(numbers, ":")) {
 		return status
 	}
 	return ""
+}
+
+// isEmptyWithWriter reports whether the file is empty and open for writing on this host, as while "sacct > FILE" runs.
+func (f untilFile) isEmptyWithWriter() bool {
+	path, err := filepath.EvalSymlinks(string(f))
+	if info, statErr := os.Stat(path); err != nil || statErr != nil || !info.Mode().IsRegular() || info.Size() > 0 {
+		return false
+	}
+	tree, err := localsource.OpenTree([]string{path}, nil, nil)
+	if err != nil {
+		return false
+	}
+	entry, err := tree.Lookup("")
+	return err == nil && entry.HasWriter()
 }
 
 // isEntry reports whether entry is the file. It is never removed, since a watch that
@@ -111,20 +131,28 @@ type runStatus struct {
 	untilFile
 
 	mutex       sync.Mutex // guards the fields below
+	firstSeenAt time.Time
 	hasEnded    bool
 	failure     error
 	successText string
 }
 
 // readStatus is that of the until-file, but a failure is final, and a success lasts only as long as the file.
+// An empty file with a writer counts as absent for up to untilFileWriterTimeout.
 func (s *runStatus) readStatus() (hasEnded bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure == nil {
-		if hasEnded, s.failure = s.untilFile.readStatus(&s.successText); s.hasEnded && !hasEnded {
+	if s.firstSeenAt.IsZero() {
+		if _, err := os.Lstat(string(s.untilFile)); err != nil {
+			return false, nil //nolint:nilerr // the run goes on until the file is seen
+		}
+		s.firstSeenAt = time.Now()
+	}
+	s.hasEnded = s.hasEnded || time.Since(s.firstSeenAt) >= untilFileWriterTimeout || !s.isEmptyWithWriter()
+	if s.hasEnded && s.failure == nil {
+		if hasEnded, s.failure = s.untilFile.readStatus(&s.successText); !hasEnded {
 			s.failure = fmt.Errorf("%w, as far as is known: %s was removed before the upload had ended, so another job may have begun", errRunFailed, s.untilFile)
 		}
-		s.hasEnded = s.hasEnded || hasEnded
 	}
 	return s.hasEnded, s.failure
 }

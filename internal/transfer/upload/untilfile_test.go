@@ -45,6 +45,7 @@ func TestUntilFileWithRowsOfSacct(t *testing.T) {
 		"42 sim RUNNING 0:0\n42.0 sim CANCELLED 0:15\n": true, "42 sim RUNNING 0:0\n42.0 sim COMPLETED 0:0\n": false,
 		"41 sim COMPLETED 0:0\n42.0 sim CANCELLED 0:15\n": true, "42_1+ COMPLETED 0:0\n42_1+ CANCELLED 0:15\n42_1+ COMPLETED 0:0\n": true,
 		"ExitCode \n-------- \n 0:0\n 1:0\n": true, "ExitCode \n-------- \n 0:0\n 0:0\n": false,
+		"ExitCode|\n0:0|\n1:0|\n": true, "0:9|\n": true, "ExitCode|\n0:0|\n": false, "42|0:0|\n": false,
 		"12 PASSED 0 FAILED": false, "12 PASSED\n0 FAILED\n": false, "parameters:\nTIMEOUT = 300\n": false, "| PASSED | 12 | FAILED | 0 |": false,
 	} {
 		path := t.TempDir() + "/done"
@@ -58,6 +59,21 @@ func TestUntilFileWithFreeText(t *testing.T) {
 	for content, isFailure := range map[string]bool{"job 123 FAILED": true, "status 200": false} {
 		t.Run(content, func(t *testing.T) {
 			knownbug.ExpectFailure(t, (findFailure(content) != "") == isFailure, "an until-file with free text is misread")
+		})
+	}
+}
+
+func TestUntilFileWithOtherColumnsOfSacct(t *testing.T) {
+	for name, content := range map[string]string{
+		"header without a state":  "JobID ExitCode\n----- -----\n123456 1:0\n",
+		"tasks without IDs":       " PREEMPTED 0:0\n COMPLETED 0:0\n",
+		"long list of exit codes": strings.Repeat("     0:0 \n", 500) + "     1:0 \n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := t.TempDir() + "/done"
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+			_, err := untilFile(path).readStatus(new(string))
+			knownbug.ExpectFailure(t, errors.Is(err, errRunFailed), "some columns of sacct count as a success")
 		})
 	}
 }
