@@ -157,8 +157,19 @@ func evaluateSacctRows(text string) (remainingText string, hasFailedRow bool) {
 	return strings.Join(lines, ""), hasFailedRow
 }
 
+// trimSacctDelimiters removes the "|" that "sacct --parsable" writes after the header ExitCode and after an exit code.
+func trimSacctDelimiters(fields []string) []string {
+	for index, field := range fields {
+		value := strings.TrimSuffix(field, "|")
+		if prefix := strings.TrimRight(value, "0123456789"); value == "ExitCode" || prefix != value && strings.HasSuffix(prefix, ":") {
+			fields[index] = value
+		}
+	}
+	return fields
+}
+
 func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
-	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "|FAILED", "preempted", "PREEMPTED COMPLETED", "PASSED 12 FAILED 0", "State ---- 42_1.bat+ TIMEOUT", "42. TIMEOUT", "99999999999999999999999"} {
+	for _, content := range []string{"", "0\n", "00", "-0", "1\n", " 137\r\n", "\ufeff2\r\n\r\n", "-9", "+010", "done", "1 2", "0\n1\n", "0\n0\n", "1:0", "0:9", "0:9|", "ExitCode|\n0:0|\n1:0|\n", "42|0:0|", "0:0", "12:30:01", "step 3", "17:54", "17:00", "0 4812345", "1 4812345", "1:15", "137:9", "0,1", "0,1,", "0;1", "0;0;", "0, 0", "0 01", "0 -9", "09:15", "17:0", "2027-01-09", "Failure", "not failed", "Return_Code: -09:15", "rc=0", "exit 1000", "1|NODE_FAIL+|0", "UNFAILED", "|FAILED", "preempted", "PREEMPTED COMPLETED", "PASSED 12 FAILED 0", "State ---- 42_1.bat+ TIMEOUT", "42. TIMEOUT", "99999999999999999999999"} {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content string) {
@@ -169,7 +180,7 @@ func FuzzUntilFileFailsOnlyWithANonzeroInteger(f *testing.F) {
 		text, hasFailedRow := evaluateSacctRows(strings.TrimPrefix(content, "\ufeff"))
 		text = strings.TrimSpace(text)
 		status, isInteger := new(big.Int).SetString(text, 10)
-		numbers, hasHeader := strings.CutPrefix(strings.Join(strings.Fields(text), " "), "ExitCode ")
+		numbers, hasHeader := strings.CutPrefix(strings.Join(trimSacctDelimiters(strings.Fields(text)), " "), "ExitCode ")
 		if hasHeader {
 			numbers = strings.TrimPrefix(numbers, "-------- ")
 		}
