@@ -20,7 +20,7 @@ import (
 
 // A restore or recovery takes effect when its manager starts, which may be days later. So that start repeats the check for a better copy.
 const (
-	// pendingRebuildFile is beside the membership file, from a rebuild without Force until the manager's first start.
+	// pendingRebuildFile is beside the membership file, from a rebuild without Force until the manager's first successful start.
 	pendingRebuildFile    = "rebuild.json"
 	pendingRebuildVersion = 1
 	firstStartTimeout     = 5 * time.Second
@@ -30,9 +30,12 @@ type pendingRebuild struct {
 	Version  int      `json:"version"`
 	Epoch    uint64   `json:"epoch"`
 	Managers []string `json:"managers"`
-	// LastTerm and LastIndex are the end of the manager's log before a recovery, and zero for a restore.
+	// LastTerm and LastIndex are the end of the manager's log before its first recovery.
+	// For a restore, LastTerm is zero, and LastIndex is the backup's index, or zero before backup version 4.
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
+	// Refusal is the error of a first start. It is stored because the better copy may be unreachable at the next start.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 func (c Config) getPendingRebuildPath() string {
@@ -57,32 +60,64 @@ func (c Config) savePendingRebuild(epoch uint64, last *pb.RaftPosition, replies 
 	return jsonfile.Write(c.getPendingRebuildPath(), rebuild)
 }
 
+// readPendingRebuild returns nil if no rebuild is pending, and fails if its first start was refused.
+func (c Config) readPendingRebuild() (*pendingRebuild, error) {
+	var rebuild pendingRebuild
+	if err := jsonfile.ReadVersioned(c.getPendingRebuildPath(), pendingRebuildVersion, &rebuild); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if rebuild.Refusal != "" {
+		return nil, fmt.Errorf("an earlier start was refused: %s", rebuild.Refusal)
+	}
+	return &rebuild, nil
+}
+
 // CheckFirstStart fails if starting the manager would replace a working or more recent catalog, which the operator has not forced.
 // Call it before listening, because the survey waits for this manager's address too.
 func CheckFirstStart(ctx context.Context, config Config) error {
-	var rebuild pendingRebuild
-	if err := jsonfile.ReadVersioned(config.getPendingRebuildPath(), pendingRebuildVersion, &rebuild); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	rebuild, err := config.readPendingRebuild()
+	if rebuild == nil {
 		return err
 	}
 	client := config.Dialer.NewClient(identity.RoleManager)
 	defer client.CloseIdleConnections()
 	replies := survey.QueryManagers(ctx, client, rebuild.Managers, firstStartTimeout)
-	leader, hasLeader := groupclient.FindLeader(replies)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if hasLeader && leader.Status.GetLast().GetIndex()/consensus.EpochLength <= rebuild.Epoch {
+	if err := rebuild.checkNoBetterCopy(replies); err != nil {
+		rebuild.Refusal = err.Error()
+		return errors.Join(err, jsonfile.Write(config.getPendingRebuildPath(), rebuild))
+	}
+	return config.removePendingRebuild()
+}
+
+func (r *pendingRebuild) getLastPosition() *pb.RaftPosition {
+	return &pb.RaftPosition{Term: r.LastTerm, Index: r.LastIndex}
+}
+
+func (r *pendingRebuild) checkNoBetterCopy(replies []survey.Reply) error {
+	leader, hasLeader := groupclient.FindLeader(replies)
+	if hasLeader && leader.Status.GetLast().GetIndex()/consensus.EpochLength <= r.Epoch {
 		return fmt.Errorf(`a restore or recovery was prepared here, but the catalog is working, with %s as its leader; `+
 			`to keep that catalog, this manager must be removed from the group and joined again; to replace it, run "depotfs manager recover --force" here`, leader.Status.GetName())
 	}
 	// A majority that has restarted elects no leader, because it waits for this manager.
-	own := &pb.GetGroupStatusResponse{Last: &pb.RaftPosition{Term: rebuild.LastTerm, Index: rebuild.LastIndex}}
-	best := groupclient.FindMostAdvanced(append([]survey.Reply{{Status: own}}, replies...))
-	if best != own && best.GetAppliedIndex() > 0 && best.GetLast().GetIndex()/consensus.EpochLength <= rebuild.Epoch {
-		return fmt.Errorf(`a restore or recovery was prepared here, but %s has a more recent log (index %d); to keep that catalog, run "depotfs manager recover" there, `+
-			`then remove this manager from the group and join it again; to replace it, run "depotfs manager recover --force" here`, best.GetName(), best.GetLast().GetIndex())
+	best := groupclient.FindMostAdvanced(replies)
+	bestIndex := best.GetLast().GetIndex()
+	isMoreRecent := consensus.ComparePositions(best.GetLast(), r.getLastPosition()) > 0
+	if r.LastTerm == 0 {
+		isMoreRecent = bestIndex > r.LastIndex
 	}
-	return config.removePendingRebuild()
+	if !isMoreRecent || best.GetAppliedIndex() == 0 || bestIndex/consensus.EpochLength > r.Epoch {
+		return nil
+	}
+	reason := fmt.Sprintf("has a more recent log (index %d, against %d here)", bestIndex, r.LastIndex)
+	if r.LastIndex == 0 {
+		reason = "still has a catalog, which may be older or newer than the backup"
+	}
+	return fmt.Errorf(`a restore or recovery was prepared here, but %s %s; to keep that catalog, run "depotfs manager recover" there, `+
+		`then remove this manager from the group and join it again; to replace it, run "depotfs manager recover --force" here`, best.GetName(), reason)
 }

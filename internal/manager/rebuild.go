@@ -79,6 +79,10 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 	if err := cmp.Or(ctx.Err(), o.checkNoBetterCopy(own, replies)); err != nil {
 		return err
 	}
+	last, err := o.findLastPosition(config, own, backup, replies)
+	if err != nil {
+		return err
+	}
 	best := groupclient.FindMostAdvanced(replies)
 	catalogIndex := max(best.GetLast().GetIndex(), own.GetAppliedIndex())
 	depotEpoch := records.findHighestEpoch(max(catalogIndex, backup.Membership.GetIndex()) / consensus.EpochLength)
@@ -88,9 +92,8 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 			return err
 		}
 	}
-	var last *pb.RaftPosition
 	if o.Backup == nil {
-		last, err = own.GetLast(), consensus.ForceNewGroup(node, highestIndex)
+		err = consensus.ForceNewGroup(node, highestIndex)
 	} else {
 		err = consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
 			backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
@@ -110,6 +113,25 @@ func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node cons
 		o.OnRevocations(revokedNames)
 	}
 	return err
+}
+
+// findLastPosition returns the position that the first start compares with. A prepared rebuild has moved own.Last to a new epoch,
+// so a recovery that follows it keeps the stored position, and fails if one of the replies is beyond it.
+func (o RebuildOptions) findLastPosition(config Config, own *pb.GetGroupStatusResponse, backup backupSummary, replies []survey.Reply) (*pb.RaftPosition, error) {
+	if o.Force {
+		return nil, nil
+	}
+	pending, err := config.readPendingRebuild()
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w; nothing was changed, because --force was not given", err)
+	case o.Backup != nil:
+		return &pb.RaftPosition{Index: backup.Membership.GetIndex()}, nil
+	case pending != nil:
+		return pending.getLastPosition(), pending.checkNoBetterCopy(replies)
+	default:
+		return own.GetLast(), nil
+	}
 }
 
 func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {

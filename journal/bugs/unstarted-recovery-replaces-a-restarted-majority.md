@@ -5,5 +5,4 @@
 - **Cause:** Its first start checked only for a leader. A restarted majority elects none, because it waits for that manager.
 - **Fix:** `rebuild.json` has the end of the log before the rebuild. The first start also fails if a reachable manager is beyond it, and names the commands that keep or replace that catalog.
 - **Test:** `TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority`.
-- **Cost:** A recovered manager also exits if another with a slightly longer log starts before it. Two tests that started both at once now start it first, as the procedure says.
-- **Limit:** A second recovery on the same manager, before its start, compares with the new epoch, and so finds no longer log.
+- **Cost:** A recovered manager also exits if another with a slightly longer log starts before it. So tests that start both at once recover the one with the longer log, as the procedure says.

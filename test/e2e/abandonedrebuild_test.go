@@ -33,9 +33,12 @@ func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 			c.Kill(c.Depots()...)
 			c.MustRun(append(arguments, "--dir", string(abandoned.Directory), fmt.Sprint("--force=", strings.Contains(name, "forced")))...)
 			c.Start(c.Depots()...)
-			c.MustRun(append(arguments, "--dir", string(working[0].Directory))...)
-			c.Start(working[0]) // first, because the other's log may be longer
-			c.Start(working[1])
+			if strings.Contains(name, "restore") {
+				c.MustRun(append(arguments, "--dir", string(working[0].Directory))...)
+			} else {
+				recoverMostAdvanced(t, c, working[0], working[1])
+			}
+			c.Start(working...)
 			waitForVoters(t, c, working)
 			putMarkerFile(c, "/later")
 

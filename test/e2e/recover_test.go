@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,26 @@ func requireManagerExpelled(t *testing.T, c *harness.Cluster, manager localclust
 	command := c.Command("manager", "run", "--dir", string(manager.Directory)).Start()
 	defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
 	require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "removed from the group")
+}
+
+// startWithoutQuorum returns when each of the managers answers.
+func startWithoutQuorum(t *testing.T, c *harness.Cluster, managers ...localcluster.Node) {
+	c.Start(managers...)
+	harness.WaitUntil(t, "the restarted managers answer", func() bool {
+		rows := harness.DecodeLines[managerRow](c.Run("manager", "list", "--json"))
+		return len(slices.DeleteFunc(rows, func(row managerRow) bool { return row.State != "recovering" })) == len(managers)
+	})
+}
+
+// recoverMostAdvanced prepares a recovery on whichever of two stopped managers has the more recent log, and leaves both stopped.
+func recoverMostAdvanced(t *testing.T, c *harness.Cluster, first, second localcluster.Node) {
+	startWithoutQuorum(t, c, second)
+	result := c.Run("manager", "recover", "--dir", string(first.Directory))
+	c.Stop(second)
+	if result.ExitCode != 0 {
+		require.Contains(t, result.Stderr, second.Name+" has a more recent log")
+		c.MustRun("manager", "recover", "--dir", string(second.Directory))
+	}
 }
 
 func TestManagersRemovedAfterARecoveryStopWhenTheyReturn(t *testing.T) {
@@ -68,9 +89,8 @@ func testAbandonedRecovery(t *testing.T, isStarted bool) {
 			c.Kill(abandoned)
 		}
 	}
-	c.MustRun("manager", "recover", "--dir", string(survivors[0].Directory))
-	c.Start(survivors[0]) // first, because the other's log may be longer
-	c.Start(survivors[1])
+	recoverMostAdvanced(t, c, survivors[0], survivors[1])
+	c.Start(survivors...)
 	c.MustRun("manager", "remove", abandoned.Name)
 	waitForManagers(t, c, 2)
 	requireManagerExpelled(t, c, abandoned)

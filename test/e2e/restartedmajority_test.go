@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"recovery", "restore"} {
+	for _, name := range []string{"recovery", "repeated recovery", "restore", "forced after the refusal"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
@@ -28,22 +27,51 @@ func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 			} else {
 				c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
 			}
-			c.Start(working...)
-			harness.WaitUntil(t, "both restarted managers answer", func() bool {
-				rows := harness.DecodeLines[managerRow](c.Run("manager", "list", "--json"))
-				return len(slices.DeleteFunc(rows, func(row managerRow) bool { return row.State != "recovering" })) == len(working)
-			})
+			if name == "repeated recovery" {
+				c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
+			}
+			startWithoutQuorum(t, c, working...)
+			requireRefusals := func() {
+				result := c.Run("manager", "recover", "--dir", string(abandoned.Directory))
+				require.Contains(t, result.RequireExitCode(1).Stderr, "more recent log")
+				command := c.Command("manager", "run", "--dir", string(abandoned.Directory)).Start()
+				defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
+				require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "more recent log")
+			}
 
-			command := c.Command("manager", "run", "--dir", string(abandoned.Directory)).Start()
-			defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
-			require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "more recent log")
-
+			requireRefusals()
 			c.Stop(working...)
-			c.MustRun("manager", "recover", "--dir", string(working[0].Directory))
-			c.Start(working[0]) // first, because the other's log may be longer
-			c.Start(working[1])
+			requireRefusals()
+
+			if name == "forced after the refusal" {
+				c.MustRun("manager", "recover", "--force", "--dir", string(abandoned.Directory))
+				c.Start(c.Managers()...)
+				waitForManagers(t, c, 3)
+				c.Run("stat", "/file").RequireExitCode(3)
+				return
+			}
+			recoverMostAdvanced(t, c, working[0], working[1])
+			c.Start(working...)
 			waitForVoters(t, c, working)
 			harness.WaitUntil(t, "the recovered catalog has the file", func() bool { return c.Run("cat", "/file").ExitCode == 0 })
 		})
 	}
+}
+
+func TestRestoreReplacesACatalogThatIsOlderThanTheBackup(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
+	waitForManagers(t, c, 3)
+	lost, stale := c.Managers()[:2], c.Managers()[2]
+	c.Stop(stale)
+	putMarkerFile(c, "/file")
+	backupPath := writeBackup(t, c)
+	c.Wipe(lost...)
+	c.MustRun("catalog", "restore", backupPath, "--dir", string(lost[0].Directory))
+	startWithoutQuorum(t, c, stale)
+
+	c.Start(lost...)
+
+	waitForManagers(t, c, 3)
+	requireMarkerFile(t, c, "/file")
 }
