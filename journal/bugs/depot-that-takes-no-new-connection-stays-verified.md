@@ -6,3 +6,4 @@
 - **Fix:** The port check also opens a TCP connection, without TLS. A depot is unusable after three checks in a row in which no manager could, whatever it grants. A depot that reports having been at its connection limit in the last 10 s is exempt, because a full listen backlog drops SYN packets too.
 - **Test:** `TestDepotThatAnswersOnlyOnEstablishedConnectionsIsUnusable` and `TestServerAtItsConnectionLimitIsNotAcceptingConnections`.
 - **Cost:** One TCP connection for each port check, which is about 10 a second from each manager in a large pool. Three new protocol fields. The check takes effect once the depot and every manager are upgraded.
+- **Regression:** A tester (a model) found that the check spent all its time on the first address of a host name, so a depot with two firewalled addresses and one working became unusable. It now dials all at once; see `TestPortIsBlockedOnlyIfEveryAddressIs`.
