@@ -127,3 +127,15 @@ func TestRestoreOfTheParentFinishesAnInterruptedRestore(t *testing.T) {
 	require.Equal(t, 4, countRemoteFiles(user, "/parent"))
 	knownbug.ExpectFailure(t, user.Run("get", "/parent", t.TempDir()).ExitCode == 0, "only a restore of the same root closes the upload of an interrupted one")
 }
+
+func TestRestoreOfTheRestElsewhereFailsAfterARestoreOfASubdirectory(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+	user.MustRun("trash", "restore", "/parent/run/new")
+
+	exitCode := user.Run("trash", "restore", "/parent/run", "/other").ExitCode
+
+	require.Equal(t, 1, countRemoteFiles(user, "/other"))
+	isCorrect := exitCode == 1 && user.Run("get", "/other", t.TempDir()).ExitCode == 6
+	knownbug.ExpectFailure(t, isCorrect, "the restore of a subdirectory takes the newest item, which alone records the interrupted restore")
+}

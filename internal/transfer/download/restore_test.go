@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
 
@@ -186,4 +187,45 @@ func TestSubscriberRepeatsNoOutputIfItsLossPrecedesTheBackup(t *testing.T) {
 		f.subscribeDuring("wait", position)
 		f.requireEntries("first later")
 	})
+}
+
+func TestSubscriberRepeatsNoOutputIfTheBackupLacksTheLostOne(t *testing.T) {
+	var isRepeated bool
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/first /run/deleted", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+		restore := f.backUpCatalog()
+		f.runScript("put /run/lost; rm /run/lost")
+		position = f.subscribeDuring("put /run/later", position)
+		restore()
+		f.subscribeDuring("wait; put /run/last", position)
+		require.FileExists(t, f.localRoot+"/last")
+		_, err := os.Stat(f.localRoot + "/deleted")
+		isRepeated = err == nil
+	})
+	knownbug.ExpectFailure(t, !isRepeated, "any undelivered output after the backup makes a restore repeat all outputs")
+}
+
+func TestSubscriberGetsARestoredOutputThatWasReplacedBeforeItsDelivery(t *testing.T) {
+	for name, script := range map[string]string{"put": "put /run/result", "mv": "put /temporary; mv /temporary /run/result"} {
+		t.Run(name, func(t *testing.T) {
+			var isDelivered bool
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				position := f.subscribeDuring("put /run/first", changefeed.Position{})
+				f.runScript("put /run/result")
+				restore := f.backUpCatalog()
+				f.runScript(script)
+				position = f.subscribeDuring("wait", position)
+				require.NoError(t, os.Remove(f.localRoot+"/result"))
+				restore()
+				f.subscribeDuring("wait; put /run/last", position)
+				require.FileExists(t, f.localRoot+"/last")
+				_, err := os.Stat(f.localRoot + "/result")
+				isDelivered = err == nil
+			})
+			knownbug.ExpectFailure(t, isDelivered, "a version that was replaced before its delivery counts as delivered after a restore")
+		})
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestEmptyUntilFileWithWriterIsAwaited(t *testing.T) {
@@ -35,4 +37,27 @@ func TestEmptyUntilFileWithWriterIsAwaited(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyUntilFileWithWriterIsNoSuccessAfterTheTimeout(t *testing.T) {
+	var isSuccess bool
+	synctest.Test(t, func(t *testing.T) {
+		file, err := os.Create(t.TempDir() + "/done")
+		require.NoError(t, err)
+		defer file.Close()
+		status := runStatus{untilFile: untilFile(file.Name())}
+		hasEnded, err := status.readStatus()
+		require.NoError(t, err)
+		require.False(t, hasEnded)
+
+		time.Sleep(untilFileWriterTimeout + time.Second)
+		hasEnded, err = status.readStatus()
+		isSuccess = hasEnded && err == nil
+
+		_, err = file.WriteString("1\n")
+		require.NoError(t, err)
+		_, err = status.readStatus()
+		require.Error(t, err)
+	})
+	knownbug.ExpectFailure(t, !isSuccess, "an empty until-file that still has a writer after untilFileWriterTimeout counts as a success")
 }
