@@ -61,6 +61,24 @@ def test_path_object_of_a_file_goes_into_the_destination(
     assert read_tree(method, destination) == {"Header": b"1", "log": b"3"}
 
 
+@pytest.mark.parametrize("source_type", [str, Path])
+def test_maxdepth_keeps_the_directory_of_a_single_file(
+    method: str, source: Path, destination: Path, source_type: type
+) -> None:
+    for name in ("plt1", "plt2"):  # as without maxdepth, the second goes into the copy of the first
+        getattr(DepotFileSystem(), method)(source_type(source / name), str(destination), recursive=True, maxdepth=1)
+    assert read_tree(method, destination) == {"Header": b"1", "plt2/Header": b"2"}
+
+
+@pytest.mark.parametrize(("suffix", "expected_name"), [("", "run/plt1/Header"), ("/", "plt1/Header")])
+def test_maxdepth_keeps_a_single_subdirectory(
+    method: str, source: Path, destination: Path, suffix: str, expected_name: str
+) -> None:
+    fsspec.filesystem("file" if method == "put" else "depotfs").rm(str(source / "plt2"), recursive=True)
+    getattr(DepotFileSystem(), method)(f"{source}{suffix}", f"{destination}/", recursive=True, maxdepth=2)
+    assert read_tree(method, destination) == {expected_name: b"1"}
+
+
 @pytest.mark.parametrize("method", ["put"])
 def test_repeated_put_of_a_directory_to_a_path_object_updates_it(source: Path, destination: Path) -> None:
     DepotFileSystem().put(str(source), destination, recursive=True)

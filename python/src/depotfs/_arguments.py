@@ -70,7 +70,8 @@ async def pair_paths(
 
     These are fsspec's rules for a ``str`` and a ``list``, except that an existing name is no pattern, that a final
     ``..`` selects entries like a final slash, and that two files of a list cannot get one destination. As in fsspec,
-    a ``Path`` of a file is a list of one, so that it goes into ``destination``.
+    a ``Path`` of a file is a list of one, so that it goes into ``destination``. Unlike in fsspec, ``maxdepth`` does
+    not change the destination of a directory's files.
     """
     if isinstance(source, os.PathLike):
         path = source_fs._strip_protocol(stringify_path(source))
@@ -81,7 +82,7 @@ async def pair_paths(
         return source, destination
     if maxdepth is not None and maxdepth < 1:
         raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
-    paths = await source_fs._expand_path(source, recursive, maxdepth)
+    paths = expanded_paths = await source_fs._expand_path(source, recursive, maxdepth)
     if isinstance(source, list):
         await check_distinct_names(source_fs, paths, destination)
         return paths, other_paths(paths, destination_fs._strip_protocol(destination), flatten=True)
@@ -93,12 +94,14 @@ async def pair_paths(
         return paths, other_paths(paths, [destination_fs._strip_protocol(path) for path in destination])
     destination_path = destination_fs._strip_protocol(destination)
     if await is_pattern(source_fs, source_fs._strip_protocol(source)):
-        keeps_name = len(paths) == 1
-    elif posixpath.basename(source) in ("", ".", ".."):
+        return paths, other_paths(paths, destination_path, exists=len(paths) == 1)
+    if posixpath.basename(source) in ("", ".", ".."):
         keeps_name = False
     else:
         keeps_name = destination.endswith("/") or await destination_fs._isdir(destination_path)
-    return paths, other_paths(paths, destination_path, exists=keeps_name)
+    # other_paths replaces the common prefix, which is source only if the directories are included.
+    copies = dict(zip(expanded_paths, other_paths(expanded_paths, destination_path, exists=keeps_name), strict=True))
+    return paths, [copies[path] for path in paths]
 
 
 async def check_distinct_names(filesystem: Any, sources: list[str], destination: str) -> None:
