@@ -245,6 +245,16 @@ def test_copy_gives_a_new_directory_the_permissions_of_its_source(run_url: str, 
     assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the directory's own mode is copied")
+def test_copy_of_a_directory_out_of_a_private_one_is_private(run_url: str, tmp_path: Path) -> None:
+    (tmp_path / "private").mkdir(0o700)
+    (tmp_path / "private/child").mkdir(0o755)
+    (tmp_path / "private/child/secret").touch()
+    run_depotfs("put", tmp_path / "private", run_url.removeprefix("depotfs://") + "/private")
+    DepotFileSystem().copy(f"{run_url}/private/child", f"{run_url}/copy", recursive=True)
+    assert DepotFileSystem().info(f"{run_url}/copy")["mode"] == 0o700
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory that is no source is created implicitly")
 @pytest.mark.parametrize("method", ["put", "copy"])
 def test_pattern_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
