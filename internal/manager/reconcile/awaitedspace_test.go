@@ -60,3 +60,22 @@ func TestOnlyTheRepairOfASavedFilePurgesTrashDuringARestart(t *testing.T) {
 	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	require.Empty(t, listTrashAfterPass(unsettledScanner))
 }
+
+func TestScanFromDuringARestartPurgesNoTrashAfterIt(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SetRepairWindow(4 * time.Hour)
+	f.addTrash("/removed", 3)
+	f.fillDepot(3, 0)
+	f.SendHeartbeat(3)
+	f.StopDepot(4)
+	d := newDispatcher(f.reconciler)
+	f.planRound(d)
+	result := d.shortages.results[unsettledScanner]
+	result.shortages = []shortage{{sites: []exnode.Site{"site-03"}, isEssential: true, missingBytes: 1}}
+
+	f.SendHeartbeat(4)
+	require.Equal(t, []string{"/removed"}, f.runPurger(&trashPurger{Reconciler: f.reconciler}, result))
+
+	result.awaitedSpace[0].OfflineSince = time.Now().Add(-restartTimeout)
+	require.Empty(t, f.runPurger(&trashPurger{Reconciler: f.reconciler}, result))
+}

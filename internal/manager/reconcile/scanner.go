@@ -9,6 +9,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -51,6 +52,8 @@ type scanResult struct {
 	backlog              siteBacklog
 	overloadedSites      []exnode.Site
 	repairBytes          int64
+	// awaitedSpace is missing from space, although its depots may be back by now.
+	awaitedSpace []directory.Entry
 }
 
 // runScanner repeats a scan whenever its result may have changed, until ctx ends.
@@ -84,7 +87,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	defer current.Close()
 	d.scans.Inc()
 	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
-	result.backlog = newSiteBacklog()
+	result.backlog, result.awaitedSpace = newSiteBacklog(), current.listAwaitedSpace()
 	undrainedSiteCount := len(view.Depots().CountUndrainedBySite())
 	var tasks []task
 	var settled []*pb.ExtentReference

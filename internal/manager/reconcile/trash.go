@@ -54,7 +54,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 	}
 	var needs []spaceNeed
 	for _, result := range results {
-		if result.hasSavedExtentBelowK || !slices.ContainsFunc(current.listAwaitedSpace(), isRestarting) {
+		if result.hasSavedExtentBelowK || !slices.ContainsFunc(append(current.listAwaitedSpace(), result.awaitedSpace...), isRestarting) {
 			needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
 		}
 	}
