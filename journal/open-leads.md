@@ -22,7 +22,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 ## Could answer wrongly, or miss damage
 
 - A host that is killed during an outage is noticed only if the other watch's first listing took 8 s or more.
-- A watch misses the move of an emptied output on a file system without creation times, or after its restart.
+- A watch misses the move of an emptied output on a file system without creation times.
 - Only the leader knows that a depot is unreadable.
 - Hosts that share one network file system each count its free space.
 - A paged S3 listing of version 1 that continues at another gateway can lack the marker of an upload that began during it.
@@ -58,6 +58,8 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A host of another user, which may not close the first host's mark, leaves an output unfinished until a watch ends.
 - Mass renames under a watch took 2 to 4 times as long as on feb0db8.
 - A watch of the third release exits 6 after a `manager recover` that lost nothing.
+- A firewall that limits the rate of new connections may block a depot's port checks, which then become more frequent.
+- A backup of an earlier release has no log position, so any running manager's catalog makes its restored manager refuse the first start, until `manager recover --force`.
 - A daemon that inherits `exec-lock` from an interrupted `--exec` run blocks `--exec` until that file is deleted, as the notice says. It looks like a worker.
 - A multipart completion with a paused site took 29 s, against a timeout of 30 s. An unreadable small file in a mount may wait for two timeouts.
 - In the hold, uploads, the repair of a real loss or copies above k can fill a depot, and adoption there then needs another depot's space.
