@@ -80,3 +80,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Python's `pipe(Path, value)` raises `AttributeError`, as in fsspec, and `get(path, OpenFile)` raises `TypeError` (seen).
 - A read in a mount gave `EIO` during a replacement, under faults (seen once).
 - Adoption from draining depots left 40 extra copies of 20 extents on one depot (seen once), which may matter in a full pool.
+- A manager whose first start was refused repeats that refusal when it is joined again, unless its node directory is deleted. The message does not say so (seen).

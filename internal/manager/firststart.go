@@ -91,6 +91,14 @@ func CheckFirstStart(ctx context.Context, config Config) error {
 		rebuild.Refusal = err.Error()
 		return errors.Join(err, jsonfile.Write(config.getPendingRebuildPath(), rebuild))
 	}
+	return nil
+}
+
+// CompleteFirstStart ends the checks of [CheckFirstStart]. Call it once the manager listens, so that a start that fails earlier does not count.
+func CompleteFirstStart(config Config) error {
+	if rebuild, err := config.readPendingRebuild(); rebuild == nil {
+		return err // on a read-only disk, even the removal of an absent file fails
+	}
 	return config.removePendingRebuild()
 }
 

@@ -56,6 +56,11 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 		return err
 	}
 	defer listener.Close()
+	if config.Role == identity.RoleManager {
+		if err := manager.CompleteFirstStart(d.buildManagerConfig(config, dialer)); err != nil {
+			return err
+		}
+	}
 
 	self := dialer.Credentials.Identity
 	logger.Info("node starting", "role", self.Role, "name", self.Name, "site", self.Site, "address", config.Address)

@@ -7,3 +7,4 @@
 - **Test:** `TestTrashOutlastsTheRestartOfADepotWithFreeSpace` and `TestOnlyTheRepairOfASavedFilePurgesTrashDuringARestart`.
 - **Cost:** An upload that needs the trash's space just after a depot has failed waits up to 10 s longer.
 - **Second cause:** A developer (a model) saw the script fail again under load. The purge could use a scan from during the restart after the depot was back. A scan now records the depots that it awaited. `TestScanFromDuringARestartPurgesNoTrashAfterIt` shows it.
+  With 12 clusters at once, the script failed 6 of 36 runs before that change, and 0 of 36 after it.

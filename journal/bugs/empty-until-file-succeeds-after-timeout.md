@@ -5,3 +5,4 @@
 - **Cause:** After `untilFileWriterTimeout`, `readStatus` ignores the writer, and an empty file is a success.
 - **Fix:** None was tried. One needs to tell a slow command from a script that holds the file as a lock until the watch has exited, or to stop accepting such a lock as a success. The case `file stays open` of `TestEmptyUntilFileWithWriterIsAwaited` demands that success, so it must change with the fix.
 - **Test:** `TestEmptyUntilFileWithWriterIsNoSuccessAfterTheTimeout`, expected to fail.
+- **Variant:** Another tester (a model) got a success at once if the slow command had already written a header. It has no test of its own.

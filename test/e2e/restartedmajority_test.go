@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"recovery", "repeated recovery", "restore", "forced after the refusal"} {
+	for _, name := range []string{"recovery", "repeated recovery", "failed start", "restore", "forced after the refusal"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
@@ -29,6 +30,9 @@ func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 			}
 			if name == "repeated recovery" {
 				c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
+			}
+			if name == "failed start" {
+				failFirstStart(t, c, abandoned)
 			}
 			startWithoutQuorum(t, c, working...)
 			requireRefusals := func() {
@@ -56,6 +60,14 @@ func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 			harness.WaitUntil(t, "the recovered catalog has the file", func() bool { return c.Run("cat", "/file").ExitCode == 0 })
 		})
 	}
+}
+
+// failFirstStart runs manager while its port is in use.
+func failFirstStart(t *testing.T, c *harness.Cluster, manager localcluster.Node) {
+	listener, err := net.Listen("tcp", manager.Address)
+	require.NoError(t, err)
+	defer listener.Close()
+	require.Contains(t, c.Run("manager", "run", "--dir", string(manager.Directory)).RequireExitCode(1).Stderr, "address already in use")
 }
 
 func TestRestoreReplacesACatalogThatIsOlderThanTheBackup(t *testing.T) {
