@@ -220,3 +220,6 @@ On 000370a, under the same load, once each:
 - `go run ./bench/scale storm` kept 5,035,755 allocations on 1,000 depots for 10 minutes, through 5,396 depot pauses and 11 manager kills. No lease lapsed, and the least lease left was 0.42 L.
 - A cluster of 1,000 depots at 40 sites, with W = 60 s, held 1 GiB in four files and 20,000 small ones. After W without the site that had written them, no extent was at risk. Two more sites were then killed,
   and the download matched. None of 282 uploads and reads beside it failed.
+
+On f15c7ba, at load averages of up to 315, both passed again: 5,039,574 allocations through 5,376 pauses and 16 kills, with 0.42 L left at least, and 335 uploads and reads
+beside the loss of three sites. So did 19 seeds between 8001 and 8027, which were all that ran.

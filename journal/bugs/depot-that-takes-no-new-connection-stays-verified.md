@@ -7,3 +7,4 @@
 - **Test:** `TestDepotThatAnswersOnlyOnEstablishedConnectionsIsUnusable` and `TestServerAtItsConnectionLimitIsNotAcceptingConnections`.
 - **Cost:** One TCP connection for each port check, which is about 10 a second from each manager in a large pool. Three new protocol fields. The check takes effect once the depot and every manager are upgraded.
 - **Regression:** A tester (a model) found that the check spent all its time on the first address of a host name, so a depot with two firewalled addresses and one working became unusable. It now dials all at once; see `TestPortIsBlockedOnlyIfEveryAddressIs`.
+- **Open:** A third tester (a model) showed that one address with a local error, such as an IPv6 address on a host without IPv6, now hides the block of the others. Such addresses should be ignored; that was not tried. The subtest `address that cannot be dialed` is expected to fail.

@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -86,4 +89,20 @@ func TestRestoreReplacesACatalogThatIsOlderThanTheBackup(t *testing.T) {
 
 	waitForManagers(t, c, 3)
 	requireMarkerFile(t, c, "/file")
+}
+
+func TestStartWithoutTheAuthorityKeepsTheCheckOfARecovery(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
+	waitForManagers(t, c, 3)
+	c.Stop(c.Managers()...)
+	directory := string(c.Managers()[0].Directory)
+	c.MustRun("manager", "recover", "--dir", directory)
+	require.FileExists(t, filepath.Join(directory, "rebuild.json"))
+	require.NoError(t, os.Remove(filepath.Join(directory, "authority.pem")))
+
+	c.Run("manager", "run", "--dir", directory).RequireExitCode(1)
+
+	_, err := os.Stat(filepath.Join(directory, "rebuild.json"))
+	knownbug.ExpectFailure(t, err == nil, "a start that fails after it listens ends the check of a recovery")
 }

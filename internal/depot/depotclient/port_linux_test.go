@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,9 +16,11 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
-// answerQuery answers one DNS query on a stream, with addresses if it asks for IPv4.
+// answerQuery answers one DNS query on a stream, with addresses if it asks for IPv4. A name that begins with "dual" also has ::1.
 func answerQuery(conn net.Conn, addresses [][4]byte) {
 	defer conn.Close()
 	var length uint16
@@ -32,6 +36,10 @@ func answerQuery(conn net.Conn, addresses [][4]byte) {
 			header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
 			message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: address}})
 		}
+	}
+	if question := message.Questions[0]; question.Type == dnsmessage.TypeAAAA && strings.HasPrefix(question.Name.String(), "dual") {
+		header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+		message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AAAAResource{AAAA: [16]byte(net.IPv6loopback)}})
 	}
 	response, _ := message.Pack()
 	_, _ = conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...))
@@ -73,4 +81,12 @@ func TestPortIsBlockedOnlyIfEveryAddressIs(t *testing.T) {
 	require.False(t, isPortBlocked())
 	require.NoError(t, listener.Close())
 	require.True(t, isPortBlocked())
+
+	t.Run("address that cannot be dialed", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		client := &Client{dialer: transport.Dialer{SourceAddress: netip.MustParseAddr("127.0.0.1")}}
+		isBlocked := client.IsPortBlocked(ctx, exnode.Depot{Address: fmt.Sprint("dual.example.:", port)})
+		knownbug.ExpectFailure(t, isBlocked, "an IPv6 address that cannot be dialed hides the block of the IPv4 ones")
+	})
 }
