@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/suvela/depotfs/exnode"
@@ -22,11 +23,13 @@ func (c *Client) IsPortBlocked(ctx context.Context, depot exnode.Depot) bool {
 		return false
 	}
 	// A dial of the name would spend all of ctx on its first address.
+	var dials sync.WaitGroup
+	defer dials.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan bool, len(addresses))
 	for _, address := range addresses {
-		go func() { results <- c.isAddressBlocked(ctx, net.JoinHostPort(address, port)) }()
+		dials.Go(func() { results <- c.isAddressBlocked(ctx, net.JoinHostPort(address, port)) })
 	}
 	for range addresses {
 		if isBlocked := <-results; !isBlocked {
