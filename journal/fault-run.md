@@ -223,3 +223,6 @@ On 000370a, under the same load, once each:
 
 On f15c7ba, at load averages of up to 315, both passed again: 5,039,574 allocations through 5,376 pauses and 16 kills, with 0.42 L left at least, and 335 uploads and reads
 beside the loss of three sites. So did 19 seeds between 8001 and 8027, which were all that ran.
+
+On e75bea5, seeds 8101 to 8130 ran once each, and the loss of three sites passed again. Seed 8112 failed at a load average of 39: 10 of 914 extents were below k after W = 20 s, with three depots
+blocked in one direction and most sites nearly full. Nothing was lost. The cause is not known, and no fix was tried.

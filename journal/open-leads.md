@@ -18,6 +18,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once).
 - A restart of a depot begins the wait for adoption anew, so repair in the hold may wait longer than W/2.
 - `depot retire`, run as root in a service account's directory, writes a `retiring` file that the depot cannot read, so a restore may lose that retirement. `manager run` and `depot run` do not check the owner either.
+- `TestTrashGivesWayOldestFirst` failed once on e75bea5 under the race detector, because a second item was purged 0.6 s after the first. It passed 49 of 49 repetitions. See its [earlier causes](intermittent-tests.md).
 
 ## Could answer wrongly, or miss damage
 
