@@ -206,6 +206,9 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 	if t.predatesFormat(4) && command.GetFormat() >= 4 {
 		t.format, t.commandFormat = 4, 4 // no row needs a conversion
 	}
+	if t.predatesFormat(5) && command.GetFormat() >= 5 {
+		return t.beginFormat5()
+	}
 	return nil
 }
 

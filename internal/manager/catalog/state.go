@@ -14,7 +14,7 @@ import (
 )
 
 // FormatVersion identifies the layout of keys and records, and the effect of commands.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // Revision is the log index of a command. Every exNode that the command
 // changes takes it as its version.
