@@ -13,12 +13,18 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 )
 
-// The third release wrote the fixture while it ran its tests. Each log is named by the SHA-256 of the
+// The release of each format wrote its fixture while it ran its tests. Each log is named by the SHA-256 of the
 // rows at its end, and NAME.snapshot, if present, is the state at its start. The rows must
 // be identical, because managers that are upgraded at different points of a log compare their digests.
-func TestFormat3CommandsHaveTheirReleasedEffect(t *testing.T) {
+func TestCommandsOfEarlierFormatsHaveTheirReleasedEffect(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/format3-logs.zip")
+	for _, format := range []string{"format3", "format4"} {
+		t.Run(format, func(t *testing.T) { replayReleasedLogs(t, "testdata/"+format+"-logs.zip") })
+	}
+}
+
+func replayReleasedLogs(t *testing.T, archivePath string) {
+	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	defer archive.Close()
 	names, err := fs.Glob(archive, "*.log")
