@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"os"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -23,7 +21,6 @@ func TestKnownWatchBugs(t *testing.T) {
 		"moved-output-is-empty-after-watch-restart":         checkMoveAfterWatchRestart,
 		"second-exchange-of-file-and-directory-fails-watch": checkSecondExchange,
 		"killed-resumed-job-holds-next-job":                 checkJobAfterKilledResumedJob,
-		"kept-parquet-variants-duplicate-rows":              checkKeptParquetVariant,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,13 +95,4 @@ func checkJobAfterKilledResumedJob(run watchedRun) bool {
 		run.t.Skipf("the watches may have started %v apart, which is too close to --min-age", delay)
 	}
 	return next.runGet("").ExitCode == 0
-}
-
-// pyarrow reads each name that does not begin with "." or "_".
-func checkKeptParquetVariant(run watchedRun) bool {
-	for _, content := range []string{"first", "second"} {
-		run.writeFile("part.parquet.gzip", content)
-		runPut(run.user, run.source, run.remotePath, "--remove-source")
-	}
-	return !slices.ContainsFunc(listRemoteNames(run.user, run.remotePath), func(name string) bool { return strings.HasPrefix(name, "part.parquet.gzip.~") })
 }

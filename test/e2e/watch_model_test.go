@@ -427,6 +427,6 @@ func (m *runModel) finishRun() {
 		m.user.Run("rm", "-r", m.remotePath+"/"+output)
 	}
 	destination := m.t.TempDir()
-	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*", "--exclude", rewrittenOutput+".~*")
+	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*", "--exclude", "."+rewrittenOutput+".~*")
 	require.Equal(m.t, m.written, readFiles(m.t, destination), "the finished run")
 }

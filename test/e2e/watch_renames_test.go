@@ -107,7 +107,7 @@ func testDirectoryTakesNameOfRemovedFile(t *testing.T, user harness.User) {
 	runPut(user, run.source, run.remotePath, "--remove-source")
 	run.writeFile("out1/data", "data")
 	run.endWatch(run.startWatch())
-	require.Regexp(t, `^map\[out1.~\d+~:only copy out1/data:data\]$`, fmt.Sprint(downloadFiles(t, user, run.remotePath)))
+	require.Regexp(t, `^map\[\.out1.~\d+~:only copy out1/data:data\]$`, fmt.Sprint(downloadFiles(t, user, run.remotePath)))
 }
 
 func testExchangedDirectoriesKeepTheirOwnFiles(t *testing.T, user harness.User) {

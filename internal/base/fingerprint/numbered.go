@@ -3,6 +3,8 @@ package fingerprint
 import (
 	"fmt"
 	"path"
+	"strings"
+	"unicode/utf8"
 )
 
 const maxNameLength = 255
@@ -17,4 +19,15 @@ func FormatNumberedName(filePath string, number uint64) string {
 func AppendNameSuffix(filePath, suffix string) string {
 	directory, name := path.Split(filePath)
 	return directory + name[:min(len(name), maxNameLength-len(suffix))] + suffix
+}
+
+// AppendWholeCharacterSuffix is [AppendNameSuffix], but never splits a UTF-8 character, which would make the name unusable as an S3 key.
+func AppendWholeCharacterSuffix(filePath, suffix string) string {
+	stem := strings.TrimSuffix(AppendNameSuffix(filePath, suffix), suffix)
+	if len(stem) < len(filePath) && utf8.ValidString(path.Base(filePath)) {
+		for !utf8.RuneStart(filePath[len(stem)]) {
+			stem = stem[:len(stem)-1]
+		}
+	}
+	return stem + suffix
 }

@@ -156,8 +156,8 @@ func TestReceiptMakesAnOnlyCopyThatCommitsAndRenamesPreserve(t *testing.T) {
 		s.declare("/run/plt1.temp", opened).mustSaveFile(catalogtest.NewFile("/run/plt1.temp/"+name, 1))
 		require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp")}).GetErrorMessage())
 	}
-	numbered := fmt.Sprintf("/run/plt1.~%d~", displaced.Revision)
-	require.ElementsMatch(t, []string{"/run", "/run/log", fmt.Sprintf("/run/log.~%d~", logVersion), numbered, numbered + "/first", "/run/plt1", "/run/plt1/third"}, s.listPaths())
+	numbered := fmt.Sprintf("/run/.plt1.~%d~", displaced.Revision)
+	require.ElementsMatch(t, []string{"/run", "/run/log", fmt.Sprintf("/run/.log.~%d~", logVersion), numbered, numbered + "/first", "/run/plt1", "/run/plt1/third"}, s.listPaths())
 	require.Equal(t, []string{"/run", "/run/plt1"}, s.listUnfinished())
 	checkInvariants(t, s.GetView())
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -17,7 +16,7 @@ import (
 )
 
 // An only copy is a saved file or symlink whose source has been removed. A receipt makes it one. A command that
-// would replace it moves it to NAME.~VERSION~ atomically, so no race between clients can lose it.
+// would replace it moves it to .NAME.~VERSION~ atomically, so no race between clients can lose it.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
 const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
@@ -113,27 +112,6 @@ func (t *transaction) preserveOnlyCopyAt(path string, commit *pb.FileCommit) err
 		return err
 	}
 	return t.preserveOnlyCopy(&destination, commit)
-}
-
-// moveToNumberedName writes nothing if it is rejected.
-func (t *transaction) moveToNumberedName(entry Entry) error {
-	stem := entry.Path
-	if !t.predatesFormat(4) && exnode.HasParquetExtension(stem) { // pyarrow reads all files of a dataset but the hidden ones
-		nameIndex := strings.LastIndexByte(stem, '/') + 1
-		stem = stem[:nameIndex] + "." + stem[nameIndex:]
-	}
-	for version := uint64(entry.Revision); ; version++ {
-		path := fingerprint.FormatNumberedName(stem, version)
-		numbered, err := t.findTarget(path)
-		if err := cmp.Or(ValidatePath(path), err, t.access.Check(RightUnlink, entry)); err != nil {
-			return err
-		} else if numbered.existing != nil {
-			continue
-		} else if err := t.checkPathLengths(entry, path); err != nil {
-			return err
-		}
-		return cmp.Or(t.recordRemoval(entry, path), t.attachEntry(entry, numbered))
-	}
 }
 
 // renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload.

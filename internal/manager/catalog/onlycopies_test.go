@@ -17,11 +17,15 @@ import (
 )
 
 // saveLogAsOnlyCopy saves "/log" with two extents, and gets a receipt for it.
-func (s session) saveLogAsOnlyCopy() catalog.Entry {
-	saved := s.mustSaveFile(catalogtest.NewFile("/log", 2))
-	s.mustSaveFile(&pb.FileUpdate{Path: []byte("/log"), Commit: &pb.FileCommit{IsReceipt: true, KeepContentId: saved.GetContentId(), Attributes: &pb.Attributes{
+func (s session) saveOnlyCopy(path string) {
+	saved := s.mustSaveFile(catalogtest.NewFile(path, 2))
+	s.mustSaveFile(&pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{IsReceipt: true, KeepContentId: saved.GetContentId(), Attributes: &pb.Attributes{
 		Type: pb.FileType_FILE_TYPE_FILE, SourceFingerprint: fingerprint.MarkForRemoval([]byte{fingerprint.FormatVersion, 1, 2, 3, 4, 5}),
 	}}})
+}
+
+func (s session) saveLogAsOnlyCopy() catalog.Entry {
+	s.saveOnlyCopy("/log")
 	return s.getLogEntry()
 }
 
@@ -33,7 +37,7 @@ func (s session) getLogEntry() catalog.Entry {
 
 func (s session) requireNumberedCopy(replaced catalog.Entry) {
 	s.t.Helper()
-	numberedPath := fmt.Sprintf("/log.~%d~", replaced.Revision)
+	numberedPath := fmt.Sprintf("/.log.~%d~", replaced.Revision)
 	require.ElementsMatch(s.t, []string{"/log", numberedPath}, s.listPaths())
 	numbered, err := s.GetView().RequireEntry(numberedPath)
 	require.NoError(s.t, err)
