@@ -56,3 +56,8 @@ func testPutSelection(t *testing.T, user harness.User, _ *client.Client) {
 	user.Run("put", source+"/log", "-", "/refused").RequireExitCode(2)
 	user.Run("stat", "/refused").RequireExitCode(3)
 }
+
+func testPutStreamUmask(t *testing.T, user harness.User, _ *client.Client) {
+	user.Command("put", "-", "/umask/file").WithShellPrelude("umask 077").WithStdin(strings.NewReader("private")).Run().RequireExitCode(0)
+	require.Contains(t, user.MustRun("ls", "-l", "/umask/file").Stdout, "-rw-------")
+}

@@ -42,6 +42,7 @@ func TestUpload(t *testing.T) {
 		"bad source":         testPutBadSource,
 		"concurrent stream":  testConcurrentStreams,
 		"aborted stream":     testAbortedStream,
+		"umask of a stream":  testPutStreamUmask,
 		"copy":               testCopyAndConcatenate,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.ForTest(t), c) })

@@ -169,5 +169,5 @@ func readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64)
 	if err != nil {
 		return exnode.Attributes{}, err
 	}
-	return exnode.Attributes{Type: exnode.TypeFile, Mode: info.Mode().Perm(), ModTime: info.ModTime()}, nil
+	return exnode.Attributes{Type: exnode.TypeFile, Mode: info.Mode().Perm() & entry.Mode(), ModTime: info.ModTime()}, nil
 }

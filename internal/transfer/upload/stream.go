@@ -6,7 +6,9 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
+	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,9 +27,14 @@ const (
 	maxHeadBytes = 1 << 20
 	// maxStreamExtentSize lets enough buffered extents be in flight to fill a fast link.
 	maxStreamExtentSize = 16 << 20
-
-	defaultStreamMode = 0o644
 )
+
+// defaultStreamMode is 0644 less the umask. Only setting that can read it, so this happens before any goroutine creates a file.
+var defaultStreamMode = func() fs.FileMode {
+	umask := syscall.Umask(0o077)
+	syscall.Umask(umask)
+	return 0o644 &^ fs.FileMode(umask)
+}()
 
 // StreamOptions are the options of PutStream.
 type StreamOptions struct {

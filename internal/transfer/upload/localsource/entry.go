@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -75,11 +77,11 @@ func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entr
 	status, hasStatus := info.Sys().(*syscall.Stat_t)
 	return &Entry{
 		Path: path, RelativePath: relativePath, source: source, version: version, isHardLinked: hasStatus && status.Nlink > 1,
-		mode: info.Mode(), modTime: info.ModTime(), readableAt: time.Now().Add(delay), isRecent: delay > 0,
+		mode: limitModeByACL(path, info.Mode()), modTime: info.ModTime(), readableAt: time.Now().Add(delay), isRecent: delay > 0,
 	}
 }
 
-// Mode is as in [fs.FileInfo].
+// Mode is as in [fs.FileInfo], without the permissions that an access control list denies to any user.
 func (e *Entry) Mode() fs.FileMode { return e.mode }
 
 // IsDir is as in [fs.FileInfo].
@@ -125,6 +127,8 @@ func (e *Entry) openPath(path string, openFile func(string, int, fs.FileMode) (*
 	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
 	file, err := openFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err == nil {
+		// With the flag, a read of a file that is on tape fails with EAGAIN instead of waiting for its recall.
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // it cannot fail for an open descriptor
 		return file, nil
 	} else if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s: %w", e.Path, ErrLeased)

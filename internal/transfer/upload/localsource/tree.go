@@ -186,8 +186,8 @@ func (s *source) statEntry(relativePath string) (*Entry, error) {
 		for _, other := range s.tree.findSources(relativePath) { // directories that are merged get the strictest of their modes
 			if other == s {
 				continue
-			} else if _, otherInfo, err := other.readStatus(relativePath); err == nil && otherInfo.IsDir() {
-				entry.mode &^= ^otherInfo.Mode() & 0o077
+			} else if otherPath, otherInfo, err := other.readStatus(relativePath); err == nil && otherInfo.IsDir() {
+				entry.mode &^= ^limitModeByACL(otherPath, otherInfo.Mode()) & 0o077
 			}
 		}
 		s.tree.SetDirectory(relativePath, entry.mode)
