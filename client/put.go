@@ -2,10 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
-	"io/fs"
-	"path"
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
@@ -52,34 +49,6 @@ func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, opti
 		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, source))
 		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
 	})
-}
-
-// GetCopyMode returns the mode with which a copy of source at remotePath is readable by no more users than
-// source is. That is source's own, without the bits of the group and others if the copy leaves a private directory.
-// If the copy may get another group, its group and others keep only the bits that every user has for source.
-func (c *Client) GetCopyMode(ctx context.Context, source Entry, remotePath string) (fs.FileMode, error) {
-	for parent := path.Dir(source.Path); len(parent) > 1 && !exnode.IsWithin(path.Clean(remotePath), parent); parent = path.Dir(parent) {
-		directory, err := c.Stat(ctx, parent)
-		if err != nil || directory.Mode&0o001 == 0 || directory.Group != "" && directory.Mode&0o010 == 0 {
-			return source.Mode &^ 0o077, err
-		}
-	}
-	groupBits, otherBits := source.Mode>>3&0o007, source.Mode&0o007
-	if groupBits == otherBits {
-		return source.Mode, nil
-	}
-	// The copy gets the group of the file that it replaces, or else its directory's. That of a missing directory is unknown.
-	groupSource, err := c.Stat(ctx, remotePath)
-	if errors.Is(err, ErrNotFound) {
-		groupSource, err = c.Stat(ctx, path.Dir(remotePath))
-	}
-	if !errors.Is(err, ErrNotFound) && (err != nil || groupSource.Group == source.Group) {
-		return source.Mode, err
-	}
-	if source.Group != "" {
-		otherBits &= groupBits
-	}
-	return source.Mode&^0o077 | (groupBits&otherBits)<<3 | otherBits, nil
 }
 
 // Import is [Client.Put] for the contents of a portable exNode of this cluster.
