@@ -79,6 +79,8 @@ type File struct {
 	Tree Tree
 	// Checksums are those that are stored for a regular file. A brief listing omits them, and a portable exNode has only the MD5.
 	Checksums Checksums
+	// OutputPath is the path of the published output that the entry is or lies in. It is empty if there is none.
+	OutputPath string
 }
 
 // Checksums are digests of a whole file, in lower-case hexadecimal. Each is empty if it is unknown.

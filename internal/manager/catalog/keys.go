@@ -26,6 +26,9 @@ const (
 	tableLapsedLeases = 'L' // -> count
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date
 	tablePrincipal    = 'P' // name -> Principal
+	tableRun          = 'Q' // directory, owner -> RunRecord
+	tableOpenRun      = 'U' // run -> its key in tableRun
+	tableStaging      = 'S' // run or upload, staging name, directory
 	tableToken        = 'T' // secret hash -> TokenRecord
 	tableRevoked      = 'V' // name
 	tableWorkDebt     = 'Y' // user -> time at which the user's large commands are paid off

@@ -28,6 +28,7 @@ type Config struct {
 
 // Service implements UploadService. The caller must restrict it to users and admins.
 type Service struct {
+	pbconnect.UnimplementedUploadServiceHandler
 	catalog  *catalog.Catalog
 	resolver *renewal.Resolver
 	depots   *depotclient.Client

@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_CloseUpload
 	//	*Command_Concatenate
 	//	*Command_AbortUploads
+	//	*Command_FinishRun
 	//	*Command_MarkReplicas
 	//	*Command_AddReplicas
 	//	*Command_RemoveReplicas
@@ -344,6 +345,15 @@ func (x *Command) GetAbortUploads() *AbortUploadsRequest {
 	return nil
 }
 
+func (x *Command) GetFinishRun() *FinishRunRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishRun); ok {
+			return x.FinishRun
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMarkReplicas() *MarkReplicasCommand {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_MarkReplicas); ok {
@@ -571,6 +581,10 @@ type Command_AbortUploads struct {
 	AbortUploads *AbortUploadsRequest `protobuf:"bytes,35,opt,name=abort_uploads,json=abortUploads,proto3,oneof"`
 }
 
+type Command_FinishRun struct {
+	FinishRun *FinishRunRequest `protobuf:"bytes,100,opt,name=finish_run,json=finishRun,proto3,oneof"`
+}
+
 type Command_MarkReplicas struct {
 	MarkReplicas *MarkReplicasCommand `protobuf:"bytes,40,opt,name=mark_replicas,json=markReplicas,proto3,oneof"`
 }
@@ -675,6 +689,8 @@ func (*Command_Concatenate) isCommand_Operation() {}
 
 func (*Command_AbortUploads) isCommand_Operation() {}
 
+func (*Command_FinishRun) isCommand_Operation() {}
+
 func (*Command_MarkReplicas) isCommand_Operation() {}
 
 func (*Command_AddReplicas) isCommand_Operation() {}
@@ -727,6 +743,7 @@ type CommandResult struct {
 	//	*CommandResult_SaveFiles
 	//	*CommandResult_Concatenate
 	//	*CommandResult_AbortUploads
+	//	*CommandResult_FinishRun
 	//	*CommandResult_ChangePolicy
 	//	*CommandResult_Enroll
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
@@ -916,6 +933,15 @@ func (x *CommandResult) GetAbortUploads() *AbortUploadsResponse {
 	return nil
 }
 
+func (x *CommandResult) GetFinishRun() *FinishRunResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_FinishRun); ok {
+			return x.FinishRun
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetChangePolicy() *ChangePolicyResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_ChangePolicy); ok {
@@ -990,6 +1016,10 @@ type CommandResult_AbortUploads struct {
 	AbortUploads *AbortUploadsResponse `protobuf:"bytes,35,opt,name=abort_uploads,json=abortUploads,proto3,oneof"`
 }
 
+type CommandResult_FinishRun struct {
+	FinishRun *FinishRunResponse `protobuf:"bytes,100,opt,name=finish_run,json=finishRun,proto3,oneof"`
+}
+
 type CommandResult_ChangePolicy struct {
 	ChangePolicy *ChangePolicyResponse `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
 }
@@ -1023,6 +1053,8 @@ func (*CommandResult_SaveFiles) isCommandResult_Value() {}
 func (*CommandResult_Concatenate) isCommandResult_Value() {}
 
 func (*CommandResult_AbortUploads) isCommandResult_Value() {}
+
+func (*CommandResult_FinishRun) isCommandResult_Value() {}
 
 func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
 
@@ -2415,6 +2447,8 @@ type EntryRecord struct {
 	ArrivalTimeUnixNanos      int64                  `protobuf:"fixed64,20,opt,name=arrival_time_unix_nanos,json=arrivalTimeUnixNanos,proto3" json:"arrival_time_unix_nanos,omitempty"`                  // as in File, without the directories above
 	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
 	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
+	Output                    *OutputRecord          `protobuf:"bytes,100,opt,name=output,proto3" json:"output,omitempty"`
+	RunId                     uint64                 `protobuf:"varint,101,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"` // the run whose upload has saved the file outside an output; the file is unfinished while that is open
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -2547,6 +2581,20 @@ func (x *EntryRecord) GetHasProvisionalGroup() bool {
 	return false
 }
 
+func (x *EntryRecord) GetOutput() *OutputRecord {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *EntryRecord) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 type DirectoryRecord struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	ParentId                uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
@@ -2562,7 +2610,9 @@ type DirectoryRecord struct {
 	NameChangeTimeUnixNanos int64                  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"` // as in Tree
 	Guard                   string                 `protobuf:"bytes,50,opt,name=guard,proto3" json:"guard,omitempty"`                                                                            // "OWNER:GROUP:CLASS" if the directory's mode lets some users not list it; see guards.go
 	GuardedTotals           []*GuardedTotals       `protobuf:"bytes,51,rep,name=guarded_totals,json=guardedTotals,proto3" json:"guarded_totals,omitempty"`
-	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"` // guarded_totals is empty, and its elements are rows instead
+	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"`   // guarded_totals is empty, and its elements are rows instead
+	IsPublishedOutput       bool                   `protobuf:"varint,100,opt,name=is_published_output,json=isPublishedOutput,proto3" json:"is_published_output,omitempty"` // as in its entry, which loses that state when a name below it changes
+	HasHadOnlyCopy          bool                   `protobuf:"varint,101,opt,name=has_had_only_copy,json=hasHadOnlyCopy,proto3" json:"has_had_only_copy,omitempty"`        // from format 5 on, an entry below it has had a receipt
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2691,6 +2741,20 @@ func (x *DirectoryRecord) GetGuardedTotals() []*GuardedTotals {
 func (x *DirectoryRecord) GetHasTooManyGuards() bool {
 	if x != nil {
 		return x.HasTooManyGuards
+	}
+	return false
+}
+
+func (x *DirectoryRecord) GetIsPublishedOutput() bool {
+	if x != nil {
+		return x.IsPublishedOutput
+	}
+	return false
+}
+
+func (x *DirectoryRecord) GetHasHadOnlyCopy() bool {
+	if x != nil {
+		return x.HasHadOnlyCopy
 	}
 	return false
 }
@@ -2846,6 +2910,8 @@ type MarkRecord struct {
 	IsShared         bool                   `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`                                   // set on a root by EXPECTATION_SHARED
 	IsFromMove       bool                   `protobuf:"varint,10,opt,name=is_from_move,json=isFromMove,proto3" json:"is_from_move,omitempty"`                          // the move of a half-written file has created the mark, possibly outside the upload's root
 	RunningUploadIds []uint64               `protobuf:"varint,11,rep,packed,name=running_upload_ids,json=runningUploadIds,proto3" json:"running_upload_ids,omitempty"` // with is_shared, the other_upload_ids of that declaration
+	RunId            uint64                 `protobuf:"varint,100,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`                                          // only the closing of this run closes the mark
+	IsFromAttempt    bool                   `protobuf:"varint,101,opt,name=is_from_attempt,json=isFromAttempt,proto3" json:"is_from_attempt,omitempty"`                // that closing drops its missing names
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2955,6 +3021,20 @@ func (x *MarkRecord) GetRunningUploadIds() []uint64 {
 		return x.RunningUploadIds
 	}
 	return nil
+}
+
+func (x *MarkRecord) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *MarkRecord) GetIsFromAttempt() bool {
+	if x != nil {
+		return x.IsFromAttempt
+	}
+	return false
 }
 
 type TrashRecord struct {
@@ -3441,6 +3521,7 @@ type UploadRecord struct {
 	RegisteredBytes   int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened, before replication
 	Progress          *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
+	Run               *UploadRun             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3604,6 +3685,13 @@ func (x *UploadRecord) GetProgress() *UploadProgress {
 func (x *UploadRecord) GetAncestors() []*Ancestor {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *UploadRecord) GetRun() *UploadRun {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -4101,7 +4189,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xea\x15\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa9\x16\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4137,7 +4225,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"save_files\x18  \x01(\v2\x1c.depotfs.v1.SaveFilesCommandH\x00R\tsaveFiles\x12C\n" +
 	"\fclose_upload\x18! \x01(\v2\x1e.depotfs.v1.CloseUploadRequestH\x00R\vcloseUpload\x12B\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenate\x12F\n" +
-	"\rabort_uploads\x18# \x01(\v2\x1f.depotfs.v1.AbortUploadsRequestH\x00R\fabortUploads\x12F\n" +
+	"\rabort_uploads\x18# \x01(\v2\x1f.depotfs.v1.AbortUploadsRequestH\x00R\fabortUploads\x12=\n" +
+	"\n" +
+	"finish_run\x18d \x01(\v2\x1c.depotfs.v1.FinishRunRequestH\x00R\tfinishRun\x12F\n" +
 	"\rmark_replicas\x18( \x01(\v2\x1f.depotfs.v1.MarkReplicasCommandH\x00R\fmarkReplicas\x12C\n" +
 	"\fadd_replicas\x18) \x01(\v2\x1e.depotfs.v1.AddReplicasCommandH\x00R\vaddReplicas\x12L\n" +
 	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
@@ -4153,7 +4243,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12P\n" +
 	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12C\n" +
 	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHoldB\v\n" +
-	"\toperation\"\xfd\b\n" +
+	"\toperation\"\xbd\t\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -4176,7 +4266,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"save_files\x18  \x01(\v2\x1d.depotfs.v1.SaveFilesResponseH\x00R\tsaveFiles\x12C\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1f.depotfs.v1.ConcatenateResponseH\x00R\vconcatenate\x12G\n" +
-	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12G\n" +
+	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12>\n" +
+	"\n" +
+	"finish_run\x18d \x01(\v2\x1d.depotfs.v1.FinishRunResponseH\x00R\tfinishRun\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
 	"\x05value\"\x84\x01\n" +
@@ -4310,7 +4402,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
-	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xa4\x04\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xed\x04\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -4331,7 +4423,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"modeSource\x125\n" +
 	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
-	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\"\xaf\x04\n" +
+	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
+	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\x15\n" +
+	"\x06run_id\x18e \x01(\x04R\x05runId\"\x8a\x05\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -4347,7 +4441,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\x12\x14\n" +
 	"\x05guard\x182 \x01(\tR\x05guard\x12@\n" +
 	"\x0eguarded_totals\x183 \x03(\v2\x19.depotfs.v1.GuardedTotalsR\rguardedTotals\x12-\n" +
-	"\x13has_too_many_guards\x184 \x01(\bR\x10hasTooManyGuards\"\x91\x01\n" +
+	"\x13has_too_many_guards\x184 \x01(\bR\x10hasTooManyGuards\x12.\n" +
+	"\x13is_published_output\x18d \x01(\bR\x11isPublishedOutput\x12)\n" +
+	"\x11has_had_only_copy\x18e \x01(\bR\x0ehasHadOnlyCopy\"\x91\x01\n" +
 	"\rGuardedTotals\x12\x16\n" +
 	"\x06guards\x18\x01 \x01(\tR\x06guards\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
@@ -4368,7 +4464,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\xe7\x02\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xa6\x03\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -4384,7 +4480,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fis_from_move\x18\n" +
 	" \x01(\bR\n" +
 	"isFromMove\x12,\n" +
-	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\"\xfe\x02\n" +
+	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\x12\x15\n" +
+	"\x06run_id\x18d \x01(\x04R\x05runId\x12&\n" +
+	"\x0fis_from_attempt\x18e \x01(\bR\risFromAttempt\"\xfe\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -4430,7 +4528,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xd8\x05\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\x81\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4452,7 +4550,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tselection\x18\x11 \x01(\fR\tselection\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x122\n" +
-	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestorsJ\x04\b\n" +
+	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12'\n" +
+	"\x03run\x18d \x01(\v2\x15.depotfs.v1.UploadRunR\x03runJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -4523,44 +4622,48 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*RevalidateRequest)(nil),               // 51: depotfs.v1.RevalidateRequest
 	(*CloseUploadRequest)(nil),              // 52: depotfs.v1.CloseUploadRequest
 	(*AbortUploadsRequest)(nil),             // 53: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),             // 54: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),              // 55: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),           // 56: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),             // 57: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),          // 58: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),              // 59: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                       // 60: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),              // 61: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                   // 62: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),          // 63: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                 // 64: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),          // 65: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),              // 66: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),           // 67: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                    // 68: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                  // 69: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),            // 70: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),            // 71: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),            // 72: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),              // 73: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),              // 74: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),               // 75: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),             // 76: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),            // 77: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),            // 78: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),               // 79: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),             // 80: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                     // 81: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 82: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),                // 83: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 84: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 85: depotfs.v1.Demand
-	(*Depot)(nil),                           // 86: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 87: depotfs.v1.Attributes
-	(*Policy)(nil),                          // 88: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 89: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 90: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 91: depotfs.v1.UploadProgress
+	(*FinishRunRequest)(nil),                // 54: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),             // 55: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),              // 56: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),           // 57: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),             // 58: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),          // 59: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),              // 60: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                       // 61: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),              // 62: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                   // 63: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),          // 64: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                 // 65: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),          // 66: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),              // 67: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),           // 68: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                    // 69: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                  // 70: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),            // 71: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),            // 72: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),            // 73: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),              // 74: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),              // 75: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),               // 76: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),             // 77: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),            // 78: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),               // 79: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),            // 80: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),               // 81: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),             // 82: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                     // 83: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 84: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),                // 85: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 86: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 87: depotfs.v1.Demand
+	(*Depot)(nil),                           // 88: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 89: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                    // 90: depotfs.v1.OutputRecord
+	(*Policy)(nil),                          // 91: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 92: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 93: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 94: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 95: depotfs.v1.UploadRun
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -4587,82 +4690,86 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	52, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	20, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
 	53, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	54, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	55, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	56, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	57, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	58, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	59, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	6,  // 31: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	60, // 32: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	61, // 33: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	62, // 34: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	63, // 35: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	64, // 36: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	65, // 37: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	66, // 38: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	8,  // 39: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11, // 40: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	67, // 41: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	68, // 42: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	69, // 43: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	70, // 44: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	71, // 45: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	72, // 46: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	73, // 47: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	74, // 48: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	75, // 49: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	76, // 50: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	77, // 51: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	78, // 52: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	60, // 53: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24, // 54: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	36, // 55: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	37, // 56: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	37, // 57: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	38, // 58: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	39, // 59: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	79, // 60: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15, // 61: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	80, // 62: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15, // 63: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	40, // 64: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	81, // 65: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	82, // 66: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	18, // 67: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	83, // 68: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	84, // 69: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	18, // 70: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	43, // 71: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22, // 72: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	85, // 73: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	85, // 74: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	86, // 75: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	87, // 76: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	28, // 77: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27, // 78: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	41, // 79: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	85, // 80: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	42, // 81: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33, // 82: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31, // 83: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29, // 84: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25, // 85: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30, // 86: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	88, // 87: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	89, // 88: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23, // 89: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	81, // 90: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	88, // 91: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	90, // 92: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	91, // 93: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 94: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	54, // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	55, // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	56, // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	57, // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	58, // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	59, // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	60, // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,  // 31: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	6,  // 32: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
+	61, // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	62, // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	63, // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	64, // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	65, // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	66, // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	67, // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	8,  // 40: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11, // 41: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	68, // 42: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	69, // 43: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	70, // 44: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	71, // 45: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	72, // 46: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	73, // 47: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	74, // 48: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	75, // 49: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	76, // 50: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	77, // 51: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	78, // 52: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	79, // 53: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	80, // 54: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	61, // 55: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24, // 56: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	36, // 57: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	37, // 58: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	37, // 59: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	38, // 60: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	39, // 61: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	81, // 62: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15, // 63: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	82, // 64: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15, // 65: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	40, // 66: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	83, // 67: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	84, // 68: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	18, // 69: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	85, // 70: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	86, // 71: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	18, // 72: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	43, // 73: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22, // 74: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	87, // 75: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	87, // 76: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	88, // 77: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	89, // 78: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	90, // 79: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28, // 80: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27, // 81: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	41, // 82: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	87, // 83: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	42, // 84: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33, // 85: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31, // 86: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29, // 87: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25, // 88: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30, // 89: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	91, // 90: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	92, // 91: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23, // 92: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	83, // 93: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	91, // 94: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	93, // 95: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	94, // 96: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 97: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	95, // 98: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4674,6 +4781,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	file_depotfs_v1_files_proto_init()
 	file_depotfs_v1_group_proto_init()
 	file_depotfs_v1_maintenance_proto_init()
+	file_depotfs_v1_outputs_proto_init()
 	file_depotfs_v1_replicas_proto_init()
 	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()
@@ -4701,6 +4809,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_CloseUpload)(nil),
 		(*Command_Concatenate)(nil),
 		(*Command_AbortUploads)(nil),
+		(*Command_FinishRun)(nil),
 		(*Command_MarkReplicas)(nil),
 		(*Command_AddReplicas)(nil),
 		(*Command_RemoveReplicas)(nil),
@@ -4731,6 +4840,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_SaveFiles)(nil),
 		(*CommandResult_Concatenate)(nil),
 		(*CommandResult_AbortUploads)(nil),
+		(*CommandResult_FinishRun)(nil),
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}

@@ -301,6 +301,7 @@ type ListRequest struct {
 	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
 	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
 	AllowsMoves       bool     `protobuf:"varint,15,opt,name=allows_moves,json=allowsMoves,proto3" json:"allows_moves,omitempty"`                  // continues_revision then causes no failure
+	IncludeStaged     bool     `protobuf:"varint,100,opt,name=include_staged,json=includeStaged,proto3" json:"include_staged,omitempty"`           // also list the staging directories; see outputs.proto
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -429,6 +430,13 @@ func (x *ListRequest) GetPatternRoots() []string {
 func (x *ListRequest) GetAllowsMoves() bool {
 	if x != nil {
 		return x.AllowsMoves
+	}
+	return false
+}
+
+func (x *ListRequest) GetIncludeStaged() bool {
+	if x != nil {
+		return x.IncludeStaged
 	}
 	return false
 }
@@ -2758,7 +2766,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12'\n" +
-	"\x0ftombstone_paths\x18\x03 \x03(\fR\x0etombstonePaths\"\xe1\x03\n" +
+	"\x0ftombstone_paths\x18\x03 \x03(\fR\x0etombstonePaths\"\x88\x04\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -2775,7 +2783,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
 	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
-	"\fallows_moves\x18\x0f \x01(\bR\vallowsMovesJ\x04\b\x0e\x10\x0f\"\xbc\x02\n" +
+	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\x12%\n" +
+	"\x0einclude_staged\x18d \x01(\bR\rincludeStagedJ\x04\b\x0e\x10\x0f\"\xbc\x02\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +

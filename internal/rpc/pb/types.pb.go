@@ -955,8 +955,10 @@ type File struct {
 	// Set by StatBatch for a symlink at or below the former path of a private directory of the
 	// caller, if that excluded the symlink's owner. A client must not save through it.
 	RedirectsPrivatePath bool `protobuf:"varint,50,opt,name=redirects_private_path,json=redirectsPrivatePath,proto3" json:"redirects_private_path,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If the entry is a published output or lies in one, the length of the path of the outermost such output.
+	OutputPathLength uint32 `protobuf:"varint,100,opt,name=output_path_length,json=outputPathLength,proto3" json:"output_path_length,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *File) Reset() {
@@ -1127,6 +1129,13 @@ func (x *File) GetRedirectsPrivatePath() bool {
 		return x.RedirectsPrivatePath
 	}
 	return false
+}
+
+func (x *File) GetOutputPathLength() uint32 {
+	if x != nil {
+		return x.OutputPathLength
+	}
+	return 0
 }
 
 // Tree summarizes a directory's descendants. It counts those that the caller can list.
@@ -1422,7 +1431,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x8f\x06\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xbd\x06\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1449,7 +1458,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x0fhas_source_mode\x18\x1e \x01(\bR\rhasSourceMode\x125\n" +
 	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18) \x01(\x10R\x19accessChangeTimeUnixNanos\x124\n" +
-	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\"\x9c\x02\n" +
+	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\x12,\n" +
+	"\x12output_path_length\x18d \x01(\rR\x10outputPathLength\"\x9c\x02\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +

@@ -259,7 +259,8 @@ type OpenUploadRequest struct {
 	SendsDeclarations bool `protobuf:"varint,10,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	// Empty if the source is all of one directory. Otherwise it identifies the patterns and arguments,
 	// and the upload closes only the directories that an upload with the same selection has opened.
-	Selection     []byte `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
+	Selection     []byte      `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
+	Run           *RunRequest `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +372,13 @@ func (x *OpenUploadRequest) GetSelection() []byte {
 	return nil
 }
 
+func (x *OpenUploadRequest) GetRun() *RunRequest {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 type OpenUploadResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Token                  *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -379,8 +387,11 @@ type OpenUploadResponse struct {
 	Settings               *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Depots                 []*DepotInfo           `protobuf:"bytes,5,rep,name=depots,proto3" json:"depots,omitempty"`
 	HeartbeatIntervalNanos int64                  `protobuf:"varint,6,opt,name=heartbeat_interval_nanos,json=heartbeatIntervalNanos,proto3" json:"heartbeat_interval_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	StagingName            []byte                 `protobuf:"bytes,100,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"` // see outputs.proto
+	// Without a RunRequest, it is set if the root has a run that FinishRun would close.
+	Run           *RunStatus `protobuf:"bytes,101,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenUploadResponse) Reset() {
@@ -453,6 +464,20 @@ func (x *OpenUploadResponse) GetHeartbeatIntervalNanos() int64 {
 		return x.HeartbeatIntervalNanos
 	}
 	return 0
+}
+
+func (x *OpenUploadResponse) GetStagingName() []byte {
+	if x != nil {
+		return x.StagingName
+	}
+	return nil
+}
+
+func (x *OpenUploadResponse) GetRun() *RunStatus {
+	if x != nil {
+		return x.Run
+	}
+	return nil
 }
 
 type UpdateUploadRequest struct {
@@ -579,6 +604,7 @@ func (x *UploadProgress) GetStoredBytes() int64 {
 type UpdateUploadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depots        []*DepotInfo           `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
+	Run           *RunStatus             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +642,13 @@ func (*UpdateUploadResponse) Descriptor() ([]byte, []int) {
 func (x *UpdateUploadResponse) GetDepots() []*DepotInfo {
 	if x != nil {
 		return x.Depots
+	}
+	return nil
+}
+
+func (x *UpdateUploadResponse) GetRun() *RunStatus {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -793,9 +826,13 @@ type FileUpdate struct {
 	MergesDirectory bool `protobuf:"varint,14,opt,name=merges_directory,json=mergesDirectory,proto3" json:"merges_directory,omitempty"`
 	// 0070 and 0007 for the classes of users that may not search one of the source's directories above the entry.
 	// Below a directory that does not take the source's mode, such as another user's, the entry's own mode excludes them.
-	ClosedBits    uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedBits uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
+	// If set, path is that at which an output is published. The update does nothing else.
+	Seal *Seal `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
+	// If set, the update only deletes the staged file or tree at path, if there is one.
+	DiscardsStaged bool `protobuf:"varint,101,opt,name=discards_staged,json=discardsStaged,proto3" json:"discards_staged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileUpdate) Reset() {
@@ -903,6 +940,20 @@ func (x *FileUpdate) GetClosedBits() uint32 {
 		return x.ClosedBits
 	}
 	return 0
+}
+
+func (x *FileUpdate) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *FileUpdate) GetDiscardsStaged() bool {
+	if x != nil {
+		return x.DiscardsStaged
+	}
+	return false
 }
 
 // Declaration states what an upload is going to save in one directory. The directory, and its ancestors up to the
@@ -1380,8 +1431,9 @@ type FileResult struct {
 	ErrorMessage     string    `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// If set, the file stays pending because it inherits this policy, whose k is above the update's.
 	// The client adds replicas to deficient_extents, and commits again with that min_replicas.
-	InheritedPolicy *Policy `protobuf:"bytes,6,opt,name=inherited_policy,json=inheritedPolicy,proto3" json:"inherited_policy,omitempty"`
-	Mode            *uint32 `protobuf:"varint,20,opt,name=mode,proto3,oneof" json:"mode,omitempty"` // set if the entry got a stricter mode than the commit's, which would have opened it to more users
+	InheritedPolicy *Policy     `protobuf:"bytes,6,opt,name=inherited_policy,json=inheritedPolicy,proto3" json:"inherited_policy,omitempty"`
+	Mode            *uint32     `protobuf:"varint,20,opt,name=mode,proto3,oneof" json:"mode,omitempty"` // set if the entry got a stricter mode than the commit's, which would have opened it to more users
+	Seal            *SealResult `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1463,6 +1515,13 @@ func (x *FileResult) GetMode() uint32 {
 		return *x.Mode
 	}
 	return 0
+}
+
+func (x *FileResult) GetSeal() *SealResult {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 type CloseUploadRequest struct {
@@ -1571,6 +1630,231 @@ func (*CloseUploadResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
 }
 
+// FinishRunRequest does a bounded step. The caller repeats it, with a new request_id, while has_more is set.
+type FinishRunRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Token         *UploadToken           `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRunRequest) Reset() {
+	*x = FinishRunRequest{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRunRequest) ProtoMessage() {}
+
+func (x *FinishRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRunRequest.ProtoReflect.Descriptor instead.
+func (*FinishRunRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FinishRunRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *FinishRunRequest) GetToken() *UploadToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+type FinishRunResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *RunStatus             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Closure       *RunClosure            `protobuf:"bytes,3,opt,name=closure,proto3" json:"closure,omitempty"` // of this step
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRunResponse) Reset() {
+	*x = FinishRunResponse{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRunResponse) ProtoMessage() {}
+
+func (x *FinishRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRunResponse.ProtoReflect.Descriptor instead.
+func (*FinishRunResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FinishRunResponse) GetRun() *RunStatus {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *FinishRunResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *FinishRunResponse) GetClosure() *RunClosure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+type ListStagedOutputsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStagedOutputsRequest) Reset() {
+	*x = ListStagedOutputsRequest{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStagedOutputsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStagedOutputsRequest) ProtoMessage() {}
+
+func (x *ListStagedOutputsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStagedOutputsRequest.ProtoReflect.Descriptor instead.
+func (*ListStagedOutputsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListStagedOutputsRequest) GetToken() *UploadToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ListStagedOutputsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ListStagedOutputsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outputs       []*StagedOutput        `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	NextCursor    []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
+	Run           *RunStatus             `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStagedOutputsResponse) Reset() {
+	*x = ListStagedOutputsResponse{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStagedOutputsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStagedOutputsResponse) ProtoMessage() {}
+
+func (x *ListStagedOutputsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStagedOutputsResponse.ProtoReflect.Descriptor instead.
+func (*ListStagedOutputsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListStagedOutputsResponse) GetOutputs() []*StagedOutput {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *ListStagedOutputsResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *ListStagedOutputsResponse) GetRun() *RunStatus {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 // ListUploadsRequest lists the uploads whose root is at or below path, or which have a mark there.
 type ListUploadsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1582,7 +1866,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1878,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1891,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListUploadsRequest) GetPath() []byte {
@@ -1634,7 +1918,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1930,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1943,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*UploadInfo {
@@ -1691,13 +1975,14 @@ type UploadInfo struct {
 	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since
 	Source          []byte                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`                                           // as in OpenUploadRequest; only from ListUploads, for the caller's uploads that have not ended
 	OpenRevision    uint64                 `protobuf:"varint,11,opt,name=open_revision,json=openRevision,proto3" json:"open_revision,omitempty"`          // at which its client has opened or resumed it; only from ListUploads, if it is active
+	Run             *RunRequest            `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`                                                // its attempt and part, if it belongs to an open run; only from ListUploads
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadInfo) Reset() {
 	*x = UploadInfo{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1994,7 @@ func (x *UploadInfo) String() string {
 func (*UploadInfo) ProtoMessage() {}
 
 func (x *UploadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2007,7 @@ func (x *UploadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadInfo.ProtoReflect.Descriptor instead.
 func (*UploadInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadInfo) GetId() uint64 {
@@ -1816,6 +2101,13 @@ func (x *UploadInfo) GetOpenRevision() uint64 {
 	return 0
 }
 
+func (x *UploadInfo) GetRun() *RunRequest {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 // AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
 // and clears the unfinished marks at or below path. Saved files stay. It acts on the caller's uploads,
 // and on the marks in the caller's directories; for an admin, on all. It fails with not_found if
@@ -1831,7 +2123,7 @@ type AbortUploadsRequest struct {
 
 func (x *AbortUploadsRequest) Reset() {
 	*x = AbortUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2135,7 @@ func (x *AbortUploadsRequest) String() string {
 func (*AbortUploadsRequest) ProtoMessage() {}
 
 func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2148,7 @@ func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbortUploadsRequest) GetRequestId() []byte {
@@ -1884,13 +2176,14 @@ type AbortUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"` // as they were
 	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Closure       *RunClosure            `protobuf:"bytes,100,opt,name=closure,proto3" json:"closure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbortUploadsResponse) Reset() {
 	*x = AbortUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2195,7 @@ func (x *AbortUploadsResponse) String() string {
 func (*AbortUploadsResponse) ProtoMessage() {}
 
 func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2208,7 @@ func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
@@ -1932,6 +2225,13 @@ func (x *AbortUploadsResponse) GetHasMore() bool {
 	return false
 }
 
+func (x *AbortUploadsResponse) GetClosure() *RunClosure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
 type ConcatenateRequest struct {
 	state            protoimpl.MessageState       `protogen:"open.v1"`
 	RequestId        []byte                       `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1945,7 +2245,7 @@ type ConcatenateRequest struct {
 
 func (x *ConcatenateRequest) Reset() {
 	*x = ConcatenateRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2257,7 @@ func (x *ConcatenateRequest) String() string {
 func (*ConcatenateRequest) ProtoMessage() {}
 
 func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2270,7 @@ func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConcatenateRequest) GetRequestId() []byte {
@@ -2017,7 +2317,7 @@ type ConcatenateResponse struct {
 
 func (x *ConcatenateResponse) Reset() {
 	*x = ConcatenateResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2329,7 @@ func (x *ConcatenateResponse) String() string {
 func (*ConcatenateResponse) ProtoMessage() {}
 
 func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2342,7 @@ func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateResponse.ProtoReflect.Descriptor instead.
 func (*ConcatenateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConcatenateResponse) GetVersion() uint64 {
@@ -2062,7 +2362,7 @@ type ConcatenateRequest_Source struct {
 
 func (x *ConcatenateRequest_Source) Reset() {
 	*x = ConcatenateRequest_Source{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2374,7 @@ func (x *ConcatenateRequest_Source) String() string {
 func (*ConcatenateRequest_Source) ProtoMessage() {}
 
 func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[24]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2387,7 @@ func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest_Source.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22, 0}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *ConcatenateRequest_Source) GetPath() []byte {
@@ -2109,10 +2409,10 @@ var File_depotfs_v1_upload_proto protoreflect.FileDescriptor
 const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"\x17depotfs/v1/upload.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9c\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\x03\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2127,14 +2427,17 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\fis_selection\x18\t \x01(\bR\visSelection\x12-\n" +
 	"\x12sends_declarations\x18\n" +
 	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
-	"\tselection\x18\v \x01(\fR\tselection\"\xa4\x02\n" +
+	"\tselection\x18\v \x01(\fR\tselection\x12(\n" +
+	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\"\xf0\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
 	"\x06policy\x18\x03 \x01(\v2\x12.depotfs.v1.PolicyR\x06policy\x120\n" +
 	"\bsettings\x18\x04 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12-\n" +
 	"\x06depots\x18\x05 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x128\n" +
-	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\"\xa5\x01\n" +
+	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\x12!\n" +
+	"\fstaging_name\x18d \x01(\fR\vstagingName\x12'\n" +
+	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xa5\x01\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
@@ -2144,9 +2447,10 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"E\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"n\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
-	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xdf\x02\n" +
+	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x12'\n" +
+	"\x03run\x18d \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xdf\x02\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
@@ -2160,7 +2464,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xdf\x03\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xae\x04\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -2175,7 +2479,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12)\n" +
 	"\x10merges_directory\x18\x0e \x01(\bR\x0fmergesDirectory\x12\x1f\n" +
 	"\vclosed_bits\x18\x14 \x01(\rR\n" +
-	"closedBitsB\x0f\n" +
+	"closedBits\x12$\n" +
+	"\x04seal\x18d \x01(\v2\x10.depotfs.v1.SealR\x04seal\x12'\n" +
+	"\x0fdiscards_staged\x18e \x01(\bR\x0ediscardsStagedB\x0f\n" +
 	"\r_pending_mode\"\xda\x01\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
@@ -2223,7 +2529,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +
 	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
-	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xab\x02\n" +
+	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xd7\x02\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2234,20 +2540,37 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12=\n" +
 	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\x12\x17\n" +
-	"\x04mode\x18\x14 \x01(\rH\x00R\x04mode\x88\x01\x01B\a\n" +
+	"\x04mode\x18\x14 \x01(\rH\x00R\x04mode\x88\x01\x01\x12*\n" +
+	"\x04seal\x18d \x01(\v2\x16.depotfs.v1.SealResultR\x04sealB\a\n" +
 	"\x05_mode\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"Q\n" +
+	"\x13CloseUploadResponse\"`\n" +
+	"\x10FinishRunRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
+	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\"\x89\x01\n" +
+	"\x11FinishRunResponse\x12'\n" +
+	"\x03run\x18\x01 \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
+	"\aclosure\x18\x03 \x01(\v2\x16.depotfs.v1.RunClosureR\aclosure\"a\n" +
+	"\x18ListStagedOutputsRequest\x12-\n" +
+	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x99\x01\n" +
+	"\x19ListStagedOutputsResponse\x122\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x18.depotfs.v1.StagedOutputR\aoutputs\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\x12'\n" +
+	"\x03run\x18\x03 \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"Q\n" +
 	"\x12ListUploadsRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xbf\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xe9\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2265,16 +2588,18 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12\x16\n" +
 	"\x06source\x18\n" +
 	" \x01(\fR\x06source\x12#\n" +
-	"\ropen_revision\x18\v \x01(\x04R\fopenRevision\"g\n" +
+	"\ropen_revision\x18\v \x01(\x04R\fopenRevision\x12(\n" +
+	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
-	"is_batched\x18\x03 \x01(\bR\tisBatched\"c\n" +
+	"is_batched\x18\x03 \x01(\bR\tisBatched\"\x95\x01\n" +
 	"\x14AbortUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xb1\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
+	"\aclosure\x18d \x01(\v2\x16.depotfs.v1.RunClosureR\aclosure\"\xb1\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12?\n" +
@@ -2302,13 +2627,15 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x11DirectoryProgress\x12\"\n" +
 	"\x1eDIRECTORY_PROGRESS_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dDIRECTORY_PROGRESS_UNFINISHED\x10\x01\x12\x1f\n" +
-	"\x1bDIRECTORY_PROGRESS_FINISHED\x10\x022\xbc\x04\n" +
+	"\x1bDIRECTORY_PROGRESS_FINISHED\x10\x022\xe8\x05\n" +
 	"\rUploadService\x12K\n" +
 	"\n" +
 	"OpenUpload\x12\x1d.depotfs.v1.OpenUploadRequest\x1a\x1e.depotfs.v1.OpenUploadResponse\x12Q\n" +
 	"\fUpdateUpload\x12\x1f.depotfs.v1.UpdateUploadRequest\x1a .depotfs.v1.UpdateUploadResponse\x12H\n" +
 	"\tSaveFiles\x12\x1c.depotfs.v1.SaveFilesRequest\x1a\x1d.depotfs.v1.SaveFilesResponse\x12N\n" +
-	"\vCloseUpload\x12\x1e.depotfs.v1.CloseUploadRequest\x1a\x1f.depotfs.v1.CloseUploadResponse\x12N\n" +
+	"\vCloseUpload\x12\x1e.depotfs.v1.CloseUploadRequest\x1a\x1f.depotfs.v1.CloseUploadResponse\x12H\n" +
+	"\tFinishRun\x12\x1c.depotfs.v1.FinishRunRequest\x1a\x1d.depotfs.v1.FinishRunResponse\x12`\n" +
+	"\x11ListStagedOutputs\x12$.depotfs.v1.ListStagedOutputsRequest\x1a%.depotfs.v1.ListStagedOutputsResponse\x12N\n" +
 	"\vListUploads\x12\x1e.depotfs.v1.ListUploadsRequest\x1a\x1f.depotfs.v1.ListUploadsResponse\x12Q\n" +
 	"\fAbortUploads\x12\x1f.depotfs.v1.AbortUploadsRequest\x1a .depotfs.v1.AbortUploadsResponse\x12N\n" +
 	"\vConcatenate\x12\x1e.depotfs.v1.ConcatenateRequest\x1a\x1f.depotfs.v1.ConcatenateResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
@@ -2326,7 +2653,7 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_depotfs_v1_upload_proto_goTypes = []any{
 	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
 	(Expectation)(0),                  // 1: depotfs.v1.Expectation
@@ -2348,74 +2675,101 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*FileResult)(nil),                // 17: depotfs.v1.FileResult
 	(*CloseUploadRequest)(nil),        // 18: depotfs.v1.CloseUploadRequest
 	(*CloseUploadResponse)(nil),       // 19: depotfs.v1.CloseUploadResponse
-	(*ListUploadsRequest)(nil),        // 20: depotfs.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 21: depotfs.v1.ListUploadsResponse
-	(*UploadInfo)(nil),                // 22: depotfs.v1.UploadInfo
-	(*AbortUploadsRequest)(nil),       // 23: depotfs.v1.AbortUploadsRequest
-	(*AbortUploadsResponse)(nil),      // 24: depotfs.v1.AbortUploadsResponse
-	(*ConcatenateRequest)(nil),        // 25: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 26: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 27: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 28: depotfs.v1.Policy
-	(*Settings)(nil),                  // 29: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 30: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 31: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 32: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 33: depotfs.v1.Depot
-	(*Extent)(nil),                    // 34: depotfs.v1.Extent
-	(UploadState)(0),                  // 35: depotfs.v1.UploadState
+	(*FinishRunRequest)(nil),          // 20: depotfs.v1.FinishRunRequest
+	(*FinishRunResponse)(nil),         // 21: depotfs.v1.FinishRunResponse
+	(*ListStagedOutputsRequest)(nil),  // 22: depotfs.v1.ListStagedOutputsRequest
+	(*ListStagedOutputsResponse)(nil), // 23: depotfs.v1.ListStagedOutputsResponse
+	(*ListUploadsRequest)(nil),        // 24: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 25: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 26: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 27: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 28: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 29: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 30: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 31: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 32: depotfs.v1.Policy
+	(*RunRequest)(nil),                // 33: depotfs.v1.RunRequest
+	(*Settings)(nil),                  // 34: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 35: depotfs.v1.DepotInfo
+	(*RunStatus)(nil),                 // 36: depotfs.v1.RunStatus
+	(*Seal)(nil),                      // 37: depotfs.v1.Seal
+	(*Attributes)(nil),                // 38: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 39: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 40: depotfs.v1.Depot
+	(*Extent)(nil),                    // 41: depotfs.v1.Extent
+	(*SealResult)(nil),                // 42: depotfs.v1.SealResult
+	(*RunClosure)(nil),                // 43: depotfs.v1.RunClosure
+	(*StagedOutput)(nil),              // 44: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 45: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	28, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
-	3,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	28, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	29, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	30, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	3,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	7,  // 7: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
-	30, // 8: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	3,  // 9: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	11, // 10: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	10, // 11: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	13, // 12: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	15, // 13: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	2,  // 14: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	12, // 15: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
-	1,  // 16: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	14, // 17: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	31, // 18: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	32, // 19: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	17, // 20: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	33, // 21: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 22: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	28, // 23: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	3,  // 24: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	22, // 25: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	35, // 26: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 27: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	22, // 28: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	27, // 29: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 30: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 31: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 32: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 33: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 34: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 35: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	23, // 36: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	25, // 37: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 38: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 39: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 40: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 41: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 42: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	24, // 43: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	26, // 44: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	38, // [38:45] is the sub-list for method output_type
-	31, // [31:38] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 2: depotfs.v1.OpenUploadRequest.run:type_name -> depotfs.v1.RunRequest
+	3,  // 3: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
+	32, // 4: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	34, // 5: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	35, // 6: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	36, // 7: depotfs.v1.OpenUploadResponse.run:type_name -> depotfs.v1.RunStatus
+	3,  // 8: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	7,  // 9: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
+	35, // 10: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	36, // 11: depotfs.v1.UpdateUploadResponse.run:type_name -> depotfs.v1.RunStatus
+	3,  // 12: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	11, // 13: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	10, // 14: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	13, // 15: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	15, // 16: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 17: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	12, // 18: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	37, // 19: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
+	1,  // 20: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	14, // 21: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	38, // 22: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	39, // 23: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	17, // 24: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	40, // 25: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	41, // 26: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	32, // 27: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	42, // 28: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
+	3,  // 29: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	3,  // 30: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
+	36, // 31: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	43, // 32: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	3,  // 33: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	44, // 34: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	36, // 35: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 36: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	45, // 37: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 38: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 39: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	26, // 40: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	43, // 41: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 42: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 43: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 44: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 45: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 46: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 47: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 48: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 49: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 50: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 51: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 52: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 53: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 54: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 55: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 56: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 57: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 58: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 59: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 60: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 61: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	53, // [53:62] is the sub-list for method output_type
+	44, // [44:53] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -2423,6 +2777,7 @@ func file_depotfs_v1_upload_proto_init() {
 	if File_depotfs_v1_upload_proto != nil {
 		return
 	}
+	file_depotfs_v1_outputs_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_msgTypes[8].OneofWrappers = []any{}
 	file_depotfs_v1_upload_proto_msgTypes[12].OneofWrappers = []any{}
@@ -2433,7 +2788,7 @@ func file_depotfs_v1_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -138,6 +138,7 @@ func DecodeFile(message *pb.File) exnode.File {
 		HasSourceMode: message.GetHasSourceMode(),
 		Tree:          decodeTree(message.GetTree()),
 		Checksums:     DecodeChecksums(message.GetChecksums()),
+		OutputPath:    string(message.GetPath()[:min(len(message.GetPath()), int(message.GetOutputPathLength()))]),
 	}
 }
 

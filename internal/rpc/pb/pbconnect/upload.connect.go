@@ -44,6 +44,11 @@ const (
 	// UploadServiceCloseUploadProcedure is the fully-qualified name of the UploadService's CloseUpload
 	// RPC.
 	UploadServiceCloseUploadProcedure = "/depotfs.v1.UploadService/CloseUpload"
+	// UploadServiceFinishRunProcedure is the fully-qualified name of the UploadService's FinishRun RPC.
+	UploadServiceFinishRunProcedure = "/depotfs.v1.UploadService/FinishRun"
+	// UploadServiceListStagedOutputsProcedure is the fully-qualified name of the UploadService's
+	// ListStagedOutputs RPC.
+	UploadServiceListStagedOutputsProcedure = "/depotfs.v1.UploadService/ListStagedOutputs"
 	// UploadServiceListUploadsProcedure is the fully-qualified name of the UploadService's ListUploads
 	// RPC.
 	UploadServiceListUploadsProcedure = "/depotfs.v1.UploadService/ListUploads"
@@ -66,6 +71,10 @@ type UploadServiceClient interface {
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
 	// CloseUpload with completed ends what the upload has left open, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
+	// FinishRun records the success of the upload's part, and closes the run once every part has succeeded.
+	FinishRun(context.Context, *pb.FinishRunRequest) (*pb.FinishRunResponse, error)
+	// ListStagedOutputs lists the unpublished outputs that the upload's part has staged, or that another part has sealed.
+	ListStagedOutputs(context.Context, *pb.ListStagedOutputsRequest) (*pb.ListStagedOutputsResponse, error)
 	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
 	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)
 	// Concatenate atomically replaces saved files by one file that has all their extents.
@@ -107,6 +116,18 @@ func NewUploadServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(uploadServiceMethods.ByName("CloseUpload")),
 			connect.WithClientOptions(opts...),
 		),
+		finishRun: connect.NewClient[pb.FinishRunRequest, pb.FinishRunResponse](
+			httpClient,
+			baseURL+UploadServiceFinishRunProcedure,
+			connect.WithSchema(uploadServiceMethods.ByName("FinishRun")),
+			connect.WithClientOptions(opts...),
+		),
+		listStagedOutputs: connect.NewClient[pb.ListStagedOutputsRequest, pb.ListStagedOutputsResponse](
+			httpClient,
+			baseURL+UploadServiceListStagedOutputsProcedure,
+			connect.WithSchema(uploadServiceMethods.ByName("ListStagedOutputs")),
+			connect.WithClientOptions(opts...),
+		),
 		listUploads: connect.NewClient[pb.ListUploadsRequest, pb.ListUploadsResponse](
 			httpClient,
 			baseURL+UploadServiceListUploadsProcedure,
@@ -130,13 +151,15 @@ func NewUploadServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // uploadServiceClient implements UploadServiceClient.
 type uploadServiceClient struct {
-	openUpload   *connect.Client[pb.OpenUploadRequest, pb.OpenUploadResponse]
-	updateUpload *connect.Client[pb.UpdateUploadRequest, pb.UpdateUploadResponse]
-	saveFiles    *connect.Client[pb.SaveFilesRequest, pb.SaveFilesResponse]
-	closeUpload  *connect.Client[pb.CloseUploadRequest, pb.CloseUploadResponse]
-	listUploads  *connect.Client[pb.ListUploadsRequest, pb.ListUploadsResponse]
-	abortUploads *connect.Client[pb.AbortUploadsRequest, pb.AbortUploadsResponse]
-	concatenate  *connect.Client[pb.ConcatenateRequest, pb.ConcatenateResponse]
+	openUpload        *connect.Client[pb.OpenUploadRequest, pb.OpenUploadResponse]
+	updateUpload      *connect.Client[pb.UpdateUploadRequest, pb.UpdateUploadResponse]
+	saveFiles         *connect.Client[pb.SaveFilesRequest, pb.SaveFilesResponse]
+	closeUpload       *connect.Client[pb.CloseUploadRequest, pb.CloseUploadResponse]
+	finishRun         *connect.Client[pb.FinishRunRequest, pb.FinishRunResponse]
+	listStagedOutputs *connect.Client[pb.ListStagedOutputsRequest, pb.ListStagedOutputsResponse]
+	listUploads       *connect.Client[pb.ListUploadsRequest, pb.ListUploadsResponse]
+	abortUploads      *connect.Client[pb.AbortUploadsRequest, pb.AbortUploadsResponse]
+	concatenate       *connect.Client[pb.ConcatenateRequest, pb.ConcatenateResponse]
 }
 
 // OpenUpload calls depotfs.v1.UploadService.OpenUpload.
@@ -169,6 +192,24 @@ func (c *uploadServiceClient) SaveFiles(ctx context.Context, req *pb.SaveFilesRe
 // CloseUpload calls depotfs.v1.UploadService.CloseUpload.
 func (c *uploadServiceClient) CloseUpload(ctx context.Context, req *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
 	response, err := c.closeUpload.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FinishRun calls depotfs.v1.UploadService.FinishRun.
+func (c *uploadServiceClient) FinishRun(ctx context.Context, req *pb.FinishRunRequest) (*pb.FinishRunResponse, error) {
+	response, err := c.finishRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListStagedOutputs calls depotfs.v1.UploadService.ListStagedOutputs.
+func (c *uploadServiceClient) ListStagedOutputs(ctx context.Context, req *pb.ListStagedOutputsRequest) (*pb.ListStagedOutputsResponse, error) {
+	response, err := c.listStagedOutputs.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -213,6 +254,10 @@ type UploadServiceHandler interface {
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
 	// CloseUpload with completed ends what the upload has left open, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
+	// FinishRun records the success of the upload's part, and closes the run once every part has succeeded.
+	FinishRun(context.Context, *pb.FinishRunRequest) (*pb.FinishRunResponse, error)
+	// ListStagedOutputs lists the unpublished outputs that the upload's part has staged, or that another part has sealed.
+	ListStagedOutputs(context.Context, *pb.ListStagedOutputsRequest) (*pb.ListStagedOutputsResponse, error)
 	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
 	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)
 	// Concatenate atomically replaces saved files by one file that has all their extents.
@@ -250,6 +295,18 @@ func NewUploadServiceHandler(svc UploadServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(uploadServiceMethods.ByName("CloseUpload")),
 		connect.WithHandlerOptions(opts...),
 	)
+	uploadServiceFinishRunHandler := connect.NewUnaryHandlerSimple(
+		UploadServiceFinishRunProcedure,
+		svc.FinishRun,
+		connect.WithSchema(uploadServiceMethods.ByName("FinishRun")),
+		connect.WithHandlerOptions(opts...),
+	)
+	uploadServiceListStagedOutputsHandler := connect.NewUnaryHandlerSimple(
+		UploadServiceListStagedOutputsProcedure,
+		svc.ListStagedOutputs,
+		connect.WithSchema(uploadServiceMethods.ByName("ListStagedOutputs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	uploadServiceListUploadsHandler := connect.NewUnaryHandlerSimple(
 		UploadServiceListUploadsProcedure,
 		svc.ListUploads,
@@ -278,6 +335,10 @@ func NewUploadServiceHandler(svc UploadServiceHandler, opts ...connect.HandlerOp
 			uploadServiceSaveFilesHandler.ServeHTTP(w, r)
 		case UploadServiceCloseUploadProcedure:
 			uploadServiceCloseUploadHandler.ServeHTTP(w, r)
+		case UploadServiceFinishRunProcedure:
+			uploadServiceFinishRunHandler.ServeHTTP(w, r)
+		case UploadServiceListStagedOutputsProcedure:
+			uploadServiceListStagedOutputsHandler.ServeHTTP(w, r)
 		case UploadServiceListUploadsProcedure:
 			uploadServiceListUploadsHandler.ServeHTTP(w, r)
 		case UploadServiceAbortUploadsProcedure:
@@ -307,6 +368,14 @@ func (UnimplementedUploadServiceHandler) SaveFiles(context.Context, *pb.SaveFile
 
 func (UnimplementedUploadServiceHandler) CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.CloseUpload is not implemented"))
+}
+
+func (UnimplementedUploadServiceHandler) FinishRun(context.Context, *pb.FinishRunRequest) (*pb.FinishRunResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.FinishRun is not implemented"))
+}
+
+func (UnimplementedUploadServiceHandler) ListStagedOutputs(context.Context, *pb.ListStagedOutputsRequest) (*pb.ListStagedOutputsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.ListStagedOutputs is not implemented"))
 }
 
 func (UnimplementedUploadServiceHandler) ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error) {

@@ -20,6 +20,8 @@ type completionTracker struct {
 	// attemptLock is held shared while a request with a completion is unanswered.
 	attemptLock sync.RWMutex
 	isCompleted atomic.Bool
+	// isDisabled means that a seal or FinishRun may follow the last commit.
+	isDisabled atomic.Bool
 }
 
 // ExpectCompletion states that the caller has started its last File, and will close the session as
@@ -48,7 +50,7 @@ func (t *completionTracker) beginRequest(request *pb.SaveFilesRequest) {
 	}
 	t.inFlight = append(t.inFlight, request)
 	request.Completion = nil
-	if t.isExpected && ownCount > 0 && completion.GetCommitCount() == t.unsavedCount {
+	if t.isExpected && !t.isDisabled.Load() && ownCount > 0 && completion.GetCommitCount() == t.unsavedCount {
 		request.Completion = completion
 		t.attemptLock.RLock()
 	}

@@ -42,6 +42,7 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	switch {
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
+		s.recordRunStatus(response.GetRun())
 		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
 	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err),
 		connect.CodeOf(err) == connect.CodeUnauthenticated: // the depots refuse a revoked login too, which looks like an outage

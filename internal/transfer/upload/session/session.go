@@ -59,6 +59,8 @@ type Options struct {
 	Kind   pb.UploadKind
 	// Selection is as in [pb.OpenUploadRequest].
 	Selection []byte
+	// Run, if set, opens the caller's run at Root.
+	Run *pb.RunRequest
 	// GetClosedBits, if set, returns the closed_bits of a [pb.FileUpdate].
 	GetClosedBits func(path string) fs.FileMode
 	// GetProgress, if set, returns what each heartbeat reports, or nil. It must not block.
@@ -84,6 +86,7 @@ type Session struct {
 	options      Options
 	token        *pb.UploadToken
 	isResumed    bool
+	stagingName  string
 	minLease     time.Duration
 	repairWindow time.Duration
 	openLatency  time.Duration // of the request that opened the upload
@@ -103,7 +106,8 @@ type Session struct {
 	sentBytes      atomic.Int64
 	repeatedBytes  atomic.Int64
 	answeredAt     atomic.Pointer[time.Time] // when the last heartbeat that the catalog accepted was sent
-	isAdmitted     atomic.Bool               // a call of Reserve has succeeded
+	runStatus      atomic.Pointer[pb.RunStatus]
+	isAdmitted     atomic.Bool // a call of Reserve has succeeded
 }
 
 // Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
@@ -120,7 +124,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
-			RequiresNewRoot: options.RequiresNewRoot, Selection: options.Selection, SendsDeclarations: true,
+			RequiresNewRoot: options.RequiresNewRoot, Selection: options.Selection, SendsDeclarations: true, Run: options.Run,
 		})
 		s.openLatency = time.Since(sentAt)
 		return err
@@ -136,6 +140,9 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	}
 
 	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
+	s.stagingName = string(response.GetStagingName())
+	s.recordRunStatus(response.GetRun())
+	s.completion.isDisabled.Store(response.GetRun() != nil)
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.answeredAt.Store(new(time.Now()))

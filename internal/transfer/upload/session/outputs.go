@@ -1,0 +1,129 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// runPollInterval is the time between two requests while an earlier attempt may be live.
+const runPollInterval = 250 * time.Millisecond
+
+// ErrContested reports that the run has another attempt, so that this one neither publishes nor closes it.
+var ErrContested = errors.New("another watch is saving the same run")
+
+// GetStagedPath returns the path at which the upload saves an output before it seals it. It cancels ExpectCompletion.
+func (s *Session) GetStagedPath(outputPath string) string {
+	s.completion.isDisabled.Store(true)
+	return exnode.FormatStagedPath(outputPath, s.stagingName)
+}
+
+// GetRunStatus returns the status of the upload's run as of the last answer of the catalog, or nil if it has none.
+func (s *Session) GetRunStatus() *pb.RunStatus { return s.runStatus.Load() }
+
+func (s *Session) recordRunStatus(status *pb.RunStatus) {
+	if status != nil {
+		s.runStatus.Store(status)
+	}
+}
+
+// DiscardStaged deletes the file or tree at a staged path, if there is one. No File may be writing there.
+func (s *Session) DiscardStaged(ctx context.Context, stagedPath string) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(stagedPath), DiscardsStaged: true}, 0)
+	return err
+}
+
+// Part describes the upload's part of an output. The zero value stands for one that it lacks, or has sealed before.
+type Part struct {
+	// EntryCount includes the output itself.
+	EntryCount, ByteCount int64
+	// IsIdentical, if set, reports whether the part's source of the file at finalPath has the bytes of the one at sealedPath.
+	IsIdentical func(ctx context.Context, finalPath, sealedPath string) (bool, error)
+}
+
+// Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED,
+// SUBSET or FAILED. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
+func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.SealResult, error) {
+	for seal := (&pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount}); ; {
+		reply, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(outputPath), Seal: seal}, 0)
+		result := reply.GetSeal()
+		seal = &pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount, ComparedContentId: result.GetComparedContentId()}
+		switch state := result.GetState(); {
+		case err != nil:
+		case state == pb.OutputState_OUTPUT_STATE_BLOCKED:
+			err = s.waitForEarlierAttempt(ctx, result.GetRunState())
+		case state != pb.OutputState_OUTPUT_STATE_SEALING:
+			return result, nil
+		case result.GetComparedContentId() != 0 && part.IsIdentical != nil:
+			staged, _ := exnode.ParseStagedPath(string(result.GetComparedPath()))
+			seal.IsIdentical, err = part.IsIdentical(ctx, staged.FinalPath, string(result.GetComparedPath()))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Session) waitForEarlierAttempt(ctx context.Context, state pb.RunState) error {
+	if state == pb.RunState_RUN_STATE_CONTESTED {
+		return fmt.Errorf("%w, %q", ErrContested, s.options.Root)
+	}
+	return wait.Sleep(ctx, runPollInterval)
+}
+
+// ListStagedOutputs returns the unpublished outputs that the upload's part has staged, or that another part has sealed.
+func (s *Session) ListStagedOutputs(ctx context.Context) (outputs []*pb.StagedOutput, _ error) {
+	for request := (&pb.ListStagedOutputsRequest{Token: s.token}); ; {
+		page, err := s.cluster.Uploads.ListStagedOutputs(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		s.recordRunStatus(page.GetRun())
+		if outputs, request.Cursor = append(outputs, page.GetOutputs()...), page.GetNextCursor(); len(request.Cursor) == 0 {
+			return outputs, nil
+		}
+	}
+}
+
+// FinishRun records the success of the upload's part, publishes the outputs that lacked only that, and closes the run if no other
+// part is unfinished. GetRunStatus then tells which. The session stays open for receipts. It can fail with ErrContested.
+func (s *Session) FinishRun(ctx context.Context) (*pb.RunClosure, error) {
+	closure := &pb.RunClosure{}
+	for {
+		response, err := s.cluster.Uploads.FinishRun(ctx, &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token})
+		if err != nil {
+			return closure, err
+		}
+		s.recordRunStatus(response.GetRun())
+		pbconv.MergeRunClosure(closure, response.GetClosure())
+		switch state := response.GetRun().GetState(); {
+		case state == pb.RunState_RUN_STATE_WAITING || state == pb.RunState_RUN_STATE_CONTESTED:
+			if err := s.waitForEarlierAttempt(ctx, state); err != nil {
+				return closure, err
+			}
+		case response.GetHasMore():
+		case state == pb.RunState_RUN_STATE_OPEN:
+			return closure, s.publishSealedOutputs(ctx)
+		default:
+			return closure, nil
+		}
+	}
+}
+
+// publishSealedOutputs repeats the seal of each output whose other parts are all sealed or have succeeded.
+func (s *Session) publishSealedOutputs(ctx context.Context) error {
+	outputs, err := s.ListStagedOutputs(ctx)
+	for _, output := range outputs {
+		if err == nil && output.GetState() == pb.OutputState_OUTPUT_STATE_SEALED && output.GetUnsealedPartCount() == 0 {
+			_, err = s.Seal(ctx, string(output.GetPath()), Part{})
+		}
+	}
+	return err
+}
