@@ -13,9 +13,7 @@ import (
 // source is. That is source's own, without the bits of the group and others if the copy leaves a private directory.
 // If the copy may get another group, its group and others keep only the bits that every user has for source.
 func (c *Client) GetCopyMode(ctx context.Context, source Entry, remotePath string) (fs.FileMode, error) {
-	if source.Mode&fs.ModeSticky != 0 { // an implicit parent, whose copy must not be writable by everyone
-		source.Mode = source.Mode.Perm() &^ 0o022
-	}
+	source.Mode = getExplicitMode(source.Mode)
 	for parent := path.Dir(source.Path); len(parent) > 1 && !exnode.IsWithin(path.Clean(remotePath), parent); parent = path.Dir(parent) {
 		directory, err := c.Stat(ctx, parent)
 		if err != nil || directory.Mode&0o001 == 0 || directory.Group != "" && directory.Mode&0o010 == 0 {
@@ -34,6 +32,14 @@ func (c *Client) GetCopyMode(ctx context.Context, source Entry, remotePath strin
 		return source.Mode, err
 	}
 	return getModeInOtherGroup(source.File), nil
+}
+
+// getExplicitMode keeps the copy of an implicit parent, which cannot have the sticky bit, from being writable by everyone.
+func getExplicitMode(mode fs.FileMode) fs.FileMode {
+	if mode&fs.ModeSticky != 0 {
+		return mode.Perm() &^ 0o022
+	}
+	return mode
 }
 
 // getModeInOtherGroup leaves the group and others only the bits that every user has for source.

@@ -97,9 +97,13 @@ type PutStreamOptions struct {
 	// SkipMD5 skips computing the MD5 that is stored with a stream, for a caller that keeps its own.
 	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
-	// modification time and metadata, or an error that aborts the upload.
+	// modification time and metadata, or an error that aborts the upload, which may be a [*Diversion].
 	GetAttributes func() (exnode.Attributes, error)
 }
+
+// Diversion is an error of [PutStreamOptions.GetAttributes]. PutStream then leaves its own path unchanged, saves the input at the
+// canonical Path instead, and returns the Diversion, or the error of that save.
+type Diversion = upload.Diversion
 
 func (o PutStreamOptions) toInternal() upload.StreamOptions {
 	return upload.StreamOptions{Options: o.Options.toInternal(), SizeHint: o.SizeHint, FailsFollowers: o.FailsFollowers, SkipMD5: o.SkipMD5, GetAttributes: o.GetAttributes}

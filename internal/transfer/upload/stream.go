@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"hash"
 	"io"
 	"io/fs"
@@ -55,10 +56,11 @@ type StreamOptions struct {
 type streamUpload struct {
 	reporter
 	StreamOptions
-	path  string
-	input io.Reader
-	quota *bufferQuota
-	size  int64 // read so far
+	engine *Engine
+	path   string
+	input  io.Reader
+	quota  *bufferQuota
+	size   int64 // read so far
 }
 
 // contextReader fails once ctx has ended. A slow input would otherwise be read until a buffer is full.
@@ -81,7 +83,10 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 	}
 	input = contextReader{ctx, input}
 	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
-	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers)}
+	u := &streamUpload{
+		reporter: reporter{options: options.Options}, StreamOptions: options, engine: e,
+		path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers),
+	}
 	defer u.quota.close()
 	isShort := options.SizeHint <= maxSharedStreamBytes
 	if options.SizeHint < maxHeadBytes {
@@ -171,6 +176,9 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	attributes := exnode.Attributes{Mode: defaultStreamMode, ModTime: time.Now()}
 	if err == nil && u.GetAttributes != nil {
 		attributes, err = u.GetAttributes()
+	}
+	if diversion, isDiverted := errors.AsType[*Diversion](err); isDiverted {
+		err = u.saveDiverted(ctx, file, diversion)
 	}
 	if err != nil {
 		file.Abort()

@@ -196,6 +196,20 @@ func (f *File) AddLast(batch Batch) (err error) {
 	return err
 }
 
+// RegisterPending follows AddLast. It registers all batches without a commit, and returns the pending content. Only Abort may follow.
+func (f *File) RegisterPending() (exnode.ContentID, error) {
+	last := f.last
+	f.last = nil
+	defer f.releaseBatch(last)
+	f.recordError(f.waitUntilStored(last))
+	if err := f.waitForRegistrations(); err != nil {
+		f.scheduler.Discard(&last.job)
+		return 0, err
+	}
+	reply, err := f.registerBatches([]*submittedBatch{last}, nil)
+	return reply.getSaved().Content, err
+}
+
 // Abort stops the file's transfers. The extents that are registered stay until the session closes.
 func (f *File) Abort() {
 	f.cancel(nil)
