@@ -67,6 +67,7 @@ type Access struct {
 	lastDirectory Entry
 	// lastSearchable is a directory that the caller may search, with all above it. It spares siblings that check.
 	lastSearchable *Entry
+	cachingReader  *reader // see getCachingReader
 }
 
 // NewAccess returns the access of a caller. A nil caller is the manager itself, which has every right.

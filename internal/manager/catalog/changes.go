@@ -27,7 +27,7 @@ const (
 	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed,
 	// or that a mark at or below Path was set or cleared.
 	UploadChanged
-	// MarkerChanged means that a directory has gained or lost a mark. Path is that of its unfinished marker.
+	// MarkerChanged means that a directory has gained or lost a mark or a missing name. Path is that of its unfinished marker.
 	MarkerChanged
 )
 

@@ -18,7 +18,7 @@ const (
 	tableGuarded      = 'J' // directory, guards -> GuardedTotals
 	tableMark         = 'M' // upload, directory -> MarkRecord
 	tableMarkCount    = 'K' // directory, upload -> number of marks in the directory's tree
-	tableMissing      = 'O' // upload, directory, declared name
+	tableMarkedName   = 'X' // directory, name, upload; see markindex.go
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableReadLease    = 'E' // -> time of the last grant
@@ -48,6 +48,8 @@ const (
 	tableUnsettled    = 's' // content, offset
 	tableUpload       = 'u' // upload -> UploadRecord
 	tableExpiry       = 'x' // time, content
+
+	tableFormat4Missing = 'O' // upload, directory, declared name; see format4marks.go
 
 	// The migration deletes these.
 	tableFormat1Entry    = 'p' // sort key -> EntryRecord

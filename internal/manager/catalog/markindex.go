@@ -1,64 +1,83 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// Missing names are keyed by mark, so finding the marks that miss a saved name takes a lookup in each. In a directory with many
-// marks, a SaveFiles command instead joins each mark once with all the names that it may save there. That changes no effect.
+// The table of marked names is keyed by directory, name and upload. A commit and a listing therefore find the marks that concern a
+// name without visiting the directory's other marks. It has a row for each missing name, and for each mark of an upload of one file.
+// An upload that was opened before format 5 has no rows there; see format4marks.go.
 
-// minIndexedMarks is the number of marks on a directory from which the join is cheaper than the lookups.
+// minIndexedMarks is the number of marks on a directory from which an index is cheaper than a lookup in each mark.
 const minIndexedMarks = 4
 
-// markIndexes holds the results of those joins for one command.
-type markIndexes struct {
-	updates     []*pb.FileUpdate
-	namesByPath map[string][]string // what updates may confirm in each directory; computed on first use
-	byDirectory map[DirectoryID]*markIndex
+// markedName is a row of that table.
+type markedName struct {
+	name   string
+	upload UploadID
+	// isFileUpload means that name is the FileName of the mark, and not one of its missing names.
+	isFileUpload bool
 }
 
-// markIndex selects the marks of one directory that a name may concern.
-type markIndex struct {
-	names         []string // sorted; those that were joined
-	uploadsByName map[string][]UploadID
-	// changedUploads have gained their mark or a missing name since the join.
-	changedUploads []UploadID
+func encodeMarkedNamePrefix(directory DirectoryID, namePrefix string) key {
+	return newKey(tableMarkedName).withUint64(uint64(directory)).withString(namePrefix)
 }
 
-func (m *markIndexes) listNames(directoryPath string) []string {
-	if m.namesByPath == nil {
-		m.namesByPath = map[string][]string{}
-		for _, update := range m.updates {
-			path := string(update.GetPath())
-			for _, name := range update.GetDeclaration().GetConfirmedNames() {
-				m.namesByPath[path] = append(m.namesByPath[path], string(name))
-			}
-			if path != rootPath && ValidatePath(path) == nil {
-				parentPath, name := splitPath(path)
-				m.namesByPath[parentPath] = append(m.namesByPath[parentPath], name, name+"/")
-			}
+// encodeKey ends the name with a NUL byte, which no name contains.
+func (m markedName) encodeKey(directory DirectoryID) key {
+	rowKey := encodeMarkedNamePrefix(directory, m.name).withString("\x00").withUint64(uint64(m.upload))
+	if m.isFileUpload {
+		return rowKey.withString("f")
+	}
+	return rowKey
+}
+
+func decodeMarkedName(suffix, _ []byte) (markedName, error) {
+	name, rest, _ := bytes.Cut(suffix[directoryIDSize:], []byte{0})
+	return markedName{name: string(name), upload: UploadID(decodeInt64(rest)), isFileUpload: bytes.HasSuffix(rest[8:], []byte("f"))}, nil
+}
+
+func (r *reader) scanMarkedNames(directory DirectoryID, namePrefix, firstName string) Scan[markedName] {
+	keys := rowstore.WithPrefix(encodeMarkedNamePrefix(directory, namePrefix)).StartAt(encodeMarkedNamePrefix(directory, firstName))
+	return rowstore.ScanRange(&r.rows, keys, decodeMarkedName)
+}
+
+// isIndexed reports whether an upload has its rows in the table of marked names. An upload's ID is the revision that opened it.
+func (s *state) isIndexed(upload UploadID) bool {
+	return s.firstFormat5Revision != 0 && Revision(upload) >= s.firstFormat5Revision
+}
+
+// selectUnindexed returns the prefix of sortedUploads for which isIndexed is false.
+func (s *state) selectUnindexed(sortedUploads []UploadID) []UploadID {
+	if index := slices.IndexFunc(sortedUploads, s.isIndexed); index >= 0 {
+		sortedUploads = sortedUploads[:index]
+	}
+	return slices.Clip(sortedUploads)
+}
+
+// listUploadsWithName returns, in order, the uploads whose marks on a directory may have name as a missing name or as their FileName.
+// Those are all unindexed ones, and the indexed ones that do.
+func (r *reader) listUploadsWithName(id DirectoryID, name string) ([]UploadID, error) {
+	directory, err := r.getDirectory(id)
+	if err != nil {
+		return nil, err
+	}
+	uploads := r.selectUnindexed(directory.directMarks)
+	if len(uploads) == len(directory.directMarks) {
+		return slices.Clone(uploads), nil
+	}
+	rows, _, err := Collect(r.scanMarkedNames(id, name+"\x00", ""), -1)
+	for _, row := range rows {
+		if _, isMarked := slices.BinarySearch(directory.directMarks, row.upload); isMarked { // see markEdits.cleared
+			uploads = append(uploads, row.upload)
 		}
 	}
-	names := m.namesByPath[directoryPath]
-	delete(m.namesByPath, directoryPath) // so that renames cannot make the command sort them repeatedly
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// recordWrite keeps the indexes current.
-func (m *markIndexes) recordWrite(rowKey key) {
-	if len(m.byDirectory) == 0 || rowKey[0] != tableMark && rowKey[0] != tableMissing {
-		return
-	}
-	upload, directory := UploadID(decodeInt64(rowKey[1:])), DirectoryID(decodeInt64(rowKey[len(encodeMarkPrefix(0)):]))
-	if index := m.byDirectory[directory]; index != nil {
-		if position, found := slices.BinarySearch(index.changedUploads, upload); !found {
-			index.changedUploads = slices.Insert(index.changedUploads, position, upload)
-		}
-	}
+	return uploads, err
 }
 
 // visitMarksWithName is visitMarks, except that it may skip the marks of which name is neither a missing name nor the file name.
@@ -69,54 +88,121 @@ func (t *transaction) visitMarksWithName(parent Entry, name string, visit func(m
 	} else if len(directory.directMarks) < minIndexedMarks {
 		return t.visitMarks(parent.Directory, visit)
 	}
-	index, err := t.getMarkIndex(parent)
+	uploads, err := t.listUploadsWithName(parent.Directory, name)
 	if err != nil {
 		return err
-	} else if _, isJoined := slices.BinarySearch(index.names, name); !isJoined {
-		return t.visitMarks(parent.Directory, visit)
 	}
-	uploads := slices.DeleteFunc(slices.Concat(index.uploadsByName[name], index.changedUploads), func(upload UploadID) bool {
-		_, isMarked := slices.BinarySearch(directory.directMarks, upload)
-		return !isMarked
-	})
-	slices.Sort(uploads)
-	return t.visitMarksOf(slices.Compact(uploads), parent.Directory, visit)
-}
-
-func (t *transaction) getMarkIndex(directory Entry) (*markIndex, error) {
-	if index := t.markIndexes.byDirectory[directory.Directory]; index != nil {
-		return index, nil
-	} else if t.markIndexes.byDirectory == nil {
-		t.markIndexes.byDirectory = map[DirectoryID]*markIndex{}
-	}
-	index := &markIndex{names: t.markIndexes.listNames(directory.Path), uploadsByName: map[string][]UploadID{}}
-	t.markIndexes.byDirectory[directory.Directory] = index
-	return index, t.visitMarks(directory.Directory, func(id markID, record *pb.MarkRecord) (err error) {
-		var names []string
-		if record.GetMissingCount() > 0 {
-			names, err = t.selectMissingNames(id, index.names)
-		}
-		for _, name := range append(names, string(record.GetFileName())) {
-			index.uploadsByName[name] = append(index.uploadsByName[name], id.upload)
-		}
+	unindexed := t.selectUnindexed(uploads)
+	selected, err := t.selectFormat4Uploads(parent, name, unindexed)
+	if err != nil {
 		return err
-	})
+	}
+	return t.visitMarksOf(slices.Concat(selected, uploads[len(unindexed):]), parent.Directory, visit)
 }
 
-// selectMissingNames returns those of sortedNames that a mark misses. Each seek skips all the names before the mark's next one.
-func (r *reader) selectMissingNames(id markID, sortedNames []string) (missingNames []string, err error) {
-	prefix := id.encodeMissingKey("")
-	for len(sortedNames) > 0 {
-		suffix, found, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(prefix).StartAt(id.encodeMissingKey(sortedNames[0])), rowstore.DecodeKeySuffix)
-		if !found {
-			return missingNames, err
-		}
-		position, isMissing := slices.BinarySearch(sortedNames, suffix[len(prefix)-1:])
-		if isMissing {
-			missingNames = append(missingNames, sortedNames[position])
-			position++
-		}
-		sortedNames = sortedNames[position:]
+// listMarksWithName describes the marks of the result of listUploadsWithName.
+func (r *reader) listMarksWithName(id DirectoryID, name string) ([]Mark, error) {
+	uploads, err := r.listUploadsWithName(id, name)
+	if err != nil {
+		return nil, err
 	}
-	return missingNames, nil
+	return r.describeDirectMarks(id, uploads)
+}
+
+// getFileUploadKey returns the key of the row that a mark has if it is that of an indexed upload of one file, and otherwise nil.
+func (s *state) getFileUploadKey(id markID, record *pb.MarkRecord) key {
+	if len(record.GetFileName()) == 0 || !s.isIndexed(id.upload) {
+		return nil
+	}
+	return markedName{name: string(record.GetFileName()), upload: id.upload, isFileUpload: true}.encodeKey(id.directory)
+}
+
+// markEdits is what one command has done to the missing names of each directory.
+type markEdits struct {
+	// isRecorded has the directories for which recordMissingNamesChange has recorded a change.
+	isRecorded map[DirectoryID]bool
+	// cleared has the indexed marks that have been cleared, and whose missing names are still stored. Finding those
+	// takes a scan of the directory's rows, so deleteClearedNames makes one for all of them.
+	cleared map[DirectoryID]map[UploadID]*pb.MarkRecord
+}
+
+func (e *markEdits) addCleared(id markID, record *pb.MarkRecord) {
+	if e.cleared == nil {
+		e.cleared = map[DirectoryID]map[UploadID]*pb.MarkRecord{}
+	}
+	if e.cleared[id.directory] == nil {
+		e.cleared[id.directory] = map[UploadID]*pb.MarkRecord{}
+	}
+	e.cleared[id.directory][id.upload] = record
+}
+
+// deleteClearedNames deletes the missing names of the cleared marks of one directory.
+// If they are many, and the majority, it deletes all rows as one range and writes the others again.
+func (t *transaction) deleteClearedNames(id DirectoryID) error {
+	cleared, remainingCount := t.markEdits.cleared[id], 0
+	delete(t.markEdits.cleared, id)
+	for _, record := range cleared {
+		remainingCount += int(record.GetMissingCount())
+	}
+	keys, unmetered := rowstore.WithPrefix(encodeMarkedNamePrefix(id, "")), rowstore.Reader{Source: t.batch}
+	isRange := remainingCount >= minMissingRange
+	if isRange {
+		rowCount := 0
+		if err := unmetered.VisitRows(keys, func(_, _ []byte) bool { rowCount++; return rowCount <= 2*remainingCount }); err != nil {
+			return err
+		}
+		isRange = rowCount <= 2*remainingCount
+	}
+	var keptRows []markedName
+	for row, err := range rowstore.ScanRange(&unmetered, keys, decodeMarkedName) {
+		if err != nil || remainingCount == 0 && !isRange {
+			return err
+		}
+		switch record := cleared[row.upload]; {
+		case record != nil && !row.isFileUpload:
+			remainingCount--
+			if t.countMissingName(record, len(row.name), -1); !isRange {
+				t.deleteKnownRow(row.encodeKey(id), nil)
+			}
+		case isRange:
+			t.budget.chargeWork(1, len(row.name))
+			keptRows = append(keptRows, row)
+		default:
+			t.budget.chargeRead(len(row.name))
+		}
+	}
+	if isRange {
+		t.deleteRange(keys)
+	}
+	for _, row := range keptRows {
+		t.setNewRow(row.encodeKey(id), nil)
+	}
+	return nil
+}
+
+// listMissingNames returns, in order, up to limit of the names from firstName on that any mark of a directory misses.
+// The result is empty only if there is none.
+func (r *reader) listMissingNames(id DirectoryID, firstName string, limit int) (names []string, _ error) {
+	directory, err := r.getDirectory(id)
+	if err != nil || len(directory.directMarks) == 0 {
+		return nil, err
+	}
+	for row, err := range r.scanMarkedNames(id, "", firstName) {
+		if err != nil {
+			return nil, err
+		} else if len(names) == limit {
+			break
+		} else if !row.isFileUpload {
+			names = append(names, row.name)
+		}
+	}
+	for _, upload := range r.selectUnindexed(directory.directMarks) {
+		unindexed, _, scanErr := Collect(r.scanFormat4Names(markID{upload, id}, "", firstName), limit)
+		for _, name := range unindexed {
+			names = append(names, string(name))
+		}
+		err = cmp.Or(err, scanErr)
+	}
+	slices.Sort(names)
+	return slices.Compact(names[:min(len(names), limit)]), err
 }

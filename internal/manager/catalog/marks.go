@@ -101,12 +101,17 @@ func (a *Access) ListMarksAt(path string) ([]Mark, error) {
 	return append(marks, fileMarks...), err
 }
 
-func (r *reader) listDirectMarks(id DirectoryID) (marks []Mark, err error) {
+func (r *reader) listDirectMarks(id DirectoryID) ([]Mark, error) {
 	directory, err := r.getDirectory(id)
 	if err != nil {
 		return nil, err
 	}
-	for _, upload := range directory.directMarks {
+	return r.describeDirectMarks(id, directory.directMarks)
+}
+
+// describeDirectMarks takes uploads that have marked the directory with id.
+func (r *reader) describeDirectMarks(id DirectoryID, uploads []UploadID) (marks []Mark, _ error) {
+	for _, upload := range uploads {
 		mark, err := r.getFirstMark(upload, encodeMarkKey(upload, id))
 		if err != nil {
 			return nil, err
@@ -141,8 +146,16 @@ func (t *transaction) setMark(id DirectoryID, upload UploadID, record *pb.MarkRe
 	}
 	index, isMarked := slices.BinarySearch(directory.directMarks, upload)
 	if !isMarked {
+		if t.markEdits.cleared[id][upload] != nil {
+			if err := t.deleteClearedNames(id); err != nil {
+				return err
+			}
+		}
 		directory.directMarks = slices.Insert(directory.directMarks, index, upload)
 		t.setMessage(encodeMarkKey(upload, id), record)
+		if rowKey := t.getFileUploadKey(markID{upload, id}, record); rowKey != nil {
+			t.setNewRow(rowKey, nil)
+		}
 		return t.countMark(id, upload, 1)
 	}
 	return nil
@@ -166,6 +179,10 @@ func (t *transaction) countMark(id DirectoryID, upload UploadID, count int64) er
 	change := t.getTreeChange(id)
 	change.summary.addMarks(upload, count)
 	change.isVisible = true
+	return t.recordMarkerChange(id)
+}
+
+func (t *transaction) recordMarkerChange(id DirectoryID) error {
 	top, path, err := t.getDirectoryPath(id)
 	if top == rootDirectory {
 		t.recordChange(Change{Kind: MarkerChanged, Path: joinPath(path, exnode.UnfinishedMarkerName)})

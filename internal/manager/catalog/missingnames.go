@@ -29,19 +29,29 @@ type markID struct {
 	directory DirectoryID
 }
 
-func (id markID) encodeMissingKey(name string) key {
-	return newKey(tableMissing).withUint64(uint64(id.upload)).withUint64(uint64(id.directory)).withString(name)
+func (s *state) encodeMissingKey(id markID, name string) key {
+	if !s.isIndexed(id.upload) {
+		return id.encodeFormat4Key(name)
+	}
+	return markedName{name: name, upload: id.upload}.encodeKey(id.directory)
 }
 
 func (r *reader) scanMissingNames(id markID) Scan[[]byte] {
 	return r.scanMissingNamesWithPrefix(id, "")
 }
 
+// scanMissingNamesWithPrefix steps over the names of the directory's other marks.
 func (r *reader) scanMissingNamesWithPrefix(id markID, namePrefix string) Scan[[]byte] {
-	prefix := id.encodeMissingKey("")
-	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(id.encodeMissingKey(namePrefix)), func(suffix, _ []byte) ([]byte, error) {
-		return bytes.Clone(suffix[len(prefix)-1:]), nil
-	})
+	if !r.isIndexed(id.upload) {
+		return r.scanFormat4Names(id, namePrefix, "")
+	}
+	return func(yield func([]byte, error) bool) {
+		for row, err := range r.scanMarkedNames(id.directory, namePrefix, "") {
+			if (err != nil || row.upload == id.upload && !row.isFileUpload) && !yield([]byte(row.name), err) {
+				return
+			}
+		}
+	}
 }
 
 // editMark returns the transaction's copy of the record of a mark that exists.
@@ -96,7 +106,7 @@ func (t *transaction) countMissingName(record *pb.MarkRecord, length int, sign i
 }
 
 func (r *reader) isMissing(id markID, name string) (bool, error) {
-	_, found, err := rowstore.Get(&r.rows, id.encodeMissingKey(name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
+	_, found, err := rowstore.Get(&r.rows, r.encodeMissingKey(id, name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
 	return found, err
 }
 
@@ -115,10 +125,21 @@ func (t *transaction) addMissingNames(id markID, names [][]byte) error {
 				continue
 			}
 		}
-		t.setNewRow(id.encodeMissingKey(string(name)), nil)
+		t.setNewRow(t.encodeMissingKey(id, string(name)), nil)
 		t.countMissingName(record, len(name), 1)
 	}
-	return nil
+	return t.recordMissingNamesChange(id.directory)
+}
+
+// recordMissingNamesChange outdates the cached listings of a directory, which show its missing names.
+func (t *transaction) recordMissingNamesChange(id DirectoryID) error {
+	if t.predatesFormat(5) || t.markEdits.isRecorded[id] {
+		return nil
+	} else if t.markEdits.isRecorded == nil {
+		t.markEdits.isRecorded = map[DirectoryID]bool{}
+	}
+	t.markEdits.isRecorded[id] = true
+	return t.recordMarkerChange(id)
 }
 
 // deleteMissingName does nothing if the mark does not exist, or does not have the name.
@@ -128,27 +149,36 @@ func (t *transaction) deleteMissingName(id markID, name string) error {
 		return err
 	}
 	isMissing, err := t.isMissing(id, name)
-	if isMissing {
-		t.deleteKnownRow(id.encodeMissingKey(name), nil)
-		t.countMissingName(record, len(name), -1)
+	if !isMissing {
+		return err
 	}
-	return err
+	t.deleteKnownRow(t.encodeMissingKey(id, name), nil)
+	t.countMissingName(record, len(name), -1)
+	return t.recordMissingNamesChange(id.directory)
 }
 
 // deleteMissingNames prepares for the deletion of a mark's record.
 func (t *transaction) deleteMissingNames(id markID) error {
 	record, err := t.editMark(id)
 	delete(t.editedMarks, id)
-	if err != nil || record.GetMissingCount() == 0 {
+	if rowKey := t.getFileUploadKey(id, record); rowKey != nil {
+		t.deleteKnownRow(rowKey, nil)
+	}
+	switch {
+	case err != nil || record.GetMissingCount() == 0:
 		return err
-	} else if record.GetMissingCount() >= minMissingRange {
+	case t.isIndexed(id.upload):
+		t.budget.chargeWork(int(min(record.GetMissingCount(), minMissingRange)), 0) // so that isBatchFull allows for the deletion
+		t.markEdits.addCleared(id, record)
+		return nil
+	case record.GetMissingCount() >= minMissingRange:
 		return t.deleteMissingRange(id, record)
 	}
 	for name, err := range t.scanMissingNames(id) {
 		if err != nil {
 			return err
 		}
-		t.deleteKnownRow(id.encodeMissingKey(string(name)), nil)
+		t.deleteKnownRow(t.encodeMissingKey(id, string(name)), nil)
 		t.countMissingName(record, len(name), -1)
 	}
 	return nil
@@ -176,6 +206,11 @@ func (t *transaction) copyMark(id markID, destination DirectoryID) error {
 
 // settleMarks ends a command. It clears each edited mark that has no reason left, and then looks at its parent's. It writes the others.
 func (t *transaction) settleMarks() error {
+	for _, id := range slices.Sorted(maps.Keys(t.markEdits.cleared)) {
+		if err := t.deleteClearedNames(id); err != nil {
+			return err
+		}
+	}
 	if len(t.editedMarks) == 0 {
 		return nil
 	} else if err := t.propagateChanges(); err != nil {

@@ -103,7 +103,7 @@ func (t *transaction) closeCompletedUpload(upload Upload) (shared *pb.MarkRecord
 
 // ListFileMarks describes the uploads that have declared that a file may be half written.
 func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
-	candidates, err := r.listDirectMarks(file.parent)
+	candidates, err := r.listMarksWithName(file.parent, getOpenName(file.name))
 	for _, mark := range candidates {
 		if isMissing, err := r.isMissing(markID{mark.Upload, file.parent}, getOpenName(file.name)); err != nil {
 			return nil, err

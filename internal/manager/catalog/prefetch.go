@@ -38,7 +38,7 @@ func (t *transaction) prefetchFileKeys(upload Upload, updates []*pb.FileUpdate) 
 		}
 		if parent.IsDirectory() {
 			directoryKey := encodeEntryKey(parent.Directory, name).withString("/")
-			keys = append(keys, directoryKey[:len(directoryKey)-1], directoryKey, markID{upload.ID, parent.Directory}.encodeMissingKey(name))
+			keys = append(keys, directoryKey[:len(directoryKey)-1], directoryKey, t.encodeMissingKey(markID{upload.ID, parent.Directory}, name))
 		}
 	}
 	// Only this command can create directories and contents beyond the last ones.

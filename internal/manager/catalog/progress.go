@@ -134,9 +134,13 @@ func (t *transaction) finishFile(upload Upload) error {
 		return err
 	}
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
-	return t.clearDirectMarks(parent.Directory, func(mark Mark) bool {
-		return string(mark.record.GetFileName()) == name && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE
-	})
+	marks, err := t.listMarksWithName(parent.Directory, name)
+	for _, mark := range marks {
+		if err == nil && string(mark.record.GetFileName()) == name && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE {
+			err = t.clearMark(parent.Directory, mark.Upload)
+		}
+	}
+	return err
 }
 
 // completeUpload updates the marks after an upload has saved all of its root.

@@ -86,10 +86,12 @@ type state struct {
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
-	format          uint32 // of the rows; beginMigration raises it to 2, and the first command of each later format to that format
-	commandFormat   uint32 // that of the last applied command; zero stands for 1
-	isMigrating     bool
-	migrationCursor string // the sort key of the last entry that has been migrated
+	format        uint32 // of the rows; beginMigration raises it to 2, and the first command of each later format to that format
+	commandFormat uint32 // that of the last applied command; zero stands for 1
+	// firstFormat5Revision is that of the first command of format 5, or zero.
+	firstFormat5Revision Revision
+	isMigrating          bool
+	migrationCursor      string // the sort key of the last entry that has been migrated
 }
 
 // Revision returns the revision of the last applied log entry.
@@ -131,6 +133,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		Ledger:              s.ledger.encode(),
 
 		LastGuardedDirectoryId: uint64(s.lastGuarded),
+		FirstFormat5Revision:   uint64(s.firstFormat5Revision),
 	}
 }
 
@@ -148,7 +151,7 @@ func (r *reader) loadState() error {
 	r.commandFormat, r.isMigrating, r.migrationCursor = record.GetCommandFormat(), record.GetIsMigrating() || r.format == 1, string(record.GetMigrationCursor())
 	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
 	r.lastGuarded = DirectoryID(record.GetLastGuardedDirectoryId())
-	r.revision = Revision(record.GetRevision())
+	r.revision, r.firstFormat5Revision = Revision(record.GetRevision()), Revision(record.GetFirstFormat5Revision())
 	r.time = Time(record.GetTime())
 	r.settings = decodeSettings(record.GetSettings())
 	r.lastContent = exnode.ContentID(record.GetLastContentId())

@@ -32,6 +32,7 @@ type transaction struct {
 	restrictedCount  int64 // of the moved or restored entries whose mode became stricter
 	treeChanges      map[DirectoryID]*treeChange
 	markIndexes      markIndexes
+	markEdits        markEdits
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool
 

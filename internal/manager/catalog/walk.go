@@ -18,6 +18,9 @@ type Walk struct {
 	// Seek, if set, skips entries without reading them. It returns the least sort key that is not
 	// below the given one and that may be of interest, or false if there is none.
 	Seek func(sortKey string) (string, bool)
+	// IncludesUnsaved adds a regular file without content for the unfinished marker of each marked
+	// directory, and for each name that an upload has declared there and that has no entry.
+	IncludesUnsaved bool
 }
 
 // ScanDescendants iterates over the entries below root in order of sort key, without any permission check.
@@ -25,7 +28,7 @@ func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
 	return func(yield func(Entry, error) bool) {
 		var walkErr error
 		err := r.rows.WithIterator(rowstore.WithPrefix(newKey(tableEntry)), func(iterator *pebble.Iterator) error {
-			_, walkErr = treeWalker{Walk: walk, rows: &r.rows, iterator: iterator, yield: yield}.visitDirectory(root)
+			_, walkErr = treeWalker{Walk: walk, reader: r, iterator: iterator, yield: yield}.visitDirectory(root)
 			return nil
 		})
 		if err == nil {
@@ -40,7 +43,7 @@ func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
 // treeWalker visits a tree depth first, with one iterator for all of its directories.
 type treeWalker struct {
 	Walk
-	rows     *rowstore.Reader
+	reader   *reader
 	iterator *pebble.Iterator
 	yield    func(Entry, error) bool
 }
@@ -54,17 +57,29 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 	if shouldDescend, err := w.Descend(directory); !shouldDescend || err != nil {
 		return err == nil, err
 	}
-	keyPrefix := encodeEntryKey(directory.Directory, "")
+	keyPrefix, unsaved := encodeEntryKey(directory.Directory, ""), &unsavedEntries{}
+	if w.IncludesUnsaved {
+		var err error
+		if unsaved, err = w.reader.openUnsavedEntries(directory, max(prefix, w.Start)[len(prefix):]); err != nil {
+			return false, err
+		}
+	}
 	isValid := w.seekChild(directory, max(prefix, w.Start))
 	for isValid && bytes.HasPrefix(w.iterator.Key(), keyPrefix) {
 		child, err := rowstore.DecodeCurrent(w.iterator, func(suffix, value []byte) (Entry, error) {
-			w.rows.ReportRead(len(prefix) + len(suffix) + len(value))
+			w.reader.rows.ReportRead(len(prefix) + len(suffix) + len(value))
 			return decodeEntry(suffix, value)
 		})
 		if err != nil {
 			return false, rowstore.WrapError(err)
 		}
 		child = child.placeBelow(directory)
+		if unsaved.hides(child) {
+			isValid = w.iterator.Next()
+			continue
+		} else if shouldContinue, err := unsaved.yieldBefore(child.getSortName(), w.yield); !shouldContinue {
+			return false, err
+		}
 		sortKey := child.SortKey()
 		if next, exists := w.findNextSortKey(sortKey); !exists {
 			return false, nil
@@ -84,8 +99,10 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 		}
 		isValid = w.iterator.SeekGE(encodeEntryKey(directory.Directory, child.getSortName()+"\x00"))
 	}
-	err := rowstore.WrapError(w.iterator.Error())
-	return err == nil, err
+	if err := w.iterator.Error(); err != nil {
+		return false, rowstore.WrapError(err)
+	}
+	return unsaved.yieldBefore("", w.yield)
 }
 
 func (w treeWalker) findNextSortKey(sortKey string) (string, bool) {

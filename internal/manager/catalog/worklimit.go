@@ -110,9 +110,9 @@ func (t *transaction) executeWithinBudget(pricedRowCount int, execute func() (*p
 	return execute()
 }
 
-// deleteMissingRange deletes all missing names of a mark in constant memory.
+// deleteMissingRange deletes all missing names of an unindexed mark in constant memory.
 func (t *transaction) deleteMissingRange(id markID, record *pb.MarkRecord) error {
-	keys, unmetered := rowstore.WithPrefix(id.encodeMissingKey("")), rowstore.Reader{Source: t.batch}
+	keys, unmetered := rowstore.WithPrefix(id.encodeFormat4Key("")), rowstore.Reader{Source: t.batch}
 	err := unmetered.VisitRows(keys, func(rowKey, _ []byte) bool {
 		t.countMissingName(record, len(rowKey)-len(keys.Start), -1)
 		return true

@@ -2080,6 +2080,7 @@ type StateRecord struct {
 	LastGuardedDirectoryId uint64                 `protobuf:"varint,50,opt,name=last_guarded_directory_id,json=lastGuardedDirectoryId,proto3" json:"last_guarded_directory_id,omitempty"` // the directories up to it have their guard; all ones once every directory has
 	RowDigest              []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                                       // see rowstore.Digest; absent from the catalogs of earlier releases
 	IsDigestUnconfirmed    bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"`            // row_digest began with the rows of an earlier release, and no majority has matched it yet
+	FirstFormat5Revision   uint64                 `protobuf:"varint,140,opt,name=first_format5_revision,json=firstFormat5Revision,proto3" json:"first_format5_revision,omitempty"`        // the uploads that were opened before it have no rows in the table of marked names
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2231,6 +2232,13 @@ func (x *StateRecord) GetIsDigestUnconfirmed() bool {
 		return x.IsDigestUnconfirmed
 	}
 	return false
+}
+
+func (x *StateRecord) GetFirstFormat5Revision() uint64 {
+	if x != nil {
+		return x.FirstFormat5Revision
+	}
+	return 0
 }
 
 // Ledger sums the sizes of all contents by policy.
@@ -4364,7 +4372,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xb2\x05\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xe9\x05\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -4386,7 +4394,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x19last_guarded_directory_id\x182 \x01(\x04R\x16lastGuardedDirectoryId\x12\"\n" +
 	"\n" +
 	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01\x122\n" +
-	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmedB\r\n" +
+	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmed\x125\n" +
+	"\x16first_format5_revision\x18\x8c\x01 \x01(\x04R\x14firstFormat5RevisionB\r\n" +
 	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +

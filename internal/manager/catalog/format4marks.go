@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// An upload that was opened before format 5 keeps its missing names keyed by mark, so no conversion is needed. Finding the marks
+// that miss a saved name then takes a lookup in each. In a directory with many marks, a SaveFiles command instead joins each
+// mark once with all the names that it may save there. That changes no effect.
+
+func (id markID) encodeFormat4Key(name string) key {
+	return newKey(tableFormat4Missing).withUint64(uint64(id.upload)).withUint64(uint64(id.directory)).withString(name)
+}
+
+func (r *reader) scanFormat4Names(id markID, namePrefix, firstName string) Scan[[]byte] {
+	prefixLength := len(id.encodeFormat4Key(""))
+	keys := rowstore.WithPrefix(id.encodeFormat4Key(namePrefix)).StartAt(id.encodeFormat4Key(firstName))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) ([]byte, error) { return bytes.Clone(suffix[prefixLength-1:]), nil })
+}
+
+// markIndexes holds the results of those joins for one command.
+type markIndexes struct {
+	updates     []*pb.FileUpdate
+	namesByPath map[string][]string // what updates may confirm in each directory; computed on first use
+	byDirectory map[DirectoryID]*markIndex
+}
+
+// markIndex selects the marks of one directory that a name may concern.
+type markIndex struct {
+	names         []string // sorted; those that were joined
+	uploadsByName map[string][]UploadID
+	// changedUploads have gained their mark or a missing name since the join.
+	changedUploads []UploadID
+}
+
+func (m *markIndexes) listNames(directoryPath string) []string {
+	if m.namesByPath == nil {
+		m.namesByPath = map[string][]string{}
+		for _, update := range m.updates {
+			path := string(update.GetPath())
+			for _, name := range update.GetDeclaration().GetConfirmedNames() {
+				m.namesByPath[path] = append(m.namesByPath[path], string(name))
+			}
+			if path != rootPath && ValidatePath(path) == nil {
+				parentPath, name := splitPath(path)
+				m.namesByPath[parentPath] = append(m.namesByPath[parentPath], name, name+"/")
+			}
+		}
+	}
+	names := m.namesByPath[directoryPath]
+	delete(m.namesByPath, directoryPath) // so that renames cannot make the command sort them repeatedly
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// recordWrite keeps the indexes current.
+func (m *markIndexes) recordWrite(rowKey key) {
+	if len(m.byDirectory) == 0 || rowKey[0] != tableMark && rowKey[0] != tableFormat4Missing {
+		return
+	}
+	upload, directory := UploadID(decodeInt64(rowKey[1:])), DirectoryID(decodeInt64(rowKey[len(encodeMarkPrefix(0)):]))
+	if index := m.byDirectory[directory]; index != nil {
+		if position, found := slices.BinarySearch(index.changedUploads, upload); !found {
+			index.changedUploads = slices.Insert(index.changedUploads, position, upload)
+		}
+	}
+}
+
+// selectFormat4Uploads takes all unindexed uploads that have marked parent, in order.
+// It omits some of those for which name is neither a missing name nor the file name.
+func (t *transaction) selectFormat4Uploads(parent Entry, name string, unindexed []UploadID) ([]UploadID, error) {
+	if len(unindexed) < minIndexedMarks {
+		return unindexed, nil
+	}
+	index, err := t.getMarkIndex(parent, unindexed)
+	if err != nil {
+		return nil, err
+	} else if _, isJoined := slices.BinarySearch(index.names, name); !isJoined {
+		return unindexed, nil
+	}
+	uploads := slices.DeleteFunc(slices.Concat(index.uploadsByName[name], index.changedUploads), func(upload UploadID) bool {
+		_, isMarked := slices.BinarySearch(unindexed, upload)
+		return !isMarked
+	})
+	slices.Sort(uploads)
+	return slices.Compact(uploads), nil
+}
+
+func (t *transaction) getMarkIndex(directory Entry, unindexed []UploadID) (*markIndex, error) {
+	if index := t.markIndexes.byDirectory[directory.Directory]; index != nil {
+		return index, nil
+	} else if t.markIndexes.byDirectory == nil {
+		t.markIndexes.byDirectory = map[DirectoryID]*markIndex{}
+	}
+	index := &markIndex{names: t.markIndexes.listNames(directory.Path), uploadsByName: map[string][]UploadID{}}
+	t.markIndexes.byDirectory[directory.Directory] = index
+	return index, t.visitMarksOf(unindexed, directory.Directory, func(id markID, record *pb.MarkRecord) (err error) {
+		var names []string
+		if record.GetMissingCount() > 0 {
+			names, err = t.selectMissingNames(id, index.names)
+		}
+		for _, name := range append(names, string(record.GetFileName())) {
+			index.uploadsByName[name] = append(index.uploadsByName[name], id.upload)
+		}
+		return err
+	})
+}
+
+// selectMissingNames returns those of sortedNames that a mark misses. Each seek skips all the names before the mark's next one.
+func (r *reader) selectMissingNames(id markID, sortedNames []string) (missingNames []string, err error) {
+	prefix := id.encodeFormat4Key("")
+	for len(sortedNames) > 0 {
+		suffix, found, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(prefix).StartAt(id.encodeFormat4Key(sortedNames[0])), rowstore.DecodeKeySuffix)
+		if !found {
+			return missingNames, err
+		}
+		position, isMissing := slices.BinarySearch(sortedNames, suffix[len(prefix)-1:])
+		if isMissing {
+			missingNames = append(missingNames, sortedNames[position])
+			position++
+		}
+		sortedNames = sortedNames[position:]
+	}
+	return missingNames, nil
+}
