@@ -168,7 +168,9 @@ func (t *transaction) deleteMissingNames(id markID) error {
 	case err != nil || record.GetMissingCount() == 0:
 		return err
 	case t.isIndexed(id.upload):
-		t.budget.chargeWork(int(min(record.GetMissingCount(), minMissingRange)), 0) // so that isBatchFull allows for the deletion
+		if count := int(record.GetMissingCount()); count < minMissingRange {
+			t.budget.chargeWork(2*count, 0) // now, so that isBatchFull allows for reading and deleting the rows
+		}
 		t.markEdits.addCleared(id, record)
 		return nil
 	case record.GetMissingCount() >= minMissingRange:
