@@ -34,6 +34,12 @@ type GetOptions struct {
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong
 	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
 	SkipSync bool
+	// InPlace overwrites a file that may be written but not replaced, as in a sticky or read-only directory.
+	// It is off because a kill or a power cut during that copy leaves neither version.
+	InPlace bool
+	// FollowLocalLinks accepts a local path through a symlink that has the name of a component of the remote path.
+	// It is off because an earlier download may have created that symlink, with a target that its uploader chose.
+	FollowLocalLinks bool
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(GetProgress)
 	// OnNotice, if set, is told what the download waits for, and what the destination
@@ -49,7 +55,7 @@ type GetOptions struct {
 func (o GetOptions) toInternal() download.Options {
 	options := download.Options{
 		Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, Partial: o.Partial, SkipSync: o.SkipSync,
-		OnNotice: o.OnNotice, OnDryRun: o.OnDryRun,
+		InPlace: o.InPlace, FollowLocalLinks: o.FollowLocalLinks, OnNotice: o.OnNotice, OnDryRun: o.OnDryRun,
 	}
 	if o.OnProgress != nil {
 		options.OnProgress = func(progress download.Progress) { o.OnProgress(GetProgress(progress)) }

@@ -16,6 +16,8 @@ type SubscribeOptions struct {
 	Include, Exclude []string
 	// FromNow skips what exists at the first start.
 	FromNow bool
+	// InPlace and FollowLocalLinks are as in [GetOptions].
+	InPlace, FollowLocalLinks bool
 	// OnDelivered is called for each output once it is whole and on disk. An error ends the subscription.
 	OnDelivered func(localPath string) error
 	// Process is then called for one output at a time, while downloads go on. After an error or a restart, the call is repeated.
@@ -42,6 +44,7 @@ func (c *Client) Subscribe(ctx context.Context, remotePath, localDirectory strin
 	return classifyError(subscription.Run(ctx, subscription.Config{
 		Files: c.files, Downloads: c.downloads, Cluster: fmt.Sprintf("%.16x", sha256.Sum256(c.dialer.Credentials.Authority.RawSubjectPublicKeyInfo)),
 		RemoteRoot: remotePath, LocalDirectory: filepath.Clean(localDirectory), Include: options.Include, Exclude: options.Exclude, FromNow: options.FromNow,
+		InPlace: options.InPlace, FollowLocalLinks: options.FollowLocalLinks,
 		OnDelivered: options.OnDelivered, Process: options.Process, OnNotice: options.OnNotice,
 	}))
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
@@ -49,20 +48,13 @@ func (a *app) exportToFile(ctx context.Context, c *client.Client, remotePath, ou
 	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf(`%s exists and is not a regular file; use "-" for standard output`, outputPath)
 	}
-	target, err := atomicfile.ResolveLinks(outputPath)
-	if err != nil {
-		return err
-	}
-	output, err := renameio.NewPendingFile(target, renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer output.Cleanup() //nolint:errcheck // it only removes the temporary file after another error
-	result, err := c.Export(ctx, remotePath, output)
-	if ignoreUnfinished(err, true) == nil {
-		err = cmp.Or(output.CloseAtomicallyReplace(), ignoreUnfinished(err, isPartial))
-	}
-	if err != nil {
+	var result client.GetResult
+	var exportErr error
+	err := atomicfile.Replace(outputPath, func(output *os.File) error {
+		result, exportErr = c.Export(ctx, remotePath, output)
+		return ignoreUnfinished(exportErr, true)
+	})
+	if err = cmp.Or(err, ignoreUnfinished(exportErr, isPartial)); err != nil {
 		return err
 	}
 	return a.printResult(result, "Exported %s (%s) to %s", terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes), outputPath)

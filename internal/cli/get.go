@@ -71,10 +71,16 @@ matches nothing is an error.`,
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
 	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")
+	addDestinationFlags(command, &options.InPlace, &options.FollowLocalLinks)
 	a.transfer.register(flags)
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
 	command.MarkFlagsMutuallyExclusive("dry-run", "follow")
 	return command
+}
+
+func addDestinationFlags(command *cobra.Command, isInPlace, followsLocalLinks *bool) {
+	command.Flags().BoolVar(isInPlace, "inplace", false, "overwrite a file that may be written but not replaced; a kill then leaves it incomplete")
+	command.Flags().BoolVar(followsLocalLinks, "follow-local-links", false, "follow a symlink in LOCAL even if it has a name from REMOTE")
 }
 
 func (a *app) printDryRunDownload(remotePath string, size int64) {

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
@@ -20,6 +22,14 @@ func (a *app) printResult(value any, format string, values ...any) error {
 	}
 	_, err := fmt.Fprintln(a.stdout, terminal.EscapeText(fmt.Sprintf(format, values...)))
 	return err
+}
+
+// flushOutput fails if stdout is a file that has lost a write, which NFS may report only when a descriptor is closed.
+func (a *app) flushOutput() error {
+	if file, isFile := a.stdout.(*os.File); isFile {
+		return atomicfile.Flush(file)
+	}
+	return nil
 }
 
 // printProgress prints one escaped line on stderr, unless --quiet is set.

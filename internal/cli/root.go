@@ -51,6 +51,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		err, isUsageValid = a.flushOutput(), true
+	}
 	defer signals.stop(err == nil && isService(command))
 	if err == nil {
 		return exitSuccess

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,15 +57,17 @@ not read and what was removed before it arrived.`,
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
 	flags.BoolVar(&options.FromNow, "from-now", false, "skip what exists at the first start")
 	flags.StringVar(&program, "exec", "", "run `program` with the path of each output, at least once, without a shell")
+	addDestinationFlags(command, &options.InPlace, &options.FollowLocalLinks)
 	flags.Var(&a.transfer.maxRate, "bwlimit", "transfer at most `rate` bytes per second, such as 50MB; 0 is no limit")
 	return command
 }
 
 func (a *app) printDelivery(localPath string) error {
-	return a.printResult(struct {
+	err := a.printResult(struct {
 		Event string `json:"event"`
 		pathReport
 	}{"delivered", newPathReport(localPath)}, "Delivered %s", localPath)
+	return cmp.Or(err, a.flushOutput()) // the stored position then passes this output
 }
 
 // printSubscriptionNotice ignores --quiet, because a subscription has no exit code by which to report an omission.

@@ -55,6 +55,8 @@ func TestDestinations(t *testing.T) {
 		"signal, in place":         f.testSignalInPlace,
 		"read-only root, in parts": f.testReadOnlyRootInParts,
 		"full disk, subscribed":    f.testSubscriptionOnFullDisk,
+		"quota error at close":     f.testQuotaErrorAtClose,
+		"no locks":                 f.testConcurrentDownloadsWithoutLocks,
 		"drop box":                 f.testDropBox,
 		"concurrent, read-only":    f.testConcurrentReadOnlyTree,
 		"another user's partial":   f.testPartialOfAnotherUser,
@@ -113,9 +115,9 @@ func (f destinationFixture) newDownload(t *testing.T, user uint32, tree exported
 }
 
 // requireDownload checks the names and contents that arrive, and returns the warnings.
-func (f destinationFixture) requireDownload(t *testing.T, user uint32, tree exportedTree, localPath string) (stderr string) {
+func (f destinationFixture) requireDownload(t *testing.T, user uint32, tree exportedTree, localPath string, flags ...string) (stderr string) {
 	t.Helper()
-	stderr = f.newDownload(t, user, tree, localPath).Run().RequireExitCode(0).Stderr
+	stderr = f.newDownload(t, user, tree, localPath, flags...).Run().RequireExitCode(0).Stderr
 	runProgram(t, "diff", "--recursive", "--brief", tree.source, localPath)
 	return stderr
 }
@@ -167,9 +169,9 @@ func (f destinationFixture) testRestrictiveShares(t *testing.T) {
 		backing := makeDirectory(t, 0o777)
 		share := mountFileSystem(t, "bindfs", append(strings.Fields(restrictions), backing)...)
 		for _, tree := range []exportedTree{f.oldTree, f.newTree} {
-			require.Equal(t, 1, strings.Count(f.requireDownload(t, firstUser, tree, share+"/run"), "\n"), restrictions)
+			require.Equal(t, 1, strings.Count(f.requireDownload(t, firstUser, tree, share+"/run", "--inplace"), "\n"), restrictions)
 		}
-		f.requireDownload(t, firstUser, private, share+"/private")
+		f.requireDownload(t, firstUser, private, share+"/private", "--inplace")
 		info, err := os.Stat(backing + "/private/secret")
 		require.NoError(t, err)
 		require.Equal(t, fs.FileMode(0o700), info.Mode().Perm(), restrictions)
@@ -182,9 +184,12 @@ func (f destinationFixture) testTreeOfAnotherUser(t *testing.T) {
 		f.requireDownload(t, firstUser, f.oldTree, output)
 		runProgram(t, "chmod", "664", output+"/a", output+"/sub/b")
 		runProgram(t, "chmod", directoryMode, output, output+"/sub")
-		for _, tree := range []exportedTree{f.oldTree, f.newTree} {
-			f.requireDownload(t, secondUser, tree, output)
+		f.requireDownload(t, secondUser, f.oldTree, output)
+		if directoryMode != "2775" {
+			require.Contains(t, f.newDownload(t, secondUser, f.newTree, output).Run().RequireExitCode(1).Stderr, "--inplace")
+			runProgram(t, "diff", "--recursive", "--exclude=.depotfs-*", f.oldTree.source, output)
 		}
+		f.requireDownload(t, secondUser, f.newTree, output, "--inplace")
 	}
 
 	output := makeDirectory(t, 0o777) + "/run"
@@ -198,7 +203,8 @@ func (f destinationFixture) testFullDiskInPlace(t *testing.T) {
 	oldContent := harness.WriteRandomFile(t, disk+"/sub/b", 1000)
 	runProgram(t, "chmod", "-R", "a+rX,o-w", disk)
 	runProgram(t, "chmod", "666", disk+"/sub/b")
-	require.Contains(t, f.newDownload(t, firstUser, f.newTree, disk, "--include", "b").Run().RequireExitCode(1).Stderr, "no space left")
+	download := f.newDownload(t, firstUser, f.newTree, disk, "--include", "b", "--inplace")
+	require.Contains(t, download.Run().RequireExitCode(1).Stderr, "no space left")
 	harness.RequireFileContent(t, disk+"/sub/b", oldContent)
 }
 
@@ -208,7 +214,8 @@ func (f destinationFixture) testSignalInPlace(t *testing.T) {
 	oldContent := harness.WriteRandomFile(t, backing+"/sub/b", 1000)
 	runProgram(t, "chmod", "-R", "a+rX", backing)
 	runProgram(t, "chmod", "666", backing+"/sub/b")
-	download := f.newDownload(t, firstUser, f.newTree, mountFileSystem(t, "bindfs", "--write-rate=512k", backing), "--include", "b").Start()
+	share := mountFileSystem(t, "bindfs", "--write-rate=512k", backing)
+	download := f.newDownload(t, firstUser, f.newTree, share, "--include", "b", "--inplace").Start()
 	harness.WaitUntil(t, "the copy has begun", func() bool {
 		content, err := os.ReadFile(backing + "/sub/b")
 		return err == nil && !bytes.Equal(content, oldContent)

@@ -2,6 +2,7 @@
 package atomicfile
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -42,4 +43,28 @@ func WritePrivate(path string, data []byte) error {
 	}
 	// By default renameio would create two more files, to test whether it can rename from $TMPDIR.
 	return renameio.WriteFile(target, data, 0o600, renameio.WithTempDir(filepath.Dir(target)))
+}
+
+// Replace gives path the content that write produces, readable only by its owner. It changes nothing if write
+// fails, and otherwise returns once the content and the name would survive a power cut.
+func Replace(path string, write func(*os.File) error) error {
+	target, err := ResolveLinks(path)
+	if err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(target, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(target)))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes the temporary file after another error
+	if err := write(file.File); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if err := SyncPath(filepath.Dir(target)); !errors.Is(err, fs.ErrPermission) { // a write-only directory cannot be synced
+		return err
+	}
+	return nil
 }

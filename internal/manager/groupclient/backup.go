@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -30,15 +28,15 @@ func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path strin
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return Backup{}, fmt.Errorf("%q exists and is not a regular file; a backup is verified before it gets its name", path)
 	}
-	path, err := atomicfile.ResolveLinks(path)
-	if err != nil {
-		return Backup{}, err
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return Backup{}, err
-	}
-	defer func() { _ = file.Cleanup() }() // the backup's own error matters more
+	var backup Backup
+	err := atomicfile.Replace(path, func(file *os.File) (err error) {
+		backup, err = c.writeBackup(ctx, cluster, file)
+		return err
+	})
+	return backup, err
+}
+
+func (c Client) writeBackup(ctx context.Context, cluster ClusterID, file *os.File) (Backup, error) {
 	leader, err := c.WaitForLeader(ctx)
 	if err != nil {
 		return Backup{}, err
@@ -59,7 +57,7 @@ func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path strin
 		return Backup{}, err
 	}
 	backup.Bytes += int64(headerLength)
-	return backup, file.CloseAtomicallyReplace()
+	return backup, nil
 }
 
 func (c Client) downloadSnapshot(ctx context.Context, leader survey.Reply, destination io.Writer) (backup Backup, err error) {

@@ -28,6 +28,9 @@ type fileJob struct {
 	partial *destination.Partial
 	// isSmall means that the file is one piece, and takes its slot when that arrives.
 	isSmall bool
+	// restartCount is the number of partial files that the download has lost to other downloads.
+	restartCount int
+	countedBytes atomic.Int64 // what planExtents has added to the progress
 	// releaseSlot is nil until the job has one of the transfer's fileSlots.
 	releaseSlot func()
 
@@ -151,6 +154,7 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 		}
 		verifiers.Go(func() error {
 			if j.partial.ReuseExtent(extent) {
+				j.countedBytes.Add(extent.Length)
 				j.transfer.results.addLocalBytes(extent.Length)
 			} else {
 				j.queueExtent(extent, &probes)
@@ -192,6 +196,7 @@ func (j *fileJob) queuePiece(extent exnode.Extent, offset, endOffset int64, onFi
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	switch {
 	case fetched.Err == nil:
+		j.countedBytes.Add(int64(len(fetched.Buffer)))
 		j.transfer.results.addTransferredBytes(int64(len(fetched.Buffer)))
 		if j.isSmall {
 			j.releaseSlot = j.transfer.slots.small.acquire()
@@ -226,14 +231,40 @@ func (j *fileJob) isMissing(extent exnode.Extent) bool {
 // hasSucceeded is valid once the job has finished.
 func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) == 0 }
 
-// publishFile finishes the job of a saved file, and returns its result.
-func (j *fileJob) publishFile() error {
+// publishOrRestart finishes the job of a saved file. If another download has taken its partial file, a new job calls onResult.
+func (j *fileJob) publishOrRestart(ctx context.Context, onResult func(error)) {
+	const maxRestartCount = 8
+	if j.partial != nil && j.hasSucceeded() {
+		j.partial.BeforeReplace = func() error { return j.transfer.preserveUserFile(j.localName, j.node.Version) }
+		j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
+	}
+	if !errors.Is(j.err, destination.ErrPartialLost) || j.restartCount == maxRestartCount {
+		onResult(j.closeFile())
+		return
+	}
+	next := j.transfer.newFileJob(j.node, j.avoidedSites, func(next *fileJob) { next.publishOrRestart(ctx, onResult) })
+	next.partial, next.restartCount = j.partial.Restart(), j.restartCount+1
+	j.transfer.results.addLocalBytes(-j.countedBytes.Load())
+	// A publisher must not wait for a planner, which may be waiting for a publisher.
+	go func() { next.releaseReference(next.planRestart(ctx)) }()
+}
+
+func (j *fileJob) planRestart(ctx context.Context) error {
+	j.releaseSlot = j.transfer.slots.large.acquire()
+	if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
+		j.partial.Close()
+		j.partial = nil
+		return err
+	}
+	return j.planExtents(ctx, j.node.CheckedExtents())
+}
+
+// closeFile returns the result of the job.
+func (j *fileJob) closeFile() error {
 	if j.partial != nil {
 		defer j.partial.Close()
 		switch {
 		case j.hasSucceeded():
-			j.partial.BeforeReplace = func() error { return j.transfer.preserveUserFile(j.localName, j.node.Version) }
-			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
 		case errors.Is(j.err, fetch.ErrSuperseded) || j.transfer.discardsPartial(j.err):
 			j.transfer.results.addError(j.partial.Remove())
 		default:

@@ -39,6 +39,8 @@ type Options struct {
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong
 	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
 	SkipSync bool
+	// InPlace is as in [destination.Options]. FollowLocalLinks skips [destination.CheckLocalLinks].
+	InPlace, FollowLocalLinks bool
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(Progress)
 	// OnNotice, if set, is told what the download waits for, and what the destination did not allow.

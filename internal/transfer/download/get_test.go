@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -206,5 +207,18 @@ func TestExportedTreeDownloadsWithoutACatalog(t *testing.T) {
 		_, err = NewEngine(Config{Depots: f.Network, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")}).GetPortable(t.Context(), portable, f.localRoot, Options{})
 		require.NoError(t, err)
 		f.requireLocalFiles(map[string][]byte{"sub/a": data})
+	})
+}
+
+func TestGetContinuesAfterItsPartialFileIsRemoved(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := fetchtest.GenerateData(1, 1000)
+		f.saveFile("/run/a", data, 100)
+		var removal sync.Once
+		f.engine.syncer = observedSyncer{onSync: func(name string) { removal.Do(func() { _ = os.Remove(f.localRoot + "/" + name) }) }}
+		result, err := f.getRun(Options{})
+		require.NoError(t, err)
+		require.Equal(t, Result{Files: 1, Bytes: 1000, TransferredBytes: 1000}, result)
+		f.requireLocalFiles(map[string][]byte{"a": data})
 	})
 }

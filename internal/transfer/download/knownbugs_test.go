@@ -64,22 +64,3 @@ func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, len(keptPaths) == 0, "a follower keeps another download's file as the user's")
 }
-
-// An earlier release, tar and a file system that updates access times each leave a downloaded symlink without its mark.
-func TestGetDoesNotFollowACopyOfADownloadedSymlinkThatIsGivenAsLocalPath(t *testing.T) {
-	var content []byte
-	synctest.Test(t, func(t *testing.T) {
-		f, original, duplicate := newScriptFixture(t), t.TempDir(), t.TempDir()
-		f.runScript("edit profile; link /run/out " + f.localRoot)
-		_, err := f.engine.Get(t.Context(), "/run", original, Options{Partial: true})
-		require.NoError(t, err)
-		target, err := os.Readlink(original + "/out")
-		require.NoError(t, err)
-		require.NoError(t, os.Symlink(target, duplicate+"/out"))
-		f.runScript("rm /run/out; put /run/out/profile")
-		_, _ = f.engine.Get(t.Context(), "/run/out", duplicate+"/out", Options{Partial: true}) // a refusal is correct too
-		content, err = os.ReadFile(f.localRoot + "/profile")
-		require.NoError(t, err)
-	})
-	knownbug.ExpectFailure(t, string(content) == "user", "get writes through a downloaded symlink that has no mark")
-}

@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -42,10 +41,9 @@ func TestGetDoesNotFollowADownloadedSymlinkThatIsGivenAsLocalPath(t *testing.T) 
 				f.runScript("edit profile; link /run/out " + f.localRoot)
 				_, err := f.engine.Get(t.Context(), "/run", f.localRoot+"/copy", options)
 				require.NoError(t, err)
-				require.FileExists(t, f.localRoot+"/copy/out/profile") // following the symlink must not erase its mark
 				f.runScript("rm /run/out; put " + test.savedPath)
 				_, err = f.engine.Get(t.Context(), test.remotePath, f.localRoot+test.localPath, options)
-				require.ErrorContains(t, err, "symlink that a download has created", test)
+				require.ErrorContains(t, err, "is a symlink with a name from", test)
 				require.NoError(t, os.Remove(f.localRoot+"/copy/out"))
 				f.requireEntries("profile=user copy")
 			})
@@ -79,13 +77,16 @@ func TestDryRunDoesNotFollowASymlinkAtTheNameOfItsRoot(t *testing.T) {
 	})
 }
 
-func TestGetFollowsASymlinkInLocalPath(t *testing.T) {
+func TestGetFollowsASymlinkWithARemoteNameOnlyOnRequest(t *testing.T) {
 	for localPath, expected := range map[string]string{"/run": "a", "/run/.": "a", "/run/": "run/a", "/run/sub": "sub/a"} {
 		synctest.Test(t, func(t *testing.T) {
 			f, parent := newScriptFixture(t), t.TempDir()
 			f.runScript("put /run/a")
 			require.NoError(t, os.Symlink(f.localRoot, parent+"/run"))
 			_, err := f.engine.Get(t.Context(), "/run", parent+localPath, Options{Partial: true})
+			require.ErrorContains(t, err, "--follow-local-links")
+			f.requireEntries(".")
+			_, err = f.engine.Get(t.Context(), "/run", parent+localPath, Options{Partial: true, FollowLocalLinks: true})
 			require.NoError(t, err)
 			f.requireEntries(expected)
 		})
@@ -119,32 +120,18 @@ func TestGetOfAStateDirectoryDoesNotCreateOne(t *testing.T) {
 	})
 }
 
-func TestGetFollowsAUsersSymlinkThatADownloadHasFoundUnchanged(t *testing.T) {
+func TestGetDoesNotFollowACopyOfADownloadedSymlinkThatIsGivenAsLocalPath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, parent := newScriptFixture(t), t.TempDir()
-		require.NoError(t, os.Symlink(f.localRoot, parent+"/out"))
-		f.runScript("put /run/out/a; link /run/project/out " + f.localRoot)
-		_, err := f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
+		f, original, duplicate := newScriptFixture(t), t.TempDir(), t.TempDir()
+		f.runScript("edit profile; link /run/out " + f.localRoot)
+		_, err := f.engine.Get(t.Context(), "/run", original, Options{Partial: true})
 		require.NoError(t, err)
-		_, err = f.engine.Get(t.Context(), "/run/out", parent+"/out", Options{Partial: true})
+		target, err := os.Readlink(original + "/out")
 		require.NoError(t, err)
-		f.requireEntries("a")
-	})
-}
-
-func TestRepeatedGetKeepsTheMarkOfADownloadedSymlink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, parent := newScriptFixture(t), t.TempDir()
-		f.runScript("put /run/out/a; link /run/project/out " + f.localRoot)
-		_, err := f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
-		require.NoError(t, err)
-		var stat unix.Stat_t
-		require.NoError(t, unix.Lstat(parent+"/out", &stat))
-		// The next download restores the modification time, which also sets the access time.
-		require.NoError(t, unix.UtimesNanoAt(unix.AT_FDCWD, parent+"/out", []unix.Timespec{stat.Atim, {Sec: 12345}}, unix.AT_SYMLINK_NOFOLLOW))
-		_, err = f.engine.Get(t.Context(), "/run/project", parent, Options{Partial: true})
-		require.NoError(t, err)
-		_, err = f.engine.Get(t.Context(), "/run/out", parent+"/out", Options{Partial: true})
-		require.ErrorContains(t, err, "symlink that a download has created")
+		require.NoError(t, os.Symlink(target, duplicate+"/out"))
+		f.runScript("rm /run/out; put /run/out/profile")
+		_, err = f.engine.Get(t.Context(), "/run/out", duplicate+"/out", Options{Partial: true})
+		require.ErrorContains(t, err, "is a symlink with a name from")
+		f.requireEntries("profile=user")
 	})
 }

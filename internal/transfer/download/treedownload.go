@@ -137,7 +137,7 @@ func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 
 // startFile blocks while every planner is busy. It calls onResult once the file has its name, or has failed.
 func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site, onResult func(error)) {
-	job := t.newFileJob(node, avoidedSites, func(job *fileJob) { onResult(job.publishFile()) })
+	job := t.newFileJob(node, avoidedSites, func(job *fileJob) { job.publishOrRestart(ctx, onResult) })
 	if pending := t.pending[node.Path]; pending != nil {
 		delete(t.pending, node.Path)
 		pending.startCompletion(ctx, job)
@@ -153,14 +153,17 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	}
 	directory, openTree, isChild := t.localPath, destination.OpenTree, false
 	t.rootName = destination.RootName
-	options := destination.Options{Syncer: t.syncer, RootMode: fs.ModePerm, Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice}
+	options := destination.Options{
+		Syncer: t.syncer, RootMode: fs.ModePerm, InPlace: t.options.InPlace,
+		Owner: t.owner, DeliveryLog: t.deliveryLog, OnWarning: t.results.reportNotice,
+	}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err
 		}
 		t.childPrefix = t.rootName + "/"
 	}
-	if err := destination.CheckNoDownloadedSymlink(directory, t.remoteRoot); err != nil {
+	if err := destination.CheckLocalLinks(directory, t.remoteRoot); err != nil && !t.options.FollowLocalLinks {
 		return err
 	}
 	if t.childPrefix == "" && strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {

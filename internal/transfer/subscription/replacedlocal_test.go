@@ -77,6 +77,6 @@ func TestSubscriptionCreatesNoStateThroughADownloadedSymlink(t *testing.T) {
 	require.NoError(t, tree.MakeSymlink("out", exnode.Attributes{Type: exnode.TypeSymlink, LinkTarget: target, ModTime: time.Unix(1, 0)}))
 	require.NoError(t, tree.Finish())
 	_, _, err = openStore(Config{RemoteRoot: "/run/out", LocalDirectory: parent + "/out"})
-	require.ErrorContains(t, err, "symlink that a download has created")
+	require.ErrorContains(t, err, "is a symlink with a name from")
 	require.NoDirExists(t, target+"/"+download.StateDirectoryName)
 }

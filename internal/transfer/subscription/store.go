@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/gofrs/flock"
 
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
@@ -69,7 +70,7 @@ func openStore(config Config) (*store, progress, error) {
 			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),
 		},
 	}
-	if err := destination.CheckNoDownloadedSymlink(s.localDirectory, config.RemoteRoot); err != nil {
+	if err := destination.CheckLocalLinks(s.localDirectory, config.RemoteRoot); err != nil && !config.FollowLocalLinks {
 		return nil, progress{}, err
 	}
 	if err := download.CreateStateDirectory(s.localDirectory); err != nil {
@@ -153,7 +154,7 @@ func (s *store) writeNext(next progress) error {
 
 func (s *store) commitNext() error {
 	defer s.reserveSpace()
-	return cmp.Or(os.Rename(s.getPositionPath()+".next", s.getPositionPath()), syncPath(s.stateDirectory))
+	return cmp.Or(os.Rename(s.getPositionPath()+".next", s.getPositionPath()), atomicfile.SyncPath(s.stateDirectory))
 }
 
 // reserveSpace writes random bytes, which no file system compresses. If the disk is full, the downloads report it.
@@ -180,14 +181,5 @@ func (s *store) syncParents(names []changefeed.Path) error {
 }
 
 func writeSynced(localPath string, data []byte) error {
-	return cmp.Or(os.WriteFile(localPath, data, 0o600), syncPath(localPath))
-}
-
-func syncPath(localPath string) error {
-	file, err := os.Open(localPath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return destination.DiskSyncer{}.Sync(file)
+	return cmp.Or(os.WriteFile(localPath, data, 0o600), atomicfile.SyncPath(localPath))
 }

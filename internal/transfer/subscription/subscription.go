@@ -44,6 +44,7 @@ type Config struct {
 	RemoteRoot, LocalDirectory string
 	Include, Exclude           []string
 	FromNow                    bool
+	InPlace, FollowLocalLinks  bool
 
 	OnDelivered func(localPath string) error
 	Process     func(ctx context.Context, localPath string) error
@@ -115,7 +116,10 @@ func (s *subscription) deliverOutputs(ctx context.Context) error {
 		}
 	}
 	wait.Notify(s.saveDue)
-	options := download.Options{Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames), OnNotice: s.OnNotice}
+	options := download.Options{
+		Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames),
+		InPlace: s.InPlace, FollowLocalLinks: s.FollowLocalLinks, OnNotice: s.OnNotice,
+	}
 	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s)
 }
 

@@ -15,7 +15,7 @@ import (
 
 // incompletePattern matches the partial files and staging directories of a tree with an owner, and captures their hidden
 // prefix and the owner. It does not match the former version of an output, which may hold files of the user.
-var incompletePattern = regexp.MustCompile(`^(\.depotfs-[0-9a-f]{24})(?:\.partial-[0-9a-f]{16}(-[0-9a-f]+)|(-[0-9a-f]+)\.staging)$`)
+var incompletePattern = regexp.MustCompile(`^(\.depotfs-[0-9a-f]{24})(?:\.partial-[0-9a-f]{16,32}(-[0-9a-f]+)|(-[0-9a-f]+)\.staging)$`)
 
 // getOwnerTag returns what tells this tree's incomplete entries from those of other downloads.
 func (t *Tree) getOwnerTag() string {

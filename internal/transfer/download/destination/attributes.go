@@ -1,9 +1,11 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +49,20 @@ func (t *Tree) updateAttributes(target entry, shownPath string, attributes exnod
 	return err
 }
 
+// syncWithAttributes is updateAttributes for target, which is open as file, and then makes both content and attributes durable.
+func (t *Tree) syncWithAttributes(file *os.File, target entry, shownPath string, attributes exnode.Attributes) error {
+	err := t.updateAttributes(target, shownPath, attributes)
+	before, statErr := file.Stat()
+	if err = cmp.Or(err, statErr, t.options.Syncer.Sync(file)); err != nil {
+		return err
+	}
+	// On Lustre, the write-back of the content may set the time again. Syncing twice everywhere would slow small files.
+	if after, err := file.Stat(); err != nil || after.ModTime().Equal(before.ModTime()) {
+		return err
+	}
+	return cmp.Or(t.updateAttributes(target, shownPath, attributes), t.options.Syncer.Sync(file))
+}
+
 // setPermissions takes the entry's present state, which must not be that of a symlink. It makes no needless
 // call, because chmod by a user outside a directory's group clears its setgid bit.
 func (e entry) setPermissions(stat unix.Stat_t, permissions fs.FileMode) error {
@@ -60,10 +76,11 @@ func (e entry) setPermissions(stat unix.Stat_t, permissions fs.FileMode) error {
 	return e.call("chmod", func(parent int) error { return unix.Fchmodat(parent, e.name, mode, 0) })
 }
 
+// setModTime also makes the access time current, as tar does. Scratch file systems purge files by that.
 func (e entry) setModTime(modTime time.Time) error {
-	timestamp := unix.Timespec{Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}
+	times := []unix.Timespec{{Nsec: accessTimeNow}, {Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}}
 	return e.call("set modification time of", func(parent int) error {
-		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
+		return unix.UtimesNanoAt(parent, e.name, times, unix.AT_SYMLINK_NOFOLLOW)
 	})
 }
 

@@ -10,6 +10,9 @@ import (
 // searchOnly opens a directory for use as the parent of names, which needs no permission to list it.
 const searchOnly = unix.O_PATH
 
+// accessTimeNow selects the file system's present time in utimensat.
+const accessTimeNow = unix.UTIME_NOW
+
 // openSubdirectory opens a directory below root, following no symlink, in one
 // system call, instead of two for each path component. It needs Linux 5.6.
 func openSubdirectory(root *os.File, name string, accessMode int) (*os.File, error) {

@@ -7,7 +7,10 @@ import (
 	"os"
 )
 
-const searchOnly = os.O_RDONLY
+const (
+	searchOnly    = os.O_RDONLY
+	accessTimeNow = -1 // UTIME_NOW of macOS
+)
 
 func openSubdirectory(*os.File, string, int) (*os.File, error) { return nil, errors.ErrUnsupported }
 

@@ -1,7 +1,6 @@
 package destination
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -25,13 +24,8 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		return err
 	}
 	return t.withEntry(name, func(final entry) error {
-		stat, statErr := final.stat()
-		isUsersSymlink := statErr == nil && !hasSymlinkMark(stat) && final.isSymlinkTo(attributes.LinkTarget)
 		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
-		}
-		if !isUsersSymlink {
-			defer final.markSymlink()
 		}
 		return t.updateAttributes(final, final.getPath(), attributes)
 	})
@@ -68,7 +62,7 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 	return t.compareFile(ctx, name, node, onMatch, func(final entry, file *os.File) error {
 		t.syncRootNames() // the file is the download's from now on
 		// The bytes that matched may be only in the page cache.
-		return cmp.Or(t.updateAttributes(final, final.getPath(), node.Attributes), t.options.Syncer.Sync(file))
+		return t.syncWithAttributes(file, final, final.getPath(), node.Attributes)
 	})
 }
 

@@ -13,11 +13,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // incompleteMarker begins a file while it is overwritten in place. Its first bytes are no valid text, nor the signature of a format.
 const incompleteMarker = "\xff\x00 INCOMPLETE: \"depotfs get\" was interrupted while it overwrote this file. Run it again.\n"
+
+// ErrNotReplaceable is the result of a download that would need [Options.InPlace].
+var ErrNotReplaceable = errors.New("it cannot be replaced atomically, and --inplace would overwrite it in place")
 
 // overwriteInPlace copies the complete file as cp would, for a destination that may be written but not replaced: another user's
 // file in a sticky directory, a file in a read-only directory, a bind mount, or a share that has no rename.
@@ -42,8 +46,9 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 	})
 	_ = unix.Flock(int(output.Fd()), unix.LOCK_EX) // it orders concurrent downloads, as far as the file system has locks
 	defer platform.DeferExit()()
+	flushErr := atomicfile.Flush(p.file) // nothing else has checked the writes to a file in the temporary directory
 	info, err := p.file.Stat()
-	if err != nil {
+	if err = cmp.Or(flushErr, err); err != nil {
 		return err
 	}
 	if err := checkSpace(output, info.Size()); err != nil {
@@ -55,7 +60,7 @@ func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) er
 		}
 		return err
 	}
-	return cmp.Or(p.tree.updateAttributes(final, final.getPath(), attributes), p.tree.options.Syncer.Sync(output))
+	return p.tree.syncWithAttributes(output, final, final.getPath(), attributes)
 }
 
 // copyOrRestore copies size bytes to output, which is the open file final. If that fails, it writes the
@@ -106,10 +111,11 @@ func (p *Partial) copyFrom(source entry, size int64) error {
 		return err
 	}
 	defer input.Close()
-	if err = p.ensureOpen(); err == nil {
-		_, err = io.CopyN(p.file, input, size)
+	if err := p.ensureOpen(); err != nil {
+		return err
 	}
-	return err
+	_, err = io.CopyN(p.file, input, size)
+	return cmp.Or(err, atomicfile.Flush(p.file))
 }
 
 // countReclaimableBytes returns the space that the deletion of backup gives output, whose write has failed with writeErr.
@@ -171,14 +177,10 @@ func copyBehindMarker(output truncatingWriter, input io.ReaderAt, size int64, sy
 	return nil
 }
 
-// openStagingFile returns a nameless file in the temporary directory, for a final file that is writable in a directory that is not.
-func openStagingFile(final entry) (*os.File, error) {
-	output, err := final.open(os.O_WRONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	output.Close()
-	return createNamelessFile()
+// isWritable reports whether the entry exists and may be opened for writing.
+func (e entry) isWritable() bool {
+	file, err := e.open(os.O_WRONLY|unix.O_NONBLOCK, 0)
+	return err == nil && file.Close() == nil
 }
 
 func createNamelessFile() (*os.File, error) {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/internal/base/sampledata"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // injectingSyncer returns the result of onSync instead of a sync.
@@ -87,16 +86,4 @@ func TestBackupFreesSpaceOnlyOnItsFileSystemAndInItsQuota(t *testing.T) {
 	require.EqualValues(t, 5, countReclaimableBytes(backup, unix.Stat_t{Dev: 1, Uid: 1}, unix.EDQUOT))
 	require.Zero(t, countReclaimableBytes(backup, unix.Stat_t{Dev: 2, Uid: 1}, unix.ENOSPC))
 	require.Zero(t, countReclaimableBytes(backup, unix.Stat_t{Dev: 1, Uid: 2}, unix.EDQUOT))
-}
-
-func TestKilledCopyInPlaceLeavesOneWholeVersion(t *testing.T) {
-	root, isWhole := t.TempDir(), true
-	require.NoError(t, os.WriteFile(root+"/file", []byte("old"), 0o600))
-	require.NoError(t, overwriteTestFile(t, root, []byte("new"), func() error { // a SIGKILL would leave this state
-		content, err := os.ReadFile(root + "/file")
-		isWhole = isWhole && (string(content) == "old" || string(content) == "new")
-		return err
-	}))
-	requireNames(t, root, "file")
-	knownbug.ExpectFailure(t, isWhole, "a killed copy in place leaves neither version")
 }

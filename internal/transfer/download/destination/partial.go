@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"syscall"
+
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 )
 
 const (
@@ -32,16 +35,17 @@ type Partial struct {
 	tree             *Tree
 	name, contentKey string
 	mode             fs.FileMode
-	// resumed is what Resume found: nil, file itself, or the unlinked partial file of another content.
+	// resumed is what Resume found: nil, file itself, or a partial file that is only read.
 	resumed     *os.File
 	resumedSize int64
+	isPublished bool
 
 	writes writeQueue
 
 	mutex        sync.Mutex   // guards the fields below
 	hiddenName   string       // in the directory of name
 	isStaged     bool         // the file is nameless, and outside the tree
-	file         *os.File     // locked against other processes; nil until first needed
+	file         *os.File     // nil until first needed
 	size         int64        // once every write in progress has ended
 	mappableSize int64        // the file is known to be this long
 	mapping      *fileMapping // nil unless mapping helps
@@ -110,22 +114,28 @@ func (p *Partial) removeUpTo(maxSize int64) error {
 		if stat, isCurrent := hidden.refersTo(p.file); !isCurrent || stat.Size > maxSize {
 			return nil
 		}
-		return p.tree.changeParent(hidden, hidden.remove)
+		if err := p.tree.changeParent(hidden, hidden.remove); !errors.Is(err, fs.ErrNotExist) { // another download may have taken it over
+			return err
+		}
+		return nil
 	})
 }
 
 // Close releases the file. Unless it was published, it stays for a later download to resume.
 func (p *Partial) Close() {
-	if p.file == nil {
-		return
-	}
-	if p.size == 0 {
-		_ = p.removeUpTo(0) // it has nothing to resume
-	}
 	if p.mapping != nil {
 		p.mapping.unmap()
 	}
-	p.closeResumed()
+	if p.closeResumed(); p.file == nil {
+		return
+	}
+	switch {
+	case p.isPublished:
+	case atomicfile.Flush(p.file) != nil:
+		_ = p.Remove() // a resumed download would trust the cached pages of a lost write
+	case p.size == 0:
+		_ = p.removeUpTo(0) // it has nothing to resume
+	}
 	p.file.Close()
 }
 
@@ -139,22 +149,29 @@ func (p *Partial) ensureOpen() error {
 		return err
 	}
 	err := p.tree.withEntry(p.name, func(final entry) error {
-		err := p.openHidden(final)
-		if errors.Is(err, fs.ErrPermission) {
-			if staging, stagingErr := openStagingFile(final); stagingErr == nil {
-				p.file, p.isStaged, err = staging, true, nil
-			}
+		err := p.createHidden(final)
+		if !errors.Is(err, fs.ErrPermission) || !final.isWritable() {
+			return err
+		} else if !p.tree.options.InPlace {
+			return fmt.Errorf("%v: %w", removePath(err), ErrNotReplaceable) //nolint:errorlint // the path is that of the hidden file
 		}
+		p.file, err = createNamelessFile()
+		p.isStaged = err == nil
 		return err
 	})
 	if err != nil {
 		return p.describeError(err)
 	}
+	p.prepareWrites()
+	return nil
+}
+
+// prepareWrites follows the opening of p.file.
+func (p *Partial) prepareWrites() {
 	p.writes.writeExclusive = p.writeExclusive
 	if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
 		p.mapping, p.writes.writeMapped = newFileMapping(p.file), p.writeMapped
 	}
-	return nil
 }
 
 func (p *Partial) getFinalPath() string { return filepath.Join(p.tree.root.Name(), p.name) }
@@ -164,6 +181,8 @@ func (p *Partial) describeError(err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, syscall.ESTALE): // on NFS, another host has removed the file
+		return fmt.Errorf("write %s: %w", p.getFinalPath(), ErrPartialLost)
 	case p.isStaged:
 		return fmt.Errorf("write %s by way of %s: %w", p.getFinalPath(), os.TempDir(), removePath(err))
 	default:

@@ -3,6 +3,7 @@ package destination
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-var errPartialLost = errors.New("its partial file was removed, or taken over by another download")
+// ErrPartialLost means that the download must continue with the result of [Partial.Restart].
+var ErrPartialLost = errors.New("its partial file was removed, or taken over by another download")
 
 // Publish gives the file its size and attributes, waits until it is durable, and gives it
 // its final name. Every byte below size must have been written or reused.
@@ -58,30 +60,27 @@ func (p *Partial) setSize(size int64) error {
 // makeDurable leaves the file resumable, whatever attributes.Mode is.
 func (p *Partial) makeDurable(hidden entry, attributes exnode.Attributes) error {
 	attributes.Mode |= resumableMode
-	err := p.tree.updateAttributes(hidden, p.getFinalPath(), attributes)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil // moveIntoPlace finds out what became of the file
-	}
-	if err = cmp.Or(err, p.tree.options.Syncer.Sync(p.file)); err != nil {
+	switch err := p.tree.syncWithAttributes(p.file, hidden, p.getFinalPath(), attributes); {
+	case err == nil:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return ErrPartialLost
+	default:
 		// The kernel reports a lost write once and keeps its page cached, so a resumed download would trust it.
 		return errors.Join(err, p.Remove())
 	}
-	return nil
 }
 
+// moveIntoPlace can publish no other file, because no other download ever creates the name hidden.
 func (p *Partial) moveIntoPlace(hidden, final entry, attributes exnode.Attributes) error {
-	err := errPartialLost
-	if _, isCurrent := hidden.refersTo(p.file); isCurrent {
-		err = p.tree.changeParent(final, func() error { return final.replaceWith(hidden) })
-	}
-	if err != nil {
-		// Without locks, another download of the same content shares the file, and may have published it.
-		if _, isPublished := final.refersTo(p.file); isPublished {
-			return nil
-		}
-	}
-	switch {
-	case isRefusal(err) || errors.Is(err, unix.EBUSY) || errors.Is(err, unix.EEXIST):
+	err := p.tree.changeParent(final, func() error { return final.replaceWith(hidden) })
+	isRefused := isRefusal(err) || errors.Is(err, unix.EBUSY) || errors.Is(err, unix.EEXIST)
+	switch p.isPublished = err == nil; {
+	case errors.Is(err, fs.ErrNotExist):
+		return ErrPartialLost
+	case isRefused && !p.tree.options.InPlace:
+		return fmt.Errorf("%v: %w", removePath(err), ErrNotReplaceable) //nolint:errorlint // the path is that of the hidden file
+	case isRefused:
 		if err := p.overwriteInPlace(final, attributes); err != nil {
 			return err
 		}

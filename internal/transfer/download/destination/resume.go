@@ -1,14 +1,16 @@
 package destination
 
 import (
-	"crypto/rand"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,15 +18,13 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// Network file systems may have no locks, or locks that hold on one host only.
-// The name of a partial file therefore includes its content key: downloads that
-// share a file write equal bytes, and the file of another content is only read.
+// Network file systems may have no locks, or locks that hold on one host only, so a lock is only a hint that a file is in use.
+// Each partial file has a random name, which only its download ever renames to the final one. A download takes over an abandoned
+// file by renaming it to such a name. If that was in use after all, both write equal bytes, since its name has the content
+// key too, and the former holder fails with ErrPartialLost. The file of another content is only read.
 
 // temporarySuffix follows the partial prefix in the name of a short-lived entry that holds no file content.
 const temporarySuffix = "-temporary-"
-
-// errTaken means that a partial file belongs to a running download or to another user.
-var errTaken = errors.New("another download is writing this file")
 
 // partialPrefixPattern matches the results of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
@@ -36,56 +36,52 @@ func formatHiddenPrefix(finalName string) string {
 
 func formatPartialPrefix(finalName string) string { return formatHiddenPrefix(finalName) + ".partial" }
 
-// formatPartialName returns the name of the hidden sibling that holds one content of a file while it is incomplete.
-func formatPartialName(finalName, contentKey string) string {
+// formatContentPrefix returns the start of the names of the hidden siblings that hold one content of a file while it is incomplete.
+func formatContentPrefix(finalName, contentKey string) string {
 	return fmt.Sprintf("%s-%.8x", formatPartialPrefix(finalName), sha256.Sum256([]byte(contentKey)))
 }
 
-// openHidden opens the partial file of p's content. If that is taken, it creates one of its own: waiting
-// could last as long as the other download is suspended, and either download may publish the file.
-func (p *Partial) openHidden(final entry) (err error) {
-	const maxAttempts = 8
-	contentKey := p.contentKey
-	for range maxAttempts {
-		hidden := final.getSibling(formatPartialName(final.name, contentKey) + p.tree.getOwnerTag())
-		if p.file, p.size, err = p.tree.openOwnPartial(hidden, p.mode); !errors.Is(err, errTaken) {
-			p.hiddenName = hidden.name
-			break
-		}
-		contentKey = rand.Text()
-	}
-	return err
+func generateNameSuffix() string { return fmt.Sprintf("%016x", rand.Uint64()) }
+
+func (p *Partial) generateHiddenEntry(final entry) entry {
+	return final.getSibling(formatContentPrefix(final.name, p.contentKey) + generateNameSuffix() + p.tree.getOwnerTag())
 }
 
-func (t *Tree) openOwnPartial(hidden entry, mode fs.FileMode) (file *os.File, size int64, err error) {
-	err = t.changeParent(hidden, func() (err error) {
-		file, err = hidden.open(os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+func (p *Partial) createHidden(final entry) error {
+	hidden := p.generateHiddenEntry(final)
+	return p.tree.changeParent(hidden, func() (err error) {
+		if p.file, err = hidden.open(os.O_RDWR|os.O_CREATE|os.O_EXCL, p.mode); err == nil {
+			p.hiddenName = hidden.name
+			tryLock(p.file, unix.LOCK_EX)
+		}
 		return err
 	})
-	isResumed := errors.Is(err, fs.ErrExist)
-	if isResumed {
-		if file, err = hidden.open(os.O_RDWR, 0); errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
-			err = errTaken
-		}
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	stat, isLocked := lockPartial(hidden, file, unix.LOCK_EX)
-	// Some file systems show another owner for the user's own files, but only an owner can set a file's time.
-	if !isLocked || isResumed && int(stat.Uid) != os.Geteuid() && hidden.setModTime(time.Unix(stat.Mtim.Unix())) != nil {
-		file.Close()
-		return nil, 0, errTaken
-	}
-	return file, stat.Size, nil
 }
 
-// lockPartial takes a lock without waiting, as far as the file system has locks.
-func lockPartial(hidden entry, file *os.File, lockType int) (stat unix.Stat_t, isLocked bool) {
-	isBusy := errors.Is(unix.Flock(int(file.Fd()), lockType|unix.LOCK_NB), unix.EWOULDBLOCK)
-	// The previous holder of the lock may have published the file after it was opened here.
-	stat, isCurrent := hidden.refersTo(file)
-	return stat, isCurrent && !isBusy
+// tryLock returns false only if file is known to be in use.
+func tryLock(file *os.File, lockType int) bool {
+	return !errors.Is(unix.Flock(int(file.Fd()), lockType|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
+
+// takeOver makes an abandoned partial file of p's content p's own, and reports whether it could.
+func (p *Partial) takeOver(abandoned, final entry) bool {
+	file, err := abandoned.open(os.O_RDWR|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	hidden := p.generateHiddenEntry(final)
+	stat, isCurrent := abandoned.refersTo(file)
+	isUsable := isCurrent && hasType(stat, unix.S_IFREG) && tryLock(file, unix.LOCK_EX) &&
+		// Some file systems show another owner for the user's own files, but only an owner can set a file's time.
+		(int(stat.Uid) == os.Geteuid() || abandoned.setModTime(time.Unix(stat.Mtim.Unix())) == nil)
+	if !isUsable || p.tree.changeParent(hidden, func() error { return hidden.replaceWith(abandoned) }) != nil {
+		file.Close()
+		return false
+	}
+	p.closeResumed()
+	p.file, p.hiddenName, p.size, p.resumed, p.resumedSize = file, hidden.name, stat.Size, file, stat.Size
+	p.prepareWrites()
+	return true
 }
 
 // HasLeftovers reports whether Resume will open the file, because earlier downloads have left something of it.
@@ -94,24 +90,36 @@ func (p *Partial) HasLeftovers() bool {
 	return len(names) > 0
 }
 
-// Resume opens what earlier downloads left of the file, and removes their partial files of other contents.
+// Resume must precede any write. It opens what earlier downloads left of the file, and removes their other partial files.
 func (p *Partial) Resume() error {
 	names, err := p.tree.listPartialNames(p.name)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	if err := p.ensureOpen(); err != nil {
-		return err
-	}
-	p.resumed, p.resumedSize = p.file, p.size
 	return p.tree.withEntry(p.name, func(final entry) error {
+		sizes, contentPrefix := map[string]int64{}, formatContentPrefix(final.name, p.contentKey)
 		for _, name := range names {
-			if name != p.hiddenName {
-				p.supersedePartial(final.getSibling(name))
+			stat, _ := final.getSibling(name).stat()
+			sizes[name] = stat.Size
+		}
+		for _, name := range slices.SortedFunc(slices.Values(names), func(a, b string) int { return cmp.Compare(sizes[b], sizes[a]) }) {
+			if other := final.getSibling(name); p.file != nil || !strings.HasPrefix(name, contentPrefix) || !p.takeOver(other, final) {
+				p.supersedePartial(other)
 			}
 		}
 		return nil
 	})
+}
+
+// Restart closes p, and returns another partial file that can reuse what p has written. That takes over no file.
+func (p *Partial) Restart() *Partial {
+	defer p.Close()
+	next := p.tree.NewPartial(p.name, p.contentKey, p.mode)
+	next.resumed, next.resumedSize, p.file = p.file, p.size, nil
+	if p.resumed == next.resumed {
+		p.resumed = nil
+	}
+	return next
 }
 
 // supersedePartial unlinks an abandoned partial file, and resumes from it if it is the longest
@@ -121,7 +129,8 @@ func (p *Partial) supersedePartial(other entry) {
 	if err != nil {
 		return
 	}
-	stat, isAbandoned := lockPartial(other, file, unix.LOCK_SH)
+	stat, isCurrent := other.refersTo(file)
+	isAbandoned := isCurrent && tryLock(file, unix.LOCK_SH)
 	if isAbandoned {
 		_ = p.tree.changeParent(other, other.remove)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 )
 
@@ -28,14 +29,8 @@ func (DiskSyncer) StartWriteback(file *os.File, offset, length int64) {
 	platform.StartWriteback(file, offset, length)
 }
 
-// Sync implements [Syncer]. It ignores a file system that has no fsync, as some have none for directories.
-func (DiskSyncer) Sync(file *os.File) error {
-	err := file.Sync()
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
-}
+// Sync implements [Syncer].
+func (DiskSyncer) Sync(file *os.File) error { return atomicfile.Sync(file) }
 
 // DeferredSyncer leaves write-back to the kernel.
 type DeferredSyncer struct{}
@@ -43,15 +38,8 @@ type DeferredSyncer struct{}
 // StartWriteback implements [Syncer].
 func (DeferredSyncer) StartWriteback(*os.File, int64, int64) {}
 
-// Sync only closes a duplicate descriptor, which keeps the lock. That makes a
-// network file system report a failed write, such as one over quota.
-func (DeferredSyncer) Sync(file *os.File) error {
-	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	return unix.Close(duplicate)
-}
+// Sync only reports a write that the file system has lost.
+func (DeferredSyncer) Sync(file *os.File) error { return atomicfile.Flush(file) }
 
 // syncAncestors makes the path to the tree durable, which this download or an interrupted one may have
 // created. It stops at the mount point, and at an unreadable directory, which no download has created.

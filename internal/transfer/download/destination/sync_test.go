@@ -3,10 +3,12 @@ package destination
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,4 +92,22 @@ func TestFileWhoseSyncFailedIsNeitherPublishedNorResumable(t *testing.T) {
 	require.ErrorIs(t, writeFile(tree, "a", []byte("data"), fileAttributes), syscall.EIO)
 	require.ErrorIs(t, tree.Finish(), syscall.EIO)
 	requireNames(t, root)
+}
+
+func TestModificationTimeSurvivesALateWriteBack(t *testing.T) {
+	root := t.TempDir()
+	var writeBack sync.Once
+	tree, err := OpenTree(root, newTestOptions(t, injectingSyncer{onSync: func() (err error) {
+		writeBack.Do(func() {
+			names, _ := filepath.Glob(root + "/.depotfs-*")
+			err = os.Chtimes(names[0], time.Now(), time.Now())
+		})
+		return err
+	}}))
+	require.NoError(t, err)
+	require.NoError(t, writeFile(tree, "a", []byte("data"), fileAttributes))
+	require.NoError(t, tree.Finish())
+	info, err := os.Stat(root + "/a")
+	require.NoError(t, err)
+	require.Equal(t, fileAttributes.ModTime, info.ModTime())
 }

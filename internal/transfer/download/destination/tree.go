@@ -3,8 +3,8 @@
 // Nothing is written outside that directory, no symlink inside it is followed,
 // and a file appears under its final name only when it is complete. That holds
 // after a power cut too: a file is synced before it is renamed, and
-// [Tree.Finish] syncs the directories. Only where the file system
-// refuses the rename is a complete, verified file copied over the old one.
+// [Tree.Finish] syncs the directories. Only with [Options.InPlace], where the file system
+// refuses the rename, is a complete, verified file copied over the old one.
 package destination
 
 import (
@@ -49,6 +49,8 @@ type Options struct {
 	Syncer Syncer
 	// RootMode has the permissions of the root directory if it has to be created.
 	RootMode fs.FileMode
+	// InPlace allows a copy over a file that may be written but not replaced. A kill during it leaves neither version.
+	InPlace bool
 	// Owner, if set, is part of the hidden names of incomplete entries. Only one process at a time may use it in a directory.
 	Owner string
 	// DeliveryLog, if set, records the files that the tree writes or keeps. Replacing a directory requires it.
@@ -121,6 +123,20 @@ func OpenChildTree(localPath string, options Options) (*Tree, error) {
 func IsSymlink(localPath string) bool {
 	_, err := os.Readlink(localPath)
 	return err == nil
+}
+
+// CheckLocalLinks refuses a localDirectory that leads through a symlink with the name of a component of remotePath.
+// That may be the copy of an earlier entry at that path, whose uploader has chosen its target.
+func CheckLocalLinks(localDirectory, remotePath string) error {
+	remoteNames, localNames := strings.Split(remotePath, "/"), strings.Split(localDirectory, "/")
+	for index, name := range localNames {
+		isSimilar := func(remoteName string) bool { return remoteName != "" && foldName(remoteName) == foldName(name) }
+		if linkPath := strings.Join(localNames[:index+1], "/"); slices.ContainsFunc(remoteNames, isSimilar) && IsSymlink(linkPath) {
+			return fmt.Errorf("%q is a symlink with a name from %q, so a download may have created it; "+
+				"give its target as LOCAL, or add --follow-local-links", linkPath, remotePath)
+		}
+	}
+	return nil
 }
 
 func openTree(localPath string, flags int, options Options) (*Tree, error) {

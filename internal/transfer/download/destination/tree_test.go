@@ -60,12 +60,14 @@ func TestNothingIsWrittenOutsideTheTree(t *testing.T) {
 	require.NoError(t, os.WriteFile(outside+"/file", []byte("original"), 0o600))
 	require.NoError(t, os.Symlink(outside, root+"/directory"))
 	require.NoError(t, os.Symlink(outside+"/file", root+"/file"))
-	require.NoError(t, os.Symlink(outside+"/file", root+"/"+formatPartialName("resumed", "key")))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/"+formatContentPrefix("resumed", "key")))
 
 	tree := openTestTree(t, root)
 	require.NoError(t, writeFile(tree, "directory/file", []byte("new"), fileAttributes))
 	require.NoError(t, writeFile(tree, "file", []byte("new"), fileAttributes))
-	require.Error(t, tree.NewPartial("resumed", "key", 0).Write(0, []byte("new")))
+	resumed := tree.NewPartial("resumed", "key", 0)
+	defer resumed.Close()
+	require.NoError(t, errors.Join(resumed.Resume(), resumed.Write(0, []byte("new"))))
 	require.Error(t, writeFile(tree, "../file", []byte("new"), fileAttributes))
 	require.Error(t, writeFile(tree, outside+"/file", []byte("new"), fileAttributes))
 	require.NoError(t, tree.Finish())
@@ -104,21 +106,59 @@ func TestConcurrentDownloadsOfOneFileAllSucceed(t *testing.T) {
 	requireNames(t, root, "a")
 }
 
-func TestDownloadsOfOneContentShareAFileWithoutLocks(t *testing.T) {
+// startUnlockedPartial writes the start of file "a" as a download of its own would on a file system without locks.
+func startUnlockedPartial(t *testing.T, root, contentKey, content string) *Partial {
+	tree := openTestTree(t, root)
+	partial := tree.NewPartial("a", contentKey, 0)
+	t.Cleanup(func() {
+		partial.Close()
+		require.NoError(t, tree.Finish())
+	})
+	require.NoError(t, errors.Join(partial.Resume(), partial.Write(0, []byte(content))))
+	require.NoError(t, unix.Flock(int(partial.file.Fd()), unix.LOCK_UN))
+	return partial
+}
+
+func TestDelayedRenamePublishesNoOtherDownloadsFileWithoutLocks(t *testing.T) {
+	root := t.TempDir()
+	delayed := startUnlockedPartial(t, root, "key", "whole")
+	delayed.BeforeReplace = func() error {
+		require.NoError(t, startUnlockedPartial(t, root, "key", "whole").Publish(5, fileAttributes))
+		startUnlockedPartial(t, root, "key", "wh")
+		return nil
+	}
+	require.ErrorIs(t, delayed.Publish(5, fileAttributes), ErrPartialLost)
+	requireContent(t, root+"/a", "whole")
+}
+
+func TestDownloadContinuesFromAFileThatAnotherHasTakenOver(t *testing.T) {
+	root := t.TempDir()
+	first := startUnlockedPartial(t, root, "key", "whole")
+	second := startUnlockedPartial(t, root, "key", "wh")
+	require.ErrorIs(t, first.Publish(5, fileAttributes), ErrPartialLost)
+	restarted := first.Restart()
+	defer restarted.Close()
+	for _, partial := range []*Partial{restarted, second} {
+		require.True(t, partial.ReuseExtent(newExtent(0, "whole")))
+		require.NoError(t, partial.Publish(5, fileAttributes))
+		requireContent(t, root+"/a", "whole")
+	}
+	requireNames(t, root, "a")
+}
+
+func TestDownloadedEntriesHaveACurrentAccessTime(t *testing.T) {
 	root := t.TempDir()
 	tree := openTestTree(t, root)
-	partials := []*Partial{tree.NewPartial("a", "key", 0), tree.NewPartial("a", "key", 0)}
-	for _, partial := range partials {
-		defer partial.Close()
-		require.NoError(t, partial.Write(0, []byte("same")))
-		require.NoError(t, unix.Flock(int(partial.file.Fd()), unix.LOCK_UN))
-	}
-	for _, partial := range partials {
-		require.NoError(t, partial.Publish(4, fileAttributes))
-	}
+	require.NoError(t, tree.DeclareDirectory("sub", exnode.Attributes{Mode: 0o755, ModTime: fileAttributes.ModTime}))
+	require.NoError(t, writeFile(tree, "sub/file", []byte("data"), fileAttributes))
+	require.NoError(t, tree.MakeSymlink("sub/link", exnode.Attributes{LinkTarget: "file", ModTime: fileAttributes.ModTime}))
 	require.NoError(t, tree.Finish())
-	requireContent(t, root+"/a", "same")
-	requireNames(t, root, "a")
+	for _, name := range []string{"/sub", "/sub/file", "/sub/link"} {
+		var stat unix.Stat_t
+		require.NoError(t, unix.Lstat(root+name, &stat))
+		require.Equal(t, fileAttributes.ModTime, time.Unix(stat.Mtim.Unix()), name)
+		require.WithinDuration(t, time.Now(), time.Unix(stat.Atim.Unix()), time.Hour, name)
+	}
 }
 
 func TestDirectoriesKeepAnInheritedSetgidBit(t *testing.T) {
@@ -238,17 +278,10 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 	requireContent(t, root+"/a", string(expected))
 }
 
-func TestAnotherFileUnderThePartialNameIsNeverPublished(t *testing.T) {
-	root, partialName := t.TempDir(), formatPartialName("a", "key")
-	tree := openTestTree(t, root)
-	partial := tree.NewPartial("a", "key", 0)
-	defer partial.Close()
-	require.NoError(t, partial.Write(0, []byte("right")))
-	require.ErrorContains(t, writeFile(tree, partialName, []byte("wrong"), fileAttributes), "reserved")
-
-	require.NoError(t, os.Remove(root+"/"+partialName))
-	require.NoError(t, os.WriteFile(root+"/"+partialName, []byte("wrong"), 0o600))
-	require.Error(t, partial.Publish(5, fileAttributes))
-	require.NoError(t, tree.Finish())
-	require.NoFileExists(t, root+"/a")
+func TestRemoteEntryCannotTakeTheNameOfAPartialFile(t *testing.T) {
+	root := t.TempDir()
+	partial := startUnlockedPartial(t, root, "key", "right")
+	require.ErrorContains(t, writeFile(partial.tree, partial.hiddenName, []byte("wrong"), fileAttributes), "reserved")
+	require.NoError(t, partial.Publish(5, fileAttributes))
+	requireContent(t, root+"/a", "right")
 }
