@@ -12,11 +12,11 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// removalFixture is a client whose removals, moves and access changes pass through intercept, which may call deliver at any time.
+// removalFixture is a client whose removals and moves pass through intercept, which may call deliver at any time.
+// They have no validity period, like those of a client that was killed a moment ago.
 type removalFixture struct {
 	*fileservicetest.Client
 	client    *Client
@@ -46,13 +46,6 @@ func (f *removalFixture) Remove(ctx context.Context, request *pb.RemoveRequest) 
 func (f *removalFixture) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
 	return nil, f.intercept(func() error {
 		_, err := f.Client.Move(ctx, request)
-		return err
-	})
-}
-
-func (f *removalFixture) ChangeAccess(ctx context.Context, request *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
-	return nil, f.intercept(func() error {
-		_, err := f.Client.ChangeAccess(ctx, request)
 		return err
 	})
 }
@@ -122,58 +115,6 @@ func TestAbandonedMoveKeepsALaterSave(t *testing.T) {
 		return err
 	})
 	require.True(t, isKept)
-}
-
-func TestAbandonedMoveKeepsALaterSaveAtItsDestination(t *testing.T) {
-	f := newRemovalFixture(t)
-	f.saveFile("/run/file")
-	deliverLate := f.abandonRequest(t, func() error {
-		_, err := f.client.Move(f.ctx, "/run/file", "/final/file")
-		return err
-	})
-	f.saveFile("/final/file")
-	saved, err := f.client.Stat(f.ctx, "/final/file")
-	require.NoError(t, err)
-
-	_ = deliverLate()
-
-	current, err := f.client.Stat(f.ctx, "/final/file")
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, current.Version == saved.Version, "an mv that has timed out replaces what is saved at its destination afterwards")
-}
-
-func TestAbandonedChmodKeepsALaterMode(t *testing.T) {
-	f := newRemovalFixture(t)
-	f.saveFile("/run/file")
-	changeMode := func(mode string) error {
-		_, err := f.client.ChangeAccess(f.ctx, "/run/file", AccessChange{Mode: mode})
-		return err
-	}
-	deliverLate := f.abandonRequest(t, func() error { return changeMode("644") })
-	require.NoError(t, changeMode("644"))
-	require.NoError(t, changeMode("600"))
-	private, err := f.client.Stat(f.ctx, "/run/file")
-	require.NoError(t, err)
-	require.EqualValues(t, 0o600, private.Mode.Perm())
-
-	_ = deliverLate()
-
-	current, err := f.client.Stat(f.ctx, "/run/file")
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, current.Mode == private.Mode, "a chmod that has timed out undoes a later one")
-}
-
-func TestAbandonedRemovalOfATreeKeepsAFileThatIsAddedLater(t *testing.T) {
-	f, isFirstCall := newRemovalFixture(t), true
-	f.saveFile("/run/earlier")
-	isKept := f.keepsLaterSave(t, func() (err error) {
-		if isFirstCall { // the removal is not repeated
-			_, err = f.client.Remove(f.ctx, "/run", RemoveOptions{Recursive: true})
-		}
-		isFirstCall = false
-		return err
-	})
-	knownbug.ExpectFailure(t, isKept, "an rm -r that has timed out takes what is saved into its directory afterwards")
 }
 
 func TestMoveToExistingDirectoryDoesNotRecreateIt(t *testing.T) {

@@ -33,6 +33,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
 // surveyTimeout is how long one manager waits for the status of another.
@@ -179,7 +180,8 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error {
 		m.access.LoadRevocations()
-		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: m.announceGroup(m.newHandler(ctx.Done()))}
+		handler := validity.GuardRequests(m.announceGroup(m.newHandler(ctx.Done())))
+		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: handler}
 		return server.Serve(serverCtx, config.Listener)
 	})
 	for _, runLoop := range []func(context.Context){

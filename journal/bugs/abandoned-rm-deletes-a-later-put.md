@@ -1,4 +1,4 @@
-# An `rm` that had exited 7 deleted files that were saved later (partly open)
+# An `rm` that had exited 7 deleted files that were saved later
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** `rm --purge` timed out while its site was cut off. It was repeated, and `put` saved the paths again. Seconds later, 6 of 3,200 files were gone.
@@ -6,5 +6,5 @@
 - **Fix:** A client looks the entry up, and removes or moves it on the condition that it has not been replaced since. After a conflict it starts over. The fifth attempt has no condition, so a file that keeps changing can be removed.
 - **Test:** `TestAbandonedRemovalKeepsALaterSave`, `TestAbandonedMoveKeepsALaterSave` and `TestRemovalSucceedsBesideContinualSaves`. The tester's script passed 6 of 6 attempts.
 - **Cost:** One lookup for each removal and move, also in Python and the gateway. Not measured.
-- **Open:** A late `rm -r` still takes what was saved since into the same directory, if the `rm` was not repeated first. A condition on the whole tree would fail beside every running upload.
-  By reading, `mv` of a directory, `trash empty`, `trash restore`, `chmod` and `trim` can take effect late too. They need a deadline in catalog time, which clients do not know. `TestAbandonedRemovalOfATreeKeepsAFileThatIsAddedLater` is expected to fail.
+- **Second fix:** A late `rm -r` still took what was saved since into the same directory, and a condition on the whole tree would fail beside every running upload.
+  Every change now has a [validity period](../command-validity.md). `TestCommandThatHasFailedAsUnavailableNeverTakesEffectLater` covers it.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
 // Every read and write waits until the commands before it are applied. So requests wait outside the log, where
@@ -81,12 +83,30 @@ func (c *Catalog) proposeInTurn(ctx context.Context, command *pb.Command, encode
 			return consensus.Result{}, err
 		}
 	}
-	release, err := c.commands.Acquire(ctx, flow, int64(cost))
-	if err != nil {
-		return consensus.Result{}, err
+	if command.GetAddReplicas() != nil { // a later leader may have reclaimed these copies
+		ctx = consensus.WithoutForwarding(ctx)
 	}
-	defer release()
-	return c.log.Propose(ctx, encoded)
+	return proposeWhileValid(ctx, func() (consensus.Result, error) {
+		release, err := c.commands.Acquire(ctx, flow, int64(cost))
+		if err != nil {
+			return consensus.Result{}, err
+		}
+		defer release()
+		return c.log.Propose(ctx, encoded)
+	})
+}
+
+// proposeWhileValid repeats propose whenever the request's validity period has ended and its caller renews it.
+// A caller that has been paused or cut off thus delays nobody else.
+func proposeWhileValid(ctx context.Context, propose func() (consensus.Result, error)) (consensus.Result, error) {
+	for {
+		if err := validity.WaitUntilValid(ctx); err != nil {
+			return consensus.Result{}, err
+		}
+		if result, err := propose(); !errors.Is(err, consensus.ErrExpired) {
+			return result, err
+		}
+	}
 }
 
 // waitForReadBarrier waits for the turn of the authenticated peer of ctx, and then for a read barrier.

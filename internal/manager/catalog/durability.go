@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/suvela/depotfs/internal/manager/consensus"
 )
 
 // livenessCheckInterval is how often a wait for durability checks that it can still succeed.
@@ -30,7 +32,7 @@ func (c *Catalog) CountManagerSites(ctx context.Context, requiredSites int) (uin
 // In that case it first replicates an empty entry to requiredSites sites.
 func (c *Catalog) ConfirmManagerSites(ctx context.Context, requiredSites int) (uint32, error) {
 	if requiredSites > c.getQuorumSize() {
-		probe, err := c.log.Propose(ctx, nil)
+		probe, err := proposeWhileValid(ctx, func() (consensus.Result, error) { return c.log.Propose(ctx, nil) })
 		if err != nil {
 			return 0, wrapUnavailable(err)
 		}

@@ -67,6 +67,7 @@ type proposalAttempt struct {
 	// lossCount is that of the stream to the leader.
 	lossCount  uint64
 	expiryTick int
+	limit      *raftpb.Entry // the Term and Index of a forwarded entry; see deadlines.go
 }
 
 // leadership changes whenever requests must be sent again or given up.
@@ -211,9 +212,12 @@ func (l *eventLoop) proposeEntry(entry *raftpb.Entry) {
 	if leader := l.peers[status.Lead]; leader != nil {
 		// The leader silently drops a proposal beyond maxUncommittedBytes.
 		attempt.lossCount, attempt.expiryTick = leader.bulk.sender.CountLosses(), l.tick+4*leader.detector.getLivenessTicks()
+		attempt.limit = &raftpb.Entry{Term: entry.Term, Index: entry.Index}
 	}
 	id, _ := decodeEntry(entry)
-	if last, isKnown := l.recentProposals.Peek(id); isKnown && last.term == attempt.term && last.lossCount == attempt.lossCount && l.tick < last.expiryTick {
+	last, isKnown := l.recentProposals.Peek(id)
+	isPending := isKnown && last.term == attempt.term && last.lossCount == attempt.lossCount && l.tick < last.expiryTick
+	if isPending && !l.isExpired(last.limit) || l.isExpired(entry) {
 		return
 	}
 	if l.stepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.selfID, Entries: []*raftpb.Entry{entry}}) {

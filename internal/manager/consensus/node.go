@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,7 @@ var errStopped = fmt.Errorf("%w: this manager is stopping", ErrUnavailable)
 type Node struct {
 	config      Config
 	incarnation uint64
+	startedAt   time.Time
 	log         *raftlog.Log
 	loop        *eventLoop
 	events      chan func(*eventLoop)
@@ -71,6 +73,7 @@ func Open(config Config) (*Node, error) {
 	node := &Node{
 		config:        config,
 		incarnation:   newNonce(),
+		startedAt:     time.Now(),
 		log:           log,
 		events:        make(chan func(*eventLoop), eventQueueLength),
 		controlEvents: make(chan func(*eventLoop), eventQueueLength),

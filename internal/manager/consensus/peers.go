@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/consensus/peerstream"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
 // peer is the event loop's record of another member.
@@ -23,6 +24,7 @@ type peer struct {
 	membershipIndex uint64
 	detector        failureDetector
 	lag             replicationLag
+	clock           validity.RemoteClock // with the term in which the peer leads as its ID
 	// failedTickCount is the time for which the peer has been disconnected, or behind without progress.
 	failedTickCount int
 	// bulkStallTickCount is the time for which the peer has heard this node while the bulk stream to it was stalled.

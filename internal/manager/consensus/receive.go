@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,6 +46,9 @@ func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb
 		l.discardPromises(id)
 	}
 	if verdict.isCurrent {
+		if status := envelope.GetStatus(); status.GetIsLeader() {
+			peer.clock.RecordReading(status.GetTerm(), time.Duration(status.GetClockNanos()))
+		}
 		l.recordPeerStatus(peerID, peer, envelope)
 	}
 	for _, message := range messages {
@@ -113,7 +117,7 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 	switch message.GetType() {
 	case raftpb.MsgProp:
 		for _, entry := range message.GetEntries() {
-			l.proposeEntry(&raftpb.Entry{Data: entry.GetData()})
+			l.proposeEntry(&raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: entry.GetData()})
 		}
 		return
 	case raftpb.MsgHeartbeatResp:

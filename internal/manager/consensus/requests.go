@@ -54,13 +54,17 @@ func decodeEntry(logEntry *raftpb.Entry) (id requestID, entry Entry) {
 //
 // The command is proposed again after a leader change, so it can be applied
 // more than once, even after later commands. The state machine must recognize
-// duplicates. After an error the command may still take effect.
+// duplicates. After an error the command may still take effect, but it enters the log
+// only within the [validity.Window] of ctx.
 func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
 	if len(command) > MaxCommandBytes {
 		return Result{}, fmt.Errorf("command has %d bytes, the maximum is %d", len(command), MaxCommandBytes)
 	}
-	for {
-		if result, err := n.proposeOnce(ctx, command); err != nil {
+	for limit := n.newProposalLimit(ctx); ; {
+		if err := limit.checkStatus(n.Status(), n.config.Self.Name); err != nil {
+			return Result{}, err
+		}
+		if result, err := n.proposeOnce(ctx, limit, command); err != nil {
 			return result, err
 		} else if result.Index > 0 {
 			return result, n.waitForWorkingSites(ctx, result.Index)
@@ -88,13 +92,13 @@ func (n *Node) waitForWorkingSites(ctx context.Context, index uint64) error {
 	return nil
 }
 
-// proposeOnce returns the zero Result if abandonProposals ends the wait.
-func (n *Node) proposeOnce(ctx context.Context, command []byte) (Result, error) {
+// proposeOnce returns the zero Result if abandonProposals or limit ends the wait.
+func (n *Node) proposeOnce(ctx context.Context, limit proposalLimit, command []byte) (Result, error) {
 	id, result := n.newRequestID(), make(chan Result, 1)
 	n.proposals.Store(id, result)
 	defer n.proposals.Delete(id)
 	data := slices.Concat(id[:], command)
-	return sendToLeader(ctx, n, result, func(loop *eventLoop) { loop.proposeEntry(&raftpb.Entry{Data: data}) })
+	return sendToLeader(ctx, n, result, func(loop *eventLoop) { loop.proposeWithin(limit, data) })
 }
 
 func (n *Node) completeProposal(id requestID, result Result) {

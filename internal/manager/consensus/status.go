@@ -216,7 +216,7 @@ func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 	}
 	if status.GetIsLeader() {
 		status.DurableIndexes = l.node.durableIndexes.load()
-		status.LiveSiteCount = uint32(l.node.LiveSites())
+		status.LiveSiteCount, status.ClockNanos = uint32(l.node.LiveSites()), int64(l.node.readClock())
 	}
 	return status
 }

@@ -487,6 +487,7 @@ type RaftPeerStatus struct {
 	MissedTickCount uint32    `protobuf:"varint,10,opt,name=missed_tick_count,json=missedTickCount,proto3" json:"missed_tick_count,omitempty"` // just before the sender's last tick, for lack of a core
 	IsImpaired      bool      `protobuf:"varint,11,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`                  // a read of its disk is blocked, or its entries do not pass both ways between it and a quorum
 	AbandonedEpoch  uint64    `protobuf:"varint,12,opt,name=abandoned_epoch,json=abandonedEpoch,proto3" json:"abandoned_epoch,omitempty"`      // the highest epoch of a rebuilt group that a member has stopped, if that was above its own
+	ClockNanos      int64     `protobuf:"varint,160,opt,name=clock_nanos,json=clockNanos,proto3" json:"clock_nanos,omitempty"`                 // from the leader only: the time since it started, on which forwarded proposals state their deadlines
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *RaftPeerStatus) GetIsImpaired() bool {
 func (x *RaftPeerStatus) GetAbandonedEpoch() uint64 {
 	if x != nil {
 		return x.AbandonedEpoch
+	}
+	return 0
+}
+
+func (x *RaftPeerStatus) GetClockNanos() int64 {
+	if x != nil {
+		return x.ClockNanos
 	}
 	return 0
 }
@@ -887,7 +895,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x92\x04\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x06synced\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x06synced\x122\n" +
@@ -903,7 +911,9 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	" \x01(\rR\x0fmissedTickCount\x12\x1f\n" +
 	"\vis_impaired\x18\v \x01(\bR\n" +
 	"isImpaired\x12'\n" +
-	"\x0fabandoned_epoch\x18\f \x01(\x04R\x0eabandonedEpoch\"[\n" +
+	"\x0fabandoned_epoch\x18\f \x01(\x04R\x0eabandonedEpoch\x12 \n" +
+	"\vclock_nanos\x18\xa0\x01 \x01(\x03R\n" +
+	"clockNanos\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xdf\x03\n" +

@@ -37,6 +37,7 @@ type call struct {
 	client  *Client
 	request *http.Request
 	body    []byte
+	periods *callValidity
 }
 
 // run gives up after timeout. It waits up to serverTime longer for an attempt at a manager that is still ready.
@@ -45,6 +46,7 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 	if len(c.body) >= minLargeRequestBytes {
 		maxTime += queueTimeFactor * min(timeout, time.Hour)
 	}
+	c.periods = c.newValidity(parent, timeout, maxTime)
 	attemptCtx, _, stop := wait.WithStallTimeout(parent, maxTime, context.DeadlineExceeded)
 	defer stop()
 	retryCtx, _, stopRetries := wait.WithStallTimeout(attemptCtx, timeout, context.DeadlineExceeded)
@@ -79,6 +81,7 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 			_ = wait.Sleep(retryCtx, c.computeRetryDelay(failureCount/managerCount-1)) // the loop checks retryCtx
 		}
 	}
+	c.periods.waitForExpiry(parent)
 	// The cause is not wrapped: a timeout inside it must not pass for the caller's deadline.
 	return nil, cmp.Or[error](parent.Err(), connect.NewError(connect.CodeUnavailable,
 		fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, failures.getCause().Error())))
@@ -110,7 +113,11 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 		cancel(moveError{index})
 	}).Stop()
 
-	response, err := current.sendRequest(ctx, c.request, c.body, isRepeated)
+	request := c.request.Clone(ctx)
+	if isRepeated {
+		request.Header.Set(transport.RepeatedAttemptHeader, "1")
+	}
+	response, err := c.periods.sendAttempt(ctx, current, request)
 	switch {
 	case err == nil:
 		current.failedAt.Store(nil)

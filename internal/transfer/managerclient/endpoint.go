@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
 // statusCanceled is the Connect protocol's status for a handler whose context ended.
@@ -29,6 +29,7 @@ type endpoint struct {
 	dialDuration   atomic.Int64              // of the last connection
 	answeredAt     atomic.Pointer[time.Time] // of the last call that succeeded
 	failedAt       atomic.Pointer[time.Time]
+	clock          validity.RemoteClock
 
 	lifetime   context.Context // of probes
 	probeMutex sync.Mutex      // guards lastProbe
@@ -41,15 +42,12 @@ type replyError struct{ error }
 func isReply(err error) bool { return errors.As(err, new(replyError)) }
 
 // sendRequest returns the manager's whole reply, or an error if another manager might do better.
-func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte, isRepeated bool) (*http.Response, error) {
+func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+e.address+original.URL.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header = original.Header.Clone()
-	if isRepeated {
-		request.Header.Set(transport.RepeatedAttemptHeader, "1")
-	}
 	// Without GetBody, net/http does not repeat a request at a manager that is shutting down. Another
 	// manager is the better choice, and in Go 1.26 that repeat has a data race with the end of ctx.
 	request.GetBody = nil
@@ -58,6 +56,7 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 		return nil, fmt.Errorf("manager %s: %w", e.address, err)
 	}
 	defer response.Body.Close()
+	e.clock.RecordResponse(response.Header)
 	reply, err := io.ReadAll(response.Body)
 	if err != nil {
 		return nil, fmt.Errorf("manager %s: %w", e.address, err)

@@ -4,6 +4,7 @@
 // It moves to another when that one fails, or when another answers a readiness probe
 // much sooner. It is never at two managers at once, so a slow group receives no more
 // requests than a fast one. Every manager RPC is safe to repeat.
+// A change that fails as unavailable has entered the catalog's log by then, or never will; see validity.go.
 //
 // A streaming RPC goes only to the manager that answered last, and its caller falls back on a unary one.
 package managerclient
@@ -57,6 +58,9 @@ type Client struct {
 
 	reportedAt atomic.Pointer[time.Time] // of the last wait
 
+	renewalSlots chan struct{}
+	failedAt     atomic.Pointer[time.Time] // of the last call that no manager answered
+
 	distantLeader atomic.Pointer[endpoint] // as named by the last distant manager that answered
 	isMoving      atomic.Bool              // a connection to the leader is being opened
 }
@@ -68,7 +72,8 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 	lifetime, stopProbes := context.WithCancel(context.Background())
 	managers = slices.Clone(managers)
 	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
-	client := &Client{transport: transports, timeout: timeout, stopProbes: stopProbes, lifetime: lifetime, site: site, callSlots: make(chan struct{}, maxCallCount)}
+	client := &Client{transport: transports, timeout: timeout, stopProbes: stopProbes, lifetime: lifetime, site: site}
+	client.callSlots, client.renewalSlots = make(chan struct{}, maxCallCount), make(chan struct{}, maxRenewalCount)
 	for index := range transports {
 		added := dialer.NewMultiplexedTransport(identity.RoleManager)
 		added.DialContext, transports[index].Transport = client.timeDials(added.DialContext), added
@@ -135,7 +140,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	serverTime, _ := request.Context().Value(serverTimeKey{}).(time.Duration)
-	return call{c, request, body}.run(request.Context(), c.timeout, serverTime)
+	return call{client: c, request: request, body: body}.run(request.Context(), c.timeout, serverTime)
 }
 
 // ListAddresses returns the addresses of the managers that the client calls.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
 // fakeManager answers probes after probeDelay and calls after callDelay. A zero status refuses connections.
@@ -26,7 +27,7 @@ type fakeManager struct {
 
 func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 	delay := m.probeDelay
-	if request.URL.Path != ReadyPath {
+	if request.URL.Path != ReadyPath && request.URL.Path != validity.RenewalPath {
 		delay = m.callDelay
 		m.callCount.Add(1)
 	}
@@ -44,6 +45,7 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func newTestClient(t *testing.T, managers ...*fakeManager) *Client {
 	client, endpoints := &Client{timeout: time.Minute, lifetime: t.Context(), callSlots: make(chan struct{}, maxCallCount)}, []*endpoint{}
+	client.renewalSlots = make(chan struct{}, maxRenewalCount)
 	for _, manager := range managers {
 		endpoints = append(endpoints, &endpoint{address: "manager.invalid", transport: manager, lifetime: t.Context()})
 	}

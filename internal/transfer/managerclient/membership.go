@@ -41,7 +41,7 @@ func (c *Client) pollMembership() {
 	for offset := 0; offset < len(endpoints) && !c.membership.hasNewReply.Swap(false); offset++ {
 		ctx, cancel := context.WithTimeout(c.lifetime, firstProbeTimeout)
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "/healthz", nil) // the arguments are valid
-		if response, err := endpoints[(firstIndex+offset)%len(endpoints)].sendRequest(ctx, request, nil, false); err == nil {
+		if response, err := endpoints[(firstIndex+offset)%len(endpoints)].sendRequest(ctx, request, nil); err == nil {
 			c.learnManagers(response.Header)
 			_ = response.Body.Close() // it is in memory
 		}

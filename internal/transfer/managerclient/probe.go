@@ -73,6 +73,7 @@ func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) readine
 		return unanswered
 	}
 	defer response.Body.Close()
+	e.clock.RecordResponse(response.Header)
 	if response.StatusCode != http.StatusOK {
 		return notReady
 	}
