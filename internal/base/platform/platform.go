@@ -24,5 +24,6 @@ func SyncDirectory(path string) error {
 func GetDiskSpace(path string) (freeBytes, totalBytes int64, err error) {
 	var stat unix.Statfs_t
 	err = unix.Statfs(path, &stat)
-	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
+	freeBytes, totalBytes = computeDiskSpace(&stat)
+	return freeBytes, totalBytes, os.NewSyscallError("statfs", err)
 }

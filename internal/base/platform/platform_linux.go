@@ -77,3 +77,8 @@ func restoreDefaultAction(signal syscall.Signal) {
 	var defaultAction [4]uint64 // a struct sigaction whose handler is SIG_DFL
 	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(signal), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0)
 }
+
+// computeDiskSpace counts blocks of f_frsize. f_bsize is only the preferred transfer size, which network file systems set far higher.
+func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
+	return int64(stat.Bavail * uint64(stat.Frsize)), int64(stat.Blocks * uint64(stat.Frsize))
+}

@@ -7,6 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // SyncData makes a file's content and size durable.
@@ -25,3 +27,7 @@ func ReadBootClock() (BootID, time.Duration) { return BootID{}, 0 }
 func ReadWallClockOffset() time.Duration { return 0 }
 
 func restoreDefaultAction(received syscall.Signal) { signal.Reset(received) }
+
+func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
+	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize))
+}
