@@ -51,7 +51,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onPro
 		}
 	}
 	return fmt.Errorf("%d replicas on %s did not move for %v; draining continues, and needs other sites with free space. "+
-		`A lost file cannot move until "depotfs rm" and "depotfs trash empty" have removed it`, replicaCount, depotOrSite, c.config.Timeout)
+		`A lost file cannot move until "depotfs rm" has removed it`, replicaCount, depotOrSite, c.config.Timeout)
 }
 
 func (c *Client) selectDepots(ctx context.Context, depotOrSite string) (*pb.DepotSelection, error) {

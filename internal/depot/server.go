@@ -187,6 +187,7 @@ type Status struct {
 	DeficitBytes    int64 // see [store.Usage]
 	HasStalledRead  bool
 
+	ReclaimableBytes    int64
 	FileSystemID        uint64
 	FileSystemFreeBytes int64
 }
@@ -209,7 +210,7 @@ func (s *Server) GetStatus() Status {
 		DeficitBytes:    usage.DeficitBytes,
 		HasStalledRead:  usage.HasStalledRead,
 
-		FileSystemID: usage.FileSystemID, FileSystemFreeBytes: usage.FileSystemFreeBytes,
+		ReclaimableBytes: usage.ReclaimableBytes, FileSystemID: usage.FileSystemID, FileSystemFreeBytes: usage.FileSystemFreeBytes,
 		Cache: s.cache.GetStatus(),
 	}
 }

@@ -123,7 +123,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers, LinkRate: status.LinkRate,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt, DeficitBytes: status.DeficitBytes, HasStalledRead: status.HasStalledRead,
-				FileSystemID: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
+				ReclaimableBytes: status.ReclaimableBytes, FileSystemID: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
 				Cache: n.advertiseCache(status.Cache), InboundBytes: status.InboundBytes, OutboundBytes: status.OutboundBytes,
 			}
 		},

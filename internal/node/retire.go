@@ -133,5 +133,5 @@ func (r *Retirement) WaitUntilEmpty(ctx context.Context, onProgress func(replica
 	if shortage := last.GetShortage(); shortage != "" {
 		return fmt.Errorf("%w; without this depot, the cluster has %s", err, shortage)
 	}
-	return fmt.Errorf("%w; ask an admin whether repair is waiting, or a lost file in the trash has replicas here", err)
+	return fmt.Errorf("%w; ask an admin whether repair is waiting, or a lost file has replicas here", err)
 }

@@ -79,10 +79,12 @@ func (s *Store) expireLeases() leaseTime {
 // deleteGarbage deletes the files that the index has stopped referring to.
 func (s *Store) deleteGarbage() error {
 	s.mutex.Lock()
-	for _, number := range s.segments.removeEmpty() {
+	numbers, segmentBytes := s.segments.removeEmpty()
+	for _, number := range numbers {
 		s.garbage = append(s.garbage, s.directory.getSegmentPath(number))
 	}
-	paths := s.garbage
+	s.garbageBytes += segmentBytes
+	paths, deletedBytes := s.garbage, s.garbageBytes
 	s.garbage = nil
 	s.mutex.Unlock()
 
@@ -95,7 +97,9 @@ func (s *Store) deleteGarbage() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.garbage = append(s.garbage, paths...)
+	if s.garbage = append(s.garbage, paths...); len(paths) == 0 {
+		s.garbageBytes -= deletedBytes
+	}
 	return err
 }
 

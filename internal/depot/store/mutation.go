@@ -109,6 +109,7 @@ func (s *Store) releaseSpaceLocked(released *entry) {
 	s.addUsageLocked(released, -1)
 	if released.kind == inOwnFile {
 		s.garbage = append(s.garbage, s.directory.getDataPath(released))
+		s.garbageBytes += released.getStoredSize()
 	}
 	wait.Notify(s.wakeMaintenance)
 }

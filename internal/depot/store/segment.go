@@ -93,16 +93,24 @@ func (t *segmentTable) seal(number uint32) {
 	t.appendable = slices.DeleteFunc(t.appendable, func(candidate uint32) bool { return candidate == number })
 }
 
-// removeEmpty forgets the segments that nothing refers to, and returns their numbers.
-func (t *segmentTable) removeEmpty() (numbers []uint32) {
+// removeEmpty forgets the segments that nothing refers to, and returns their numbers and total size.
+func (t *segmentTable) removeEmpty() (numbers []uint32, byteCount int64) {
 	for number, candidate := range t.byNumber {
 		if !candidate.hasWriter && candidate.liveBytes == 0 {
 			t.seal(number)
 			delete(t.byNumber, number)
-			numbers = append(numbers, number)
+			numbers, byteCount = append(numbers, number), byteCount+candidate.size
 		}
 	}
-	return numbers
+	return numbers, byteCount
+}
+
+// sumFreedBytes returns the bytes of all segments that the index does not refer to.
+func (t *segmentTable) sumFreedBytes() (byteCount int64) {
+	for _, candidate := range t.byNumber {
+		byteCount += max(0, candidate.size-candidate.liveBytes)
+	}
+	return byteCount
 }
 
 // countGarbage sums the garbage of the segments that satisfy hasGarbage.

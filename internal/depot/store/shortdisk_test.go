@@ -61,3 +61,23 @@ func TestCompactionOnASmallDiskWritesSegmentsThatItCanCompactAgain(t *testing.T)
 		s.requireReadable(kept...)
 	})
 }
+
+func TestFreedBytesAreFreeOrReclaimable(t *testing.T) {
+	const diskSize, tolerance = 64 << 20, 64 << 10
+	directory := platformtest.MountFileSystem(t, diskSize)
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
+		freed := append(s.storeAllocations(40, 50_000, 0)[:10], s.storeAllocations(1, 1<<20, 0)...)
+		sumUsableBytes := func() int64 {
+			usage := s.GetUsage()
+			return usage.UsedBytes + usage.FreeBytes + usage.ReclaimableBytes
+		}
+		expected := sumUsableBytes()
+
+		require.NoError(t, s.Free(collectIDs(freed)))
+		time.Sleep(time.Minute)
+
+		require.InDelta(t, 500_000, s.GetUsage().ReclaimableBytes, tolerance, "too little of the segment is free for a compaction")
+		require.InDelta(t, expected, sumUsableBytes(), tolerance)
+	})
+}

@@ -96,6 +96,7 @@ type Store struct {
 	lastFileNumber uint32
 	nextExpiry     leaseTime             // no deadline is earlier
 	garbage        []string              // paths to delete after the next sync
+	garbageBytes   int64                 // of the files in garbage, and of those that are being deleted
 	unloggedIDs    []exnode.AllocationID // expired since the last maintenance pass
 	expiredCount   int64
 	damage         Damage
@@ -176,8 +177,10 @@ type Usage struct {
 	ExpiredCount    int64 // since Open
 	Damage          Damage
 	// DeficitBytes of the allocations would have to be freed before FreeBytes rises.
-	DeficitBytes   int64
-	HasStalledRead bool
+	DeficitBytes int64
+	// ReclaimableBytes is the rise of FreeBytes less DeficitBytes once the disk space of freed allocations is reclaimed.
+	ReclaimableBytes int64
+	HasStalledRead   bool
 	// The stores of one host with the same FileSystemID share FileSystemFreeBytes, the free space beyond the reserve.
 	FileSystemID        uint64
 	FileSystemFreeBytes int64
@@ -201,6 +204,10 @@ func (s *Store) GetUsage() Usage {
 	if s.isDiskShortLocked(diskFreeBytes) { // nothing else notices that stores or other programs have taken the space
 		wait.Notify(s.wakeCompaction)
 	}
+	var reclaimableBytes int64
+	if diskLimitedBytes := s.getFreeCapacityLocked() - max(diskFreeBytes, -s.usedBytes); diskLimitedBytes > 0 && diskFreeBytes > -math.MaxInt64 {
+		reclaimableBytes = min(diskLimitedBytes, s.garbageBytes+s.segments.sumFreedBytes())
+	}
 	return Usage{
 		UsedBytes:       s.usedBytes + s.reservedBytes,
 		FreeBytes:       max(0, min(s.getFreeCapacityLocked(), diskFreeBytes)),
@@ -210,7 +217,7 @@ func (s *Store) GetUsage() Usage {
 		DeficitBytes:    min(max(0, -diskFreeBytes, s.usedBytes-s.config.Capacity), s.usedBytes),
 		HasStalledRead:  s.stalledReadCount.Load() > 0,
 
-		FileSystemID: fileSystemID, FileSystemFreeBytes: usableBytes,
+		ReclaimableBytes: reclaimableBytes, FileSystemID: fileSystemID, FileSystemFreeBytes: usableBytes,
 	}
 }
 

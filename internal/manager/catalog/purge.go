@@ -103,6 +103,7 @@ func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes 
 // TrashSpace is the depot space that an item of the trash occupies.
 type TrashSpace struct {
 	ID           TrashID
+	Path         string
 	Contents     []exnode.ContentID
 	BytesByDepot map[DepotNumber]int64
 }
@@ -123,7 +124,7 @@ func (r *reader) ScanTrashSpace() Scan[TrashSpace] {
 }
 
 func (r *reader) measureTrashItem(item TrashItem) (TrashSpace, error) {
-	space := TrashSpace{ID: item.ID, BytesByDepot: map[DepotNumber]int64{}}
+	space := TrashSpace{ID: item.ID, Path: item.Entry.Path, BytesByDepot: map[DepotNumber]int64{}}
 	for file, err := range r.NewAccess(nil).ScanFiles(item.Entry, "") {
 		if err != nil {
 			return space, err

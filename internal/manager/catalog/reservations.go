@@ -144,6 +144,9 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 	if t.isFormat1Command {
 		reservedBytes = upload.RemainingBytes
 	}
+	if totalBytes := command.GetRequest().GetTotalBytes(); totalBytes > 0 {
+		remainingBytes = min(remainingBytes, max(reservedBytes, totalBytes-upload.RegisteredBytes))
+	}
 	if remainingBytes < 0 || remainingBytes > reservedBytes {
 		if err := t.admitUpload(upload, remainingBytes); err != nil {
 			return err

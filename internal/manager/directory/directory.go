@@ -18,14 +18,19 @@ import (
 )
 
 const (
-	// The heartbeat interval grows with the depot count, so that a manager
-	// receives at most 100 heartbeats a second from up to 1,000 depots.
+	// The heartbeat interval grows with the number of depots that were heard within activePeriod, so that
+	// a manager receives at most 100 heartbeats a second from up to 1,000 depots.
+	activePeriod         = 2 * maxHeartbeatInterval
 	intervalPerDepot     = 10 * time.Millisecond
 	minHeartbeatInterval = time.Second
 	maxHeartbeatInterval = 10 * time.Second
 	// heartbeatGracePeriod is added to 1.25 intervals and the delay allowance to give the silence timeout.
 	heartbeatGracePeriod = 3 * time.Second
 	silenceTick          = 250 * time.Millisecond
+	// The interval falls by at most this much in one tick, so that no request that is already held outlasts the silence timeout.
+	maxIntervalDecrease = silenceTick / 5
+	// forgetTimeout is the least silence after which a depot's record is deleted.
+	forgetTimeout = 24 * time.Hour
 
 	reasonRenewalFailing = "no manager can renew its leases"
 	reasonStalledRead    = "a read of its data files does not return; check its disk, and restart it"
@@ -35,7 +40,6 @@ type record struct {
 	Entry
 	incarnation       uint64
 	uptime            time.Duration // in the last heartbeat
-	heartbeatCount    uint64
 	heardAt           time.Duration // in Directory.listeningTime
 	renewalFailing    bool
 	isPortClosed      bool
@@ -68,12 +72,13 @@ type Directory struct {
 	listeningTime, excusedTime time.Duration
 	tickedAt                   time.Time
 	delayAllowance             time.Duration
+	heartbeatInterval          time.Duration
 }
 
 // New returns an empty directory, in which a depot is offline once revocations has its node name.
 func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
 	return &Directory{
-		logger: logger, revocations: revocations, startedAt: time.Now(), tickedAt: time.Now(),
+		logger: logger, revocations: revocations, startedAt: time.Now(), tickedAt: time.Now(), heartbeatInterval: minHeartbeatInterval,
 		arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
 	}
 }
@@ -115,7 +120,7 @@ func (d *Directory) ListReported() []Entry {
 	defer d.mutex.RUnlock()
 	entries := make([]Entry, 0, len(d.records))
 	for _, record := range d.records {
-		if record.heartbeatCount > 0 {
+		if record.HeartbeatCount > 0 {
 			entries = append(entries, record.Entry)
 		}
 	}
@@ -199,8 +204,15 @@ func (d *Directory) advanceTick() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.advanceClock()
+	activeCount := 0
 	for id, record := range d.records {
+		silence := d.listeningTime - max(record.heardAt, record.heartbeatAt)
+		if silence <= activePeriod {
+			activeCount++
+		}
 		switch {
+		case record.IsOffline() && record.HeartbeatCount > 0 && silence > max(record.MaxLease, forgetTimeout):
+			delete(d.records, id) // its leases have ended, and getEntry reports an unknown depot as offline
 		case record.IsOffline():
 		case d.IsRevoked(record.NodeName):
 			d.markOffline(id, "it is revoked")
@@ -210,18 +222,20 @@ func (d *Directory) advanceTick() {
 			d.markOffline(id, reasonRenewalFailing)
 		}
 	}
+	target := min(max(time.Duration(activeCount)*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
+	d.heartbeatInterval = max(target, d.heartbeatInterval-maxIntervalDecrease)
 }
 
 // markOnline leaves a depot that has sent no heartbeat neither online nor offline.
 func (d *Directory) markOnline(id exnode.DepotID) {
 	record := d.ensureRecord(id)
 	if record.IsOffline() {
-		if record.heartbeatCount > 1 { // before its first heartbeat, a depot may not have existed
+		if record.HeartbeatCount > 1 { // before its first heartbeat, a depot may not have existed
 			record.outages.endOutage(record.OfflineSince)
 		}
 		d.logger.Info("depot is online", "depot", id, "name", record.NodeName, "address", record.Address)
 	}
-	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
+	record.Online, record.OfflineSince = record.HeartbeatCount > 0, time.Time{}
 }
 
 func (d *Directory) markOffline(id exnode.DepotID, reason string) {

@@ -27,6 +27,8 @@ type Status struct {
 	InboundBytes, OutboundBytes int64
 	// DeficitBytes would have to be freed before FreeBytes rises.
 	DeficitBytes int64
+	// ReclaimableBytes is the rise of FreeBytes less DeficitBytes once the disk space of freed allocations is reclaimed.
+	ReclaimableBytes int64
 	// HasStalledRead means that a read of its disk does not return. That keeps the depot offline.
 	HasStalledRead bool
 	// FileSystemID is equal for the depots on one file system, or zero if unknown. FileSystemFreeBytes is its free space beyond the reserve.
@@ -64,6 +66,9 @@ type Entry struct {
 	Status
 	NodeName  string
 	StartedAt time.Time
+	// HeartbeatCount is the number of heartbeats that this manager has recorded. A depot measures its
+	// status for a heartbeat only after the reply to the previous one.
+	HeartbeatCount uint64
 	// InboundRate and OutboundRate are in bytes per second, between the last two heartbeats.
 	InboundRate, OutboundRate int64
 

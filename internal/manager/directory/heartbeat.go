@@ -37,7 +37,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	record := d.ensureRecord(beat.depot.ID)
 	var result receipt
 	if beat.isHeld {
-		result.holdTime = computeHoldTime(beat.depot.ID, d.getHeartbeatInterval(), clock.Wall())
+		result.holdTime = computeHoldTime(beat.depot.ID, d.heartbeatInterval, clock.Wall())
 	}
 	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
 		if record.isRelayed && beat.direct != nil { // its status is outdated, but the connection works
@@ -58,10 +58,10 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 		record.OutboundRate = int64(float64(beat.status.OutboundBytes-record.OutboundBytes) / seconds)
 	}
 	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.listeningTime
-	record.heartbeatCount++
-	result.number, record.isRelayed = record.heartbeatCount, beat.direct == nil
+	record.HeartbeatCount++
+	result.number, record.isRelayed = record.HeartbeatCount, beat.direct == nil
 	if !record.isRelayed {
-		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.holdTime).Add(d.getHeartbeatInterval() + heartbeatGracePeriod/2)
+		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.holdTime).Add(d.heartbeatInterval + heartbeatGracePeriod/2)
 	}
 	record.heartbeatAt, record.receivedAt, record.uptime = d.listeningTime, time.Now(), beat.uptime
 	if record.incarnation != beat.incarnation {
@@ -96,7 +96,7 @@ func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, holdTi
 func (d *Directory) recordDisconnect(id exnode.DepotID, last receipt) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if record := d.records[id]; record.heartbeatCount == last.number && time.Now().Before(last.exitDeadline) {
+	if record := d.records[id]; record != nil && record.HeartbeatCount == last.number && time.Now().Before(last.exitDeadline) {
 		record.directBeat = nil
 		d.markOffline(id, "the heartbeat connection closed")
 	}
@@ -106,13 +106,9 @@ func (d *Directory) recordDisconnect(id exnode.DepotID, last receipt) {
 func (d *Directory) GetHeartbeatInterval() time.Duration {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.getHeartbeatInterval()
-}
-
-func (d *Directory) getHeartbeatInterval() time.Duration {
-	return min(max(time.Duration(len(d.records))*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
+	return d.heartbeatInterval
 }
 
 func (d *Directory) getSilenceTimeout() time.Duration {
-	return d.getHeartbeatInterval()*5/4 + heartbeatGracePeriod + d.delayAllowance
+	return d.heartbeatInterval*5/4 + heartbeatGracePeriod + d.delayAllowance
 }

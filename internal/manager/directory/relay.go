@@ -37,10 +37,10 @@ func (d *Directory) NeedsRelay(id exnode.DepotID) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	switch record := d.records[id]; {
-	case record == nil || record.heartbeatCount == 0:
+	case record == nil || record.HeartbeatCount == 0:
 		return d.isLate(0)
 	case record.isRelayed:
-		return time.Since(record.receivedAt) >= d.getHeartbeatInterval()
+		return time.Since(record.receivedAt) >= d.heartbeatInterval
 	default:
 		return time.Since(record.receivedAt) > d.getLateAge()
 	}

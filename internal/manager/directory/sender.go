@@ -251,7 +251,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		DeficitBytes:       status.DeficitBytes,
 		HasStalledRead:     status.HasStalledRead,
 
-		FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
+		ReclaimableBytes: status.ReclaimableBytes, FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
 		Epoch: epoch, EpochAgeNanos: int64(epochAge),
 	}
 }

@@ -87,13 +87,15 @@ func (s *Service) checkFirstAddress(depot exnode.Depot) error {
 
 // watchConnection notices a depot that exits after the reply to a heartbeat and before its next one.
 func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, recorded receipt) {
-	stop := context.AfterFunc(transport.GetConnectionContext(ctx), func() {
+	stop := new(func() bool)
+	*stop = context.AfterFunc(transport.GetConnectionContext(ctx), func() {
+		s.watches.CompareAndDelete(depot, stop)
 		if !s.isStopping() {
 			s.Directory.recordDisconnect(depot, recorded)
 		}
 	})
 	if stopPrevious, found := s.watches.Swap(depot, stop); found {
-		stopPrevious.(func() bool)()
+		(*stopPrevious.(*func() bool))()
 	}
 }
 
@@ -148,7 +150,8 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		DeficitBytes:    max(0, request.GetDeficitBytes()),
 		HasStalledRead:  request.GetHasStalledRead(),
 
-		FileSystemID: request.GetFileSystemId(), FileSystemFreeBytes: request.GetFileSystemFreeBytes(),
+		ReclaimableBytes: max(0, request.GetReclaimableBytes()),
+		FileSystemID:     request.GetFileSystemId(), FileSystemFreeBytes: request.GetFileSystemFreeBytes(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

@@ -16,7 +16,7 @@ func TestBytesInFlightThatFillTheDepotsCountOnceAgainstTheTrash(t *testing.T) {
 	for index := range 12 {
 		f.addTrash(fmt.Sprint("/item-", index), 1, 2, 3)
 	}
-	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 6 * audittest.ExtentLength}, 1<<30)
+	opened, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 6 * audittest.ExtentLength}, 1<<30)
 	require.NoError(t, err)
 	fillDepots := func() {
 		for number := catalog.DepotNumber(1); number <= 3; number++ {
@@ -35,5 +35,9 @@ func TestBytesInFlightThatFillTheDepotsCountOnceAgainstTheTrash(t *testing.T) {
 	}
 	purger.releases = nil
 	fillDepots()
-	require.Len(t, f.runPurger(purger, f.newScanResult()), 3, "the upload is blocked again, so the unlisted bytes count as orphans")
+	for range freshHeartbeatCount {
+		require.Len(t, f.runPurger(purger, f.newScanResult()), 9, "all extents may be stored")
+		f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: opened.GetToken(), RemainingBytes: 6 * audittest.ExtentLength})
+	}
+	require.Len(t, f.runPurger(purger, f.newScanResult()), 3, "the client has stored nothing, so the unlisted bytes are orphans")
 }

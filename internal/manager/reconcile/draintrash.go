@@ -5,18 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 // A drain is admitted without regard to the trash. A removed file whose k exceeds the number of sites that
-// remain can never give up its replica on a draining depot, so it is purged, as it would be for lack of space.
+// remain, or that has a lost extent, can never give up its replica on a draining depot. It is purged, as it would be for lack of space.
 
 // drainBlockers says which kinds of file have such a replica.
 type drainBlockers struct{ hasTrash, hasSavedFile bool }
 
 func (b *drainBlockers) addExtent(extent *extentState, undrainedSiteCount int) {
 	isDraining := func(replica catalog.Replica) bool { return extent.conditions[replica.Depot] == conditionDraining }
-	if extent.content.Policy.MinReplicas > undrainedSiteCount && slices.ContainsFunc(extent.Replicas, isDraining) {
+	isLost := !slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool { return replica.State == exnode.StateVerified })
+	if (isLost || extent.content.Policy.MinReplicas > undrainedSiteCount) && slices.ContainsFunc(extent.Replicas, isDraining) {
 		b.hasTrash, b.hasSavedFile = b.hasTrash || extent.isRemoved, b.hasSavedFile || !extent.isRemoved
 	}
 }
@@ -53,6 +55,9 @@ func (p *trashPurger) purgeForDrain(ctx context.Context, current *snapshot, scan
 	if isBlocked, err := current.isDrainBlockedBySavedFile(); isBlocked || err != nil {
 		return err
 	}
+	for _, item := range items {
+		p.config.Logger.Warn("purging a removed item that cannot move off a draining depot", "path", item.Path)
+	}
 	return p.purgeItems(ctx, current, items)
 }
 
@@ -75,8 +80,6 @@ func (s *snapshot) blocksDrain(item catalog.TrashSpace) (bool, error) {
 		content, _, err := s.view.GetContent(id)
 		if err != nil {
 			return false, err
-		} else if content.Policy.MinReplicas <= undrainedSiteCount {
-			continue
 		}
 		for extent, err := range s.view.ScanExtents(id, 0) {
 			if err != nil {

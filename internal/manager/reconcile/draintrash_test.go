@@ -7,7 +7,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestOnlyTrashThatAloneBlocksADrainIsPurged(t *testing.T) {
@@ -69,5 +68,5 @@ func TestLostFileInTheTrashDoesNotBlockADrain(t *testing.T) {
 	require.NoError(t, (&displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}).runPass(t.Context()))
 	f.delistGarbage()
 
-	knownbug.ExpectFailure(t, f.Catalog.GetView().GetDepotUsage(3).Replicas == 0, "a drain waits for the corrupt replicas of a removed file")
+	require.Zero(t, f.Catalog.GetView().GetDepotUsage(3).Replicas)
 }

@@ -38,7 +38,7 @@ func (s *snapshot) sumUsableBytes(site exnode.Site) (byteCount int64) {
 	for _, depot := range s.view.Depots().List() {
 		if depot.Site == site {
 			entry := s.resolver.Directory.Get(depot.ID)
-			byteCount += entry.UsedBytes + entry.FreeBytes - entry.DeficitBytes
+			byteCount += entry.UsedBytes + entry.FreeBytes - entry.DeficitBytes + entry.ReclaimableBytes
 		}
 	}
 	return byteCount

@@ -13,11 +13,13 @@ type release struct {
 	depot     catalog.DepotNumber
 	byteCount int64
 	// listed is shared by the releases of one purge, and holds the contents that may still await collection. It is nil once none does.
-	listed           *[]exnode.ContentID
+	listed  *[]exnode.ContentID
+	addedAt time.Time
+	// The remaining fields are zero until their step has been observed.
 	delistedRevision catalog.Revision
-	addedAt          time.Time
-	// Each time is zero until that step has been observed.
-	delistedAt, freedAt, reportedAt time.Time
+	// reportNumber is the HeartbeatCount of the first status that the depot must have measured after it acknowledged the free.
+	reportNumber uint64
+	reportedAt   time.Time
 }
 
 // releaseLedger accounts for the space that depots will report as free, so that nothing else is given up for the same need.
@@ -32,35 +34,36 @@ func (l *releaseLedger) addReleases(bytesByDepot map[catalog.DepotNumber]int64, 
 
 // advanceReleases records the steps that current shows, and drops the releases that were reported before oldestReadAt.
 func (l *releaseLedger) advanceReleases(current *snapshot, oldestReadAt time.Time) error {
-	const freeTimeout = 20 * time.Second // a depot may be online and still free nothing
-	now, directory := current.space.readAt, current.resolver.Directory
 	for index := range *l {
-		next := &(*l)[index]
-		if next.delistedAt.IsZero() {
-			if isListed, err := dropDelistedContents(current.view, next.listed); err != nil {
-				return err
-			} else if isListed {
-				continue
-			}
-			next.listed, next.delistedRevision, next.delistedAt = nil, current.view.Revision(), now
-		}
-		if next.freedAt.IsZero() {
-			oldest, _, err := catalog.Collect(current.view.ScanFreeQueue(next.depot), 1)
-			if err != nil {
-				return err
-			} else if len(oldest) > 0 && oldest[0].Revision <= next.delistedRevision && now.Sub(next.delistedAt) < freeTimeout {
-				continue
-			}
-			next.freedAt = now
-		}
-		// The first heartbeat after freedAt may have been sent before it.
-		depot, _ := current.view.Depots().Get(next.depot)
-		entry := directory.Get(depot.ID)
-		if next.reportedAt.IsZero() && (entry.LastHealthyAt.Sub(next.freedAt) > directory.GetHeartbeatInterval() || now.Sub(next.freedAt) > freeTimeout || !entry.Online) {
-			next.reportedAt = now
+		if err := (*l)[index].advance(current); err != nil {
+			return err
 		}
 	}
 	*l = slices.DeleteFunc(*l, func(next release) bool { return next.wasReportedBy(oldestReadAt) })
+	return nil
+}
+
+func (r *release) advance(current *snapshot) error {
+	depot, _ := current.view.Depots().Get(r.depot)
+	entry := current.resolver.Directory.Get(depot.ID)
+	canFree := !entry.CanStoreNothing(current.view.GetDepotUsage(r.depot).Bytes) && (!entry.IsOffline() || isRestarting(entry))
+	if r.reportedAt.IsZero() && (!canFree || r.reportNumber != 0 && entry.HeartbeatCount >= r.reportNumber) {
+		r.reportedAt = time.Now() // after current.space was read, which may have the previous heartbeat
+	}
+	if r.delistedRevision == 0 {
+		if isListed, err := dropDelistedContents(current.view, r.listed); isListed || err != nil {
+			return err
+		}
+		r.listed, r.delistedRevision = nil, current.view.Revision()
+	}
+	if r.reportNumber == 0 {
+		// A batch leaves the queue once its depot has acknowledged it. The next heartbeat may have been sent before that.
+		oldest, _, err := catalog.Collect(current.view.ScanFreeQueue(r.depot), 1)
+		if err != nil || len(oldest) > 0 && oldest[0].Revision <= r.delistedRevision {
+			return err
+		}
+		r.reportNumber = entry.HeartbeatCount + 2
+	}
 	return nil
 }
 
@@ -82,7 +85,7 @@ func dropDelistedContents(view *catalog.View, contents *[]exnode.ContentID) (isL
 func (l releaseLedger) sumPendingBytes(space *spaceMap) map[*depotSpace]int64 {
 	listedBytes, delistedBytes := map[catalog.DepotNumber]int64{}, map[catalog.DepotNumber]int64{}
 	for _, next := range l {
-		if next.delistedAt.IsZero() || space.revision < next.delistedRevision {
+		if next.delistedRevision == 0 || space.revision < next.delistedRevision {
 			listedBytes[next.depot] += next.byteCount
 		} else if !next.wasReportedBy(space.readAt) {
 			delistedBytes[next.depot] += next.byteCount
@@ -91,7 +94,7 @@ func (l releaseLedger) sumPendingBytes(space *spaceMap) map[*depotSpace]int64 {
 	pendingBytes := map[*depotSpace]int64{}
 	for _, depot := range space.listDepots(space.sites) {
 		// Once the depot has reported the space, it is no longer unlisted, and must not count twice.
-		pendingBytes[depot] = listedBytes[depot.number] + min(delistedBytes[depot.number], depot.unlistedBytes)
+		pendingBytes[depot] = listedBytes[depot.number] + min(delistedBytes[depot.number], depot.unlistedBytes+depot.reclaimableBytes)
 	}
 	return pendingBytes
 }

@@ -22,6 +22,8 @@ type depotSpace struct {
 	vacatedBytes int64
 	// unlistedBytes were in use at the last heartbeat, beyond what the catalog lists now.
 	unlistedBytes int64
+	// reclaimableBytes were freed before the last heartbeat, and still took disk space.
+	reclaimableBytes int64
 }
 
 // spaceMap says where copies can go.
@@ -48,10 +50,16 @@ func newSpaceMap(depots []*depotSpace) *spaceMap {
 func readSpace(view *catalog.View, resolver *renewal.Resolver) *spaceMap {
 	var depots []*depotSpace
 	readAt := time.Now()
-	for _, candidate := range listCandidates(view, resolver.ListDepots(view)) {
-		number := catalog.DepotNumber(candidate.Number)
-		unlistedBytes := candidate.CapacityBytes - view.GetDepotUsage(number).Bytes - candidate.FreeBytes
-		depots = append(depots, &depotSpace{number: number, site: candidate.Site, freeBytes: candidate.FreeBytes, unlistedBytes: unlistedBytes})
+	infos := resolver.ListDepots(view) // one heartbeat must supply all figures of a depot
+	for _, candidate := range listCandidates(view, infos) {
+		for infos[0].GetDepot().GetNumber() != candidate.Number { // both are in order of number
+			infos = infos[1:]
+		}
+		number, info := catalog.DepotNumber(candidate.Number), infos[0]
+		depots = append(depots, &depotSpace{
+			number: number, site: candidate.Site, freeBytes: candidate.FreeBytes,
+			unlistedBytes: max(0, info.GetUsedBytes()-view.GetDepotUsage(number).Bytes), reclaimableBytes: info.GetReclaimableBytes(),
+		})
 	}
 	space := newSpaceMap(depots)
 	space.readAt, space.revision = readAt, view.Revision()

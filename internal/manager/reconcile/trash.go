@@ -9,12 +9,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
-
-// orphanDetectionWindow is the time after a purge within which a blocked upload shows that unlisted bytes are not its own.
-const orphanDetectionWindow = 20 * time.Second
 
 // siteBytes is an amount of depot space at each site.
 type siteBytes = map[exnode.Site]int64
@@ -31,7 +27,7 @@ type spaceNeed struct {
 type trashPurger struct {
 	*Reconciler
 	releases          releaseLedger
-	purgedAt          time.Time
+	stalls            uploadStalls
 	nextSearchAt      time.Time // after a search of the whole trash
 	nextDrainSearchAt time.Time
 	yields            map[exnode.Site]purgeYield
@@ -58,8 +54,7 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, resu
 			needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
 		}
 	}
-	followsPurge := len(p.releases) == 0 && time.Since(p.purgedAt) < orphanDetectionWindow
-	uploadNeeds, err := current.listUploadNeeds(p.sumPendingBytes(current.space), followsPurge)
+	uploadNeeds, err := p.listUploadNeeds(current)
 	if err != nil {
 		return err
 	}
@@ -97,7 +92,6 @@ func (p *trashPurger) purgeItems(ctx context.Context, current *snapshot, items [
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
 	p.releases.addReleases(bytesByDepot, contents)
 	p.followPurge(current, bytesByDepot)
-	p.purgedAt = time.Now()
 	return nil
 }
 
@@ -180,52 +174,6 @@ func listCopyNeeds(shortages []shortage, pending siteBytes) (needs []spaceNeed) 
 		}
 	}
 	return append(needs, newSiteNeed(slices.Collect(maps.Keys(isEssentialSite)), essentialBytes, pending, true))
-}
-
-// listUploadNeeds returns the needs of the open uploads. Some may be met already.
-// followsPurge means that depots have reported all the space of a recent purge.
-func (s *snapshot) listUploadNeeds(pending siteBytes, followsPurge bool) (needs []spaceNeed, _ error) {
-	pool, err := s.view.ReadPoolWithTrash(s.resolver.EstimateSpace(s.view))
-	isBlocked := hasBlockedUpload(pool)
-	if !isBlocked || !followsPurge { // unlisted bytes may also be orphans
-		s.creditBytesInFlight(pool)
-	}
-	pool.Sites = s.addAwaitedSpace(pool.Sites, isBlocked)
-	for _, site := range pool.Sites {
-		if pinnedBytes := pool.Reserved.Pins[site.Site]; pinnedBytes > 0 {
-			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending, true))
-		}
-	}
-	return append(needs, spaceNeed{isDivisible: true, countMissing: func(freed siteBytes) int64 {
-		purged := admission.Pool{Sites: slices.Clone(pool.Sites), Reserved: admission.Demand{Classes: pool.Reserved.Classes}}
-		for index, site := range pool.Sites {
-			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + freed[site.Site]
-		}
-		return purged.CountMissingUploadBytes()
-	}}), err
-}
-
-// hasBlockedUpload reports whether too few sites can take an extent of some open upload.
-func hasBlockedUpload(pool admission.Pool) bool {
-	isFull := func(site admission.SiteSpace) bool { return site.FreeBytes < site.SlackBytes || site.FreeBytes == 0 }
-	openSiteCount := len(slices.DeleteFunc(slices.Clone(pool.Sites), isFull))
-	for class := range pool.Reserved.Classes {
-		if openSiteCount < class.MinReplicas {
-			return true
-		}
-	}
-	return false
-}
-
-// creditBytesInFlight counts as free what uploads have stored but not registered, since their reservations still include it.
-func (s *snapshot) creditBytesInFlight(pool admission.Pool) {
-	for index, site := range pool.Sites {
-		var unlistedBytes int64
-		for _, depot := range s.space.depots[site.Site] {
-			unlistedBytes += depot.unlistedBytes
-		}
-		pool.Sites[index].FreeBytes += min(unlistedBytes, pool.Reserved.CountBytes())
-	}
 }
 
 // hasUnreportedDepot reports whether a depot has neither sent this manager a heartbeat nor timed out, as just

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,24 +20,15 @@ func TestTrashIsKeptUntilAllDepotsHaveReported(t *testing.T) {
 	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
 	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 1000, Policy: &pb.Policy{MinReplicas: 3}}, 1<<20)
 	require.NoError(t, err)
-	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
-	hasTrashAfterPass := func() bool {
-		current := d.newSnapshot(f.Catalog.GetView())
-		defer current.Close()
-		require.NoError(t, purger.purgeForSpace(t.Context(), current, nil))
-		hasTrash, err := f.Catalog.GetView().HasTrash()
-		require.NoError(t, err)
-		return hasTrash
-	}
 
 	f.Resolver.Directory = directory.New(f.Logger, &f.Revocations) // as after a restart
 	f.SendHeartbeat(1)
 	f.SendHeartbeat(2)
-	require.True(t, hasTrashAfterPass())
+	require.NotEmpty(t, f.purgeAndListTrash())
 
 	f.fillDepot(3, 0)
 	f.SendHeartbeat(3)
-	require.False(t, hasTrashAfterPass(), "a depot that is really full needs the space")
+	require.Empty(t, f.purgeAndListTrash(), "a depot that is really full needs the space")
 }
 
 func (f *fixture) addTrash(path string, depots ...catalog.DepotNumber) {
@@ -80,8 +72,20 @@ func (f *fixture) runPurger(purger *trashPurger, result scanResult) (paths []str
 	return paths
 }
 
+// purgeAndListTrash runs passes until the client of each open upload has reported that it has stored nothing.
 func (f *fixture) purgeAndListTrash(shortages ...shortage) (paths []string) {
-	return f.runPurger(&trashPurger{Reconciler: f.reconciler}, f.newScanResult(shortages...))
+	purger := &trashPurger{Reconciler: f.reconciler}
+	for range freshHeartbeatCount {
+		f.runPurger(purger, f.newScanResult(shortages...))
+		for upload, err := range f.Catalog.GetView().ScanActiveUploads() {
+			require.NoError(f.t, err)
+			if token := (&pb.UploadToken{Id: uint64(upload.ID), Epoch: upload.Epoch}); upload.RemainingBytes > 0 {
+				f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: token, RemainingBytes: upload.RemainingBytes})
+			}
+		}
+	}
+	purger.nextSearchAt = time.Time{}
+	return f.runPurger(purger, f.newScanResult(shortages...))
 }
 
 func TestPurgedSpaceCountsUntilItsDepotReportsIt(t *testing.T) {
@@ -100,6 +104,7 @@ func TestPurgedSpaceCountsUntilItsDepotReportsIt(t *testing.T) {
 	require.Equal(t, expected, f.runPurger(purger, f.newScanResult(missing)), "the depot has not freed it")
 	f.drainFreeQueue(1)
 	require.Equal(t, expected, f.runPurger(purger, f.newScanResult(missing)), "the depot has not reported its space")
+	f.SendHeartbeat(1)
 	f.SendHeartbeat(1)
 	require.Equal(t, expected, f.runPurger(purger, firstScan), "the scan preceded the report")
 

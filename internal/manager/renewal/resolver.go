@@ -115,6 +115,7 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			UsedBytes:          cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes),
 			DamagedAllocations: entry.DamagedAllocations,
 			LastDamageAgeNanos: int64(entry.GetLastDamageAge()),
+			ReclaimableBytes:   entry.ReclaimableBytes,
 			Cache:              entry.Cache,
 			InboundRate:        entry.InboundRate,
 			OutboundRate:       entry.OutboundRate,

@@ -337,10 +337,11 @@ type HeartbeatRequest struct {
 	FileSystemId        uint64 `protobuf:"fixed64,52,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`                       // equal for the depots of one host that share a file system; zero if unknown
 	FileSystemFreeBytes int64  `protobuf:"varint,53,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"` // beyond the reserve, and without caches; may be negative
 	// The highest ClusterInfo.epoch that this process has received, and the time since it first did.
-	Epoch         uint64 `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	EpochAgeNanos int64  `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch            uint64 `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochAgeNanos    int64  `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
+	ReclaimableBytes int64  `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // the rise of free_bytes less deficit_bytes once the disk space of freed allocations is reclaimed
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -537,6 +538,13 @@ func (x *HeartbeatRequest) GetEpoch() uint64 {
 func (x *HeartbeatRequest) GetEpochAgeNanos() int64 {
 	if x != nil {
 		return x.EpochAgeNanos
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetReclaimableBytes() int64 {
+	if x != nil {
+		return x.ReclaimableBytes
 	}
 	return 0
 }
@@ -739,7 +747,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\x9c\a\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\xca\a\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -767,7 +775,8 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x0efile_system_id\x184 \x01(\x06R\ffileSystemId\x123\n" +
 	"\x16file_system_free_bytes\x185 \x01(\x03R\x13fileSystemFreeBytes\x12\x14\n" +
 	"\x05epoch\x186 \x01(\x04R\x05epoch\x12&\n" +
-	"\x0fepoch_age_nanos\x187 \x01(\x03R\repochAgeNanos\"`\n" +
+	"\x0fepoch_age_nanos\x187 \x01(\x03R\repochAgeNanos\x12,\n" +
+	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytes\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +

@@ -331,10 +331,11 @@ type DepotInfo struct {
 	Cache                  *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`                        // unset if the depot has no site cache
 	LinkRate               int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // as in HeartbeatRequest
 	// Bytes per second from and to other sites, between the last two heartbeats.
-	InboundRate   int64 `protobuf:"varint,40,opt,name=inbound_rate,json=inboundRate,proto3" json:"inbound_rate,omitempty"`
-	OutboundRate  int64 `protobuf:"varint,41,opt,name=outbound_rate,json=outboundRate,proto3" json:"outbound_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InboundRate      int64 `protobuf:"varint,40,opt,name=inbound_rate,json=inboundRate,proto3" json:"inbound_rate,omitempty"`
+	OutboundRate     int64 `protobuf:"varint,41,opt,name=outbound_rate,json=outboundRate,proto3" json:"outbound_rate,omitempty"`
+	ReclaimableBytes int64 `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // as in HeartbeatRequest
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotInfo) Reset() {
@@ -496,6 +497,13 @@ func (x *DepotInfo) GetInboundRate() int64 {
 func (x *DepotInfo) GetOutboundRate() int64 {
 	if x != nil {
 		return x.OutboundRate
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetReclaimableBytes() int64 {
+	if x != nil {
+		return x.ReclaimableBytes
 	}
 	return 0
 }
@@ -1372,7 +1380,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xf2\x05\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xa0\x06\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1395,7 +1403,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
 	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\x12!\n" +
 	"\finbound_rate\x18( \x01(\x03R\vinboundRate\x12#\n" +
-	"\routbound_rate\x18) \x01(\x03R\foutboundRateB\x1c\n" +
+	"\routbound_rate\x18) \x01(\x03R\foutboundRate\x12,\n" +
+	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytesB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"h\n" +
 	"\vCacheStatus\x12\x1d\n" +
 	"\n" +

@@ -485,8 +485,11 @@ type UpdateUploadRequest struct {
 	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	RemainingBytes int64                  `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	Progress       *UploadProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"` // if unset, the previous one stays
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// remaining_bytes plus the bytes that the client knows to be registered or abandoned. With it, a request
+	// that a SaveFiles has overtaken does not reserve that request's bytes again.
+	TotalBytes    int64 `protobuf:"varint,200,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateUploadRequest) Reset() {
@@ -540,7 +543,14 @@ func (x *UpdateUploadRequest) GetProgress() *UploadProgress {
 	return nil
 }
 
-// UploadProgress is a client's own count, before replication. It is only displayed.
+func (x *UpdateUploadRequest) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+// UploadProgress is a client's own count, before replication.
 type UploadProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DoneBytes     int64                  `protobuf:"varint,1,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`       // stored by this client, or found to be stored already
@@ -2437,11 +2447,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06depots\x18\x05 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\x12!\n" +
 	"\fstaging_name\x18d \x01(\fR\vstagingName\x12'\n" +
-	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xa5\x01\n" +
+	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xc7\x01\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
-	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\"s\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12 \n" +
+	"\vtotal_bytes\x18\xc8\x01 \x01(\x03R\n" +
+	"totalBytes\"s\n" +
 	"\x0eUploadProgress\x12\x1d\n" +
 	"\n" +
 	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +

@@ -80,7 +80,10 @@ func (c *Cluster) SetRepairWindow(window time.Duration) {
 }
 
 // SendHeartbeat marks a depot online, with its current free space and no user transfers.
-func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
+func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) { c.PrepareHeartbeat(number)() }
+
+// PrepareHeartbeat reads a depot's status now, and returns the function that delivers it.
+func (c *Cluster) PrepareHeartbeat(number catalog.DepotNumber) (deliver func()) {
 	depot := c.Depots[number]
 	status, secret := depot.GetStatus(), depot.GetSecret()
 	deficitBytes := c.DeficitBytes[number]
@@ -92,11 +95,14 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 		status.FreeBytes, fileSystemFreeBytes = 0, status.CapacityBytes
 	}
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
-	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
+	request := &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
 		DamagedAllocations: status.Damage.Count, DeficitBytes: deficitBytes, OutboundBytes: c.OutboundBytes, FileSystemFreeBytes: fileSystemFreeBytes,
-	})
-	require.NoError(c.t, err)
+	}
+	return func() {
+		_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), request)
+		require.NoError(c.t, err)
+	}
 }
 
 // StopDepot stops a depot and marks it offline.

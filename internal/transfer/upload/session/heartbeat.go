@@ -25,15 +25,15 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 		wasBlocked = blockedErr != nil
 		// An update that is already in flight serves as the heartbeat.
 		if s.reservation.updateLock.TryAcquire(1) {
-			_ = s.updateUpload(s.ctx, s.reservation.getRemainingBytes()) // the next heartbeat is the retry
+			_ = s.updateUpload(s.ctx, s.reservation.grantedBytes.Load()) // the next heartbeat is the retry
 			s.reservation.updateLock.Release(1)
 		}
 	}
 }
 
-// updateUpload sets the reservation and refreshes the list of depots.
-func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
-	request := &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes}
+// updateUpload reserves what remains of totalBytes, and refreshes the list of depots.
+func (s *Session) updateUpload(ctx context.Context, totalBytes int64) error {
+	request := &pb.UpdateUploadRequest{Token: s.token, TotalBytes: totalBytes, RemainingBytes: max(0, totalBytes-s.reservation.placedBytes.Load())}
 	if s.options.GetProgress != nil {
 		request.Progress = s.options.GetProgress()
 	}

@@ -66,17 +66,17 @@ func (s *Session) claimBytes(ctx context.Context, byteCount int64, mayWait bool)
 	if s.options.IsShared { // the bytes of earlier callers predict nothing
 		extraBytes = min(extraBytes, s.options.ExpectedBytes)
 	}
-	return s.requestSpace(ctx, extraBytes, mayWait, func(remainingBytes int64) error {
-		err := s.updateUpload(ctx, remainingBytes)
+	return s.requestSpace(ctx, extraBytes, mayWait, func(totalBytes int64) error {
+		err := s.updateUpload(ctx, totalBytes)
 		if isRefusal(err) {
-			_ = s.updateUpload(ctx, r.getRemainingBytes()) // a refused update is no heartbeat
+			_ = s.updateUpload(ctx, r.grantedBytes.Load()) // a refused update is no heartbeat
 		}
 		return err
 	})
 }
 
 // requestSpace has sendRequest ask for all claimed bytes, with extraBytes more if those fit at once.
-func (s *Session) requestSpace(ctx context.Context, extraBytes int64, mayWait bool, sendRequest func(remainingBytes int64) error) error {
+func (s *Session) requestSpace(ctx context.Context, extraBytes int64, mayWait bool, sendRequest func(totalBytes int64) error) error {
 	if err := s.requestSpaceOnce(extraBytes, sendRequest); !isRefusal(err) {
 		return err
 	} else if !mayWait {
@@ -85,10 +85,10 @@ func (s *Session) requestSpace(ctx context.Context, extraBytes int64, mayWait bo
 	return s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.requestSpaceOnce(0, sendRequest) })
 }
 
-func (s *Session) requestSpaceOnce(extraBytes int64, sendRequest func(remainingBytes int64) error) error {
+func (s *Session) requestSpaceOnce(extraBytes int64, sendRequest func(totalBytes int64) error) error {
 	r := &s.reservation
 	totalBytes := r.claimedBytes.Load() + extraBytes
-	err := sendRequest(max(0, totalBytes-r.placedBytes.Load()))
+	err := sendRequest(totalBytes)
 	if err == nil {
 		r.grantedBytes.Store(totalBytes)
 	}

@@ -1,0 +1,62 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestHeartbeatFromBeforeAFreeDoesNotEndItsRelease(t *testing.T) {
+	f := newFixture(t, 1)
+	f.addTrash("/older", 1)
+	f.addTrash("/newer", 1)
+	f.SendHeartbeat(1)
+	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, missingBytes: 1}
+	require.Equal(t, []string{"/newer"}, f.runPurger(purger, f.newScanResult(missing)))
+	deliverDelayed := f.PrepareHeartbeat(1)
+	f.delistGarbage()
+	f.drainFreeQueue(1)
+	f.runPurger(purger, f.newScanResult())
+
+	deliverDelayed()
+
+	for range 3 {
+		require.Equal(t, []string{"/newer"}, f.runPurger(purger, f.newScanResult(missing)))
+	}
+}
+
+func TestUnlistedBytesAreAnUploadsOwnUntilItsClientReportsOtherwise(t *testing.T) {
+	const uploadBytes = 8 * audittest.ExtentLength
+	for name, doneBytes := range map[string]int64{"all is stored": uploadBytes, "nothing is stored": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3)
+			f.addTrash("/removed", 1, 2, 3)
+			opened, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: uploadBytes}, 1<<20)
+			require.NoError(t, err)
+			for number := catalog.DepotNumber(1); number <= 3; number++ {
+				f.fillDepot(number, 0)
+				f.SendHeartbeat(number)
+			}
+			purger := &trashPurger{Reconciler: f.reconciler}
+			update := &pb.UpdateUploadRequest{
+				Token: opened.GetToken(), RemainingBytes: uploadBytes, Progress: &pb.UploadProgress{DoneBytes: doneBytes, TotalBytes: uploadBytes},
+			}
+			for range freshHeartbeatCount {
+				require.Equal(t, []string{"/removed"}, f.runPurger(purger, f.newScanResult()))
+				f.sendUploadHeartbeat(update)
+			}
+			require.Equal(t, doneBytes == 0, len(f.runPurger(purger, f.newScanResult())) == 0)
+		})
+	}
+}
+
+func (f *fixture) sendUploadHeartbeat(request *pb.UpdateUploadRequest) {
+	f.Catalog.AdvanceTime(time.Nanosecond) // the trash must not expire
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_UpdateUpload{UpdateUpload: &pb.UpdateUploadCommand{Request: request}}})
+}
