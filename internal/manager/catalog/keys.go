@@ -27,7 +27,6 @@ const (
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date
 	tablePrincipal    = 'P' // name -> Principal
 	tableRun          = 'Q' // directory, owner -> RunRecord
-	tableOpenRun      = 'U' // run -> its key in tableRun
 	tableStaging      = 'S' // run or upload, staging name, directory
 	tableToken        = 'T' // secret hash -> TokenRecord
 	tableRevoked      = 'V' // name

@@ -2456,7 +2456,7 @@ type EntryRecord struct {
 	AccessChangeTimeUnixNanos int64                  `protobuf:"fixed64,21,opt,name=access_change_time_unix_nanos,json=accessChangeTimeUnixNanos,proto3" json:"access_change_time_unix_nanos,omitempty"` // as in File
 	HasProvisionalGroup       bool                   `protobuf:"varint,50,opt,name=has_provisional_group,json=hasProvisionalGroup,proto3" json:"has_provisional_group,omitempty"`                        // the entry has a temporary name, and gets the group of its final name at the rename
 	Output                    *OutputRecord          `protobuf:"bytes,100,opt,name=output,proto3" json:"output,omitempty"`
-	RunId                     uint64                 `protobuf:"varint,101,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"` // the run whose upload has saved the file outside an output; the file is unfinished while that is open
+	RunUploadId               uint64                 `protobuf:"varint,101,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"` // has saved the file outside an output, so the file is unfinished while its directory has that run's mark
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -2596,9 +2596,9 @@ func (x *EntryRecord) GetOutput() *OutputRecord {
 	return nil
 }
 
-func (x *EntryRecord) GetRunId() uint64 {
+func (x *EntryRecord) GetRunUploadId() uint64 {
 	if x != nil {
-		return x.RunId
+		return x.RunUploadId
 	}
 	return 0
 }
@@ -2620,7 +2620,7 @@ type DirectoryRecord struct {
 	GuardedTotals           []*GuardedTotals       `protobuf:"bytes,51,rep,name=guarded_totals,json=guardedTotals,proto3" json:"guarded_totals,omitempty"`
 	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"`   // guarded_totals is empty, and its elements are rows instead
 	IsPublishedOutput       bool                   `protobuf:"varint,100,opt,name=is_published_output,json=isPublishedOutput,proto3" json:"is_published_output,omitempty"` // as in its entry, which loses that state when a name below it changes
-	HasHadOnlyCopy          bool                   `protobuf:"varint,101,opt,name=has_had_only_copy,json=hasHadOnlyCopy,proto3" json:"has_had_only_copy,omitempty"`        // from format 5 on, an entry below it has had a receipt
+	HasNoOnlyCopy           bool                   `protobuf:"varint,101,opt,name=has_no_only_copy,json=hasNoOnlyCopy,proto3" json:"has_no_only_copy,omitempty"`           // no entry below it has ever had a receipt; unset before format 5
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2760,9 +2760,9 @@ func (x *DirectoryRecord) GetIsPublishedOutput() bool {
 	return false
 }
 
-func (x *DirectoryRecord) GetHasHadOnlyCopy() bool {
+func (x *DirectoryRecord) GetHasNoOnlyCopy() bool {
 	if x != nil {
-		return x.HasHadOnlyCopy
+		return x.HasNoOnlyCopy
 	}
 	return false
 }
@@ -4411,7 +4411,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
 	" \x01(\bR\tforgotten\x12'\n" +
-	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xed\x04\n" +
+	"\x0fforgotten_epoch\x18\v \x01(\x04R\x0eforgottenEpoch\"\xfa\x04\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -4433,8 +4433,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x17arrival_time_unix_nanos\x18\x14 \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
-	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\x15\n" +
-	"\x06run_id\x18e \x01(\x04R\x05runId\"\x8a\x05\n" +
+	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\"\n" +
+	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\x88\x05\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -4451,8 +4451,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05guard\x182 \x01(\tR\x05guard\x12@\n" +
 	"\x0eguarded_totals\x183 \x03(\v2\x19.depotfs.v1.GuardedTotalsR\rguardedTotals\x12-\n" +
 	"\x13has_too_many_guards\x184 \x01(\bR\x10hasTooManyGuards\x12.\n" +
-	"\x13is_published_output\x18d \x01(\bR\x11isPublishedOutput\x12)\n" +
-	"\x11has_had_only_copy\x18e \x01(\bR\x0ehasHadOnlyCopy\"\x91\x01\n" +
+	"\x13is_published_output\x18d \x01(\bR\x11isPublishedOutput\x12'\n" +
+	"\x10has_no_only_copy\x18e \x01(\bR\rhasNoOnlyCopy\"\x91\x01\n" +
 	"\rGuardedTotals\x12\x16\n" +
 	"\x06guards\x18\x01 \x01(\tR\x06guards\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +

@@ -150,11 +150,11 @@ type RunRequest struct {
 	Part               uint32 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`                                                            // from 0
 	PartCount          uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`                                 // zero if the client was not told about parts, and takes its source for the whole
 	StartTimeUnixNanos int64  `protobuf:"fixed64,4,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // by the client's clock; the catalog only stores the attempt's least
-	// The client has opened an upload for this attempt before, so the request must not begin a new one.
-	ContinuesAttempt bool `protobuf:"varint,5,opt,name=continues_attempt,json=continuesAttempt,proto3" json:"continues_attempt,omitempty"`
-	IsWatch          bool `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"` // it publishes no mere subset of a published output
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From the RunStatus of the client's earlier upload, if it has had one. The request then continues that attempt.
+	AttemptRevision uint64 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`
+	IsWatch         bool   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"` // it publishes no mere subset of a published output
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RunRequest) Reset() {
@@ -215,11 +215,11 @@ func (x *RunRequest) GetStartTimeUnixNanos() int64 {
 	return 0
 }
 
-func (x *RunRequest) GetContinuesAttempt() bool {
+func (x *RunRequest) GetAttemptRevision() uint64 {
 	if x != nil {
-		return x.ContinuesAttempt
+		return x.AttemptRevision
 	}
-	return false
+	return 0
 }
 
 func (x *RunRequest) GetIsWatch() bool {
@@ -235,6 +235,7 @@ type RunStatus struct {
 	StartTimeUnixNanos  int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt
 	HasSucceeded        bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
 	UnfinishedPartCount uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
+	AttemptRevision     uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"` // at which the attempt began
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -293,6 +294,13 @@ func (x *RunStatus) GetHasSucceeded() bool {
 func (x *RunStatus) GetUnfinishedPartCount() uint32 {
 	if x != nil {
 		return x.UnfinishedPartCount
+	}
+	return 0
+}
+
+func (x *RunStatus) GetAttemptRevision() uint64 {
+	if x != nil {
+		return x.AttemptRevision
 	}
 	return 0
 }
@@ -846,15 +854,16 @@ func (x *UploadRun) GetIsWatch() bool {
 
 // OutputRecord is in the entry of an output that is published or being sealed, and in that of a staging directory.
 type OutputRecord struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	IsPublished  bool                   `protobuf:"varint,1,opt,name=is_published,json=isPublished,proto3" json:"is_published,omitempty"`
-	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                              // the staging_version of the upload that has sealed it
-	SealedParts  []byte                 `protobuf:"bytes,3,opt,name=sealed_parts,json=sealedParts,proto3" json:"sealed_parts,omitempty"`    // a bit set
-	SealingParts []byte                 `protobuf:"bytes,4,opt,name=sealing_parts,json=sealingParts,proto3" json:"sealing_parts,omitempty"` // a bit set of those that are partly merged
-	Failure      string                 `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
-	// The comparison with the published version has found no difference up to this relative path, at this revision.
-	ComparedPath     []byte `protobuf:"bytes,6,opt,name=compared_path,json=comparedPath,proto3" json:"compared_path,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	IsPublished       bool                   `protobuf:"varint,1,opt,name=is_published,json=isPublished,proto3" json:"is_published,omitempty"`
+	PublishedRevision uint64                 `protobuf:"varint,2,opt,name=published_revision,json=publishedRevision,proto3" json:"published_revision,omitempty"`
+	SealedParts       []byte                 `protobuf:"bytes,3,opt,name=sealed_parts,json=sealedParts,proto3" json:"sealed_parts,omitempty"`    // a bit set
+	SealingParts      []byte                 `protobuf:"bytes,4,opt,name=sealing_parts,json=sealingParts,proto3" json:"sealing_parts,omitempty"` // a bit set of those that are partly merged
+	Failure           string                 `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The comparison with the version that it replaces continues at this relative sort key, unless either has changed after this revision.
+	NextComparedKey  []byte `protobuf:"bytes,6,opt,name=next_compared_key,json=nextComparedKey,proto3" json:"next_compared_key,omitempty"`
 	ComparedRevision uint64 `protobuf:"varint,7,opt,name=compared_revision,json=comparedRevision,proto3" json:"compared_revision,omitempty"`
+	HasDifference    bool   `protobuf:"varint,9,opt,name=has_difference,json=hasDifference,proto3" json:"has_difference,omitempty"`
 	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"` // of a staging directory: the run or upload under which it is indexed
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -897,9 +906,9 @@ func (x *OutputRecord) GetIsPublished() bool {
 	return false
 }
 
-func (x *OutputRecord) GetVersion() uint64 {
+func (x *OutputRecord) GetPublishedRevision() uint64 {
 	if x != nil {
-		return x.Version
+		return x.PublishedRevision
 	}
 	return 0
 }
@@ -925,9 +934,9 @@ func (x *OutputRecord) GetFailure() string {
 	return ""
 }
 
-func (x *OutputRecord) GetComparedPath() []byte {
+func (x *OutputRecord) GetNextComparedKey() []byte {
 	if x != nil {
-		return x.ComparedPath
+		return x.NextComparedKey
 	}
 	return nil
 }
@@ -937,6 +946,13 @@ func (x *OutputRecord) GetComparedRevision() uint64 {
 		return x.ComparedRevision
 	}
 	return 0
+}
+
+func (x *OutputRecord) GetHasDifference() bool {
+	if x != nil {
+		return x.HasDifference
+	}
+	return false
 }
 
 func (x *OutputRecord) GetStagingScope() []byte {
@@ -951,7 +967,7 @@ var File_depotfs_v1_outputs_proto protoreflect.FileDescriptor
 const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/outputs.proto\x12\n" +
-	"depotfs.v1\"\xd9\x01\n" +
+	"depotfs.v1\"\xd7\x01\n" +
 	"\n" +
 	"RunRequest\x12\x1d\n" +
 	"\n" +
@@ -959,14 +975,15 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x121\n" +
-	"\x15start_time_unix_nanos\x18\x04 \x01(\x10R\x12startTimeUnixNanos\x12+\n" +
-	"\x11continues_attempt\x18\x05 \x01(\bR\x10continuesAttempt\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xc3\x01\n" +
+	"\x15start_time_unix_nanos\x18\x04 \x01(\x10R\x12startTimeUnixNanos\x12)\n" +
+	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12\x19\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xee\x01\n" +
 	"\tRunStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.depotfs.v1.RunStateR\x05state\x121\n" +
 	"\x15start_time_unix_nanos\x18\x02 \x01(\x10R\x12startTimeUnixNanos\x12#\n" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
-	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\"\x99\x01\n" +
+	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
+	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\"\x99\x01\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
@@ -1016,15 +1033,16 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fstaging_version\x18\x05 \x01(\x04R\x0estagingVersion\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xa4\x02\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xe7\x02\n" +
 	"\fOutputRecord\x12!\n" +
-	"\fis_published\x18\x01 \x01(\bR\visPublished\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\fis_published\x18\x01 \x01(\bR\visPublished\x12-\n" +
+	"\x12published_revision\x18\x02 \x01(\x04R\x11publishedRevision\x12!\n" +
 	"\fsealed_parts\x18\x03 \x01(\fR\vsealedParts\x12#\n" +
 	"\rsealing_parts\x18\x04 \x01(\fR\fsealingParts\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\x12#\n" +
-	"\rcompared_path\x18\x06 \x01(\fR\fcomparedPath\x12+\n" +
-	"\x11compared_revision\x18\a \x01(\x04R\x10comparedRevision\x12#\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\x12*\n" +
+	"\x11next_compared_key\x18\x06 \x01(\fR\x0fnextComparedKey\x12+\n" +
+	"\x11compared_revision\x18\a \x01(\x04R\x10comparedRevision\x12%\n" +
+	"\x0ehas_difference\x18\t \x01(\bR\rhasDifference\x12#\n" +
 	"\rstaging_scope\x18\b \x01(\fR\fstagingScope*\x7f\n" +
 	"\bRunState\x12\x19\n" +
 	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +

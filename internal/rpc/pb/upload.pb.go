@@ -484,7 +484,8 @@ type UpdateUploadRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	RemainingBytes int64                  `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	Progress       *UploadProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"` // if unset, the previous one stays
+	Progress       *UploadProgress        `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`                             // if unset, the previous one stays
+	IsContested    bool                   `protobuf:"varint,100,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"` // the client has seen RUN_STATE_CONTESTED, which proves that it has outlived the start of the other attempt
 	// remaining_bytes plus the bytes that the client knows to be registered or abandoned. With it, a request
 	// that a SaveFiles has overtaken does not reserve that request's bytes again.
 	TotalBytes    int64 `protobuf:"varint,200,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
@@ -541,6 +542,13 @@ func (x *UpdateUploadRequest) GetProgress() *UploadProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *UpdateUploadRequest) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
 }
 
 func (x *UpdateUploadRequest) GetTotalBytes() int64 {
@@ -2447,11 +2455,12 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06depots\x18\x05 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\x12!\n" +
 	"\fstaging_name\x18d \x01(\fR\vstagingName\x12'\n" +
-	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xc7\x01\n" +
+	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xea\x01\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
-	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12 \n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12!\n" +
+	"\fis_contested\x18d \x01(\bR\visContested\x12 \n" +
 	"\vtotal_bytes\x18\xc8\x01 \x01(\x03R\n" +
 	"totalBytes\"s\n" +
 	"\x0eUploadProgress\x12\x1d\n" +
