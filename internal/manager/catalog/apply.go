@@ -70,12 +70,15 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		value, err := t.openUpload(operation.OpenUpload)
 		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
 	case *pb.Command_UpdateUpload:
-		return &pb.CommandResult{}, t.updateUpload(operation.UpdateUpload)
+		return &pb.CommandResult{}, cmp.Or(t.updateUpload(operation.UpdateUpload), t.recordContest(operation.UpdateUpload.GetRequest()))
 	case *pb.Command_SaveFiles:
 		value, err := t.saveFiles(operation.SaveFiles)
 		return &pb.CommandResult{Value: &pb.CommandResult_SaveFiles{SaveFiles: value}}, err
 	case *pb.Command_CloseUpload:
 		return &pb.CommandResult{}, t.closeUpload(operation.CloseUpload)
+	case *pb.Command_FinishRun:
+		value, err := t.finishRun(operation.FinishRun)
+		return &pb.CommandResult{Value: &pb.CommandResult_FinishRun{FinishRun: value}}, err
 	case *pb.Command_Concatenate:
 		value, err := t.concatenateFiles(operation.Concatenate)
 		return &pb.CommandResult{Value: &pb.CommandResult_Concatenate{Concatenate: value}}, err

@@ -51,6 +51,10 @@ type Removal struct {
 	IsDirectory, WasUnfinished bool
 	// IsWithdrawal means that an upload has taken back an empty directory of its own, so no follower has missed anything.
 	IsWithdrawal bool
+	// IsReplacement means that a published output has taken its path in the same revision.
+	IsReplacement bool
+	// OutputPath is that of the published output that the entry was, or lay in.
+	OutputPath string
 	// IsMerge means that the directory at Destination existed, and has gained the entries.
 	IsMerge bool
 	// MayWidenAccess means that the entry has taken another group, or more permissions, from the one that it replaced at Destination.

@@ -127,7 +127,13 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if err != nil {
 		return err
 	}
-	replaced, err := t.getReplacedContent(destination.existing)
+	predecessor := destination.existing
+	if predecessor == nil {
+		if predecessor, err = t.findStagedPredecessor(content.Path, pb.FileType_FILE_TYPE_FILE); err != nil {
+			return err
+		}
+	}
+	replaced, err := t.getReplacedContent(predecessor)
 	if err == nil {
 		replaced, err = t.withdrawAdditionsOverQuota(replaced, commit.GetSize())
 	}
@@ -138,6 +144,9 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if replaced.ID != 0 {
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
 		content.Additions, health.minReplicas = fitAdditions(replaced.Additions, content.Policy), content.Policy.MinReplicas
+	}
+	if destination.existing == nil {
+		replaced = Content{} // a staged file has only its predecessor's policy
 	}
 	prefix, err := t.checkPrefix(commit, destination.existing, replaced, content.Policy.Retention, health)
 	if err != nil {
@@ -203,7 +212,7 @@ func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, de
 	replaced := destination.existing
 	// Another writer may have replaced the content that the client compared.
 	isSameContent := unchanged.ID != 0 && (t.predatesFormat(4) || unchanged.ID == exnode.ContentID(commit.GetSameContentId()))
-	if !isSameContent && !t.predatesFormat(4) {
+	if !isSameContent && !t.predatesFormat(4) && !t.saving.isStaged {
 		if err := t.preserveOnlyCopy(&destination, commit); err != nil {
 			return err
 		}
@@ -219,7 +228,11 @@ func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, de
 	}
 	entry := Entry{Attributes: chooseAttributes(commit, replaced), Content: content.ID, Size: content.Size}
 	if isSameContent && destination.existing != nil {
-		entry.LinkRevision = destination.existing.LinkRevision // subscribers have these bytes already
+		entry.LinkRevision, entry.output = destination.existing.LinkRevision, destination.existing.output // subscribers have these bytes already
+	}
+	if isSameContent && destination.existing != nil && destination.existing.GetOutputPath() != "" { // which stays published
+		change := t.getTreeChange(destination.existing.parent)
+		defer func(hadNameChange bool) { change.hasNameChange = hadNameChange }(change.hasNameChange)
 	}
 	entry, err := t.putEntry(destination, entry)
 	if err != nil {

@@ -82,6 +82,9 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 	if len(declaration.GetNames()) > 0 {
 		err = cmp.Or(err, s.markUnfinished(s.upload, directory), s.addMissingNames(own, declaration.GetNames()))
 	}
+	if s.upload.Run != nil || directory.GetOutputPath() != "" {
+		return cmp.Or(err, s.openRunDirectory(s.upload, directory))
+	}
 	return cmp.Or(err, s.applyExpectation(directory, declaration))
 }
 
@@ -155,7 +158,7 @@ func (t *transaction) mayClose(upload Upload, directory Entry, mark *pb.MarkReco
 
 // mayCloseCovered is mayClose for a mark whose selection does not matter.
 func (t *transaction) mayCloseCovered(directory Entry, mark *pb.MarkRecord) bool {
-	return len(mark.GetFileName()) == 0 && (t.mayModify(mark.GetOwner()) || t.mayModify(directory.Owner))
+	return len(mark.GetFileName()) == 0 && mark.GetRunId() == 0 && (t.mayModify(mark.GetOwner()) || t.mayModify(directory.Owner))
 }
 
 // deleteVanishedDirectory deletes a directory in which only this upload has expected something, and nothing is saved or missing.
@@ -217,7 +220,12 @@ func (t *transaction) completeTree(upload Upload) error {
 	if err != nil {
 		return err
 	}
-	err = t.visitRootMarks(upload.Root, func(root Entry, id markID, record *pb.MarkRecord) error {
+	return t.supersedeCoveredUploads(upload, shared)
+}
+
+// supersedeCoveredUploads takes the result of closeCompletedUpload.
+func (t *transaction) supersedeCoveredUploads(upload Upload, shared *pb.MarkRecord) error {
+	err := t.visitRootMarks(upload.Root, func(root Entry, id markID, record *pb.MarkRecord) error {
 		if record.GetIsClosed() || !t.mayClose(upload, root, record) || slices.Contains(shared.GetRunningUploadIds(), uint64(id.upload)) {
 			return nil
 		}
@@ -273,7 +281,10 @@ func (t *transaction) supersedeUpload(id UploadID) error {
 	return t.closeAllDirectories(id)
 }
 
-func (t *transaction) closeAllDirectories(upload UploadID) error {
+// closeAllDirectories closes the marks of an upload, except those of a run.
+func (t *transaction) closeAllDirectories(upload UploadID) error { return t.closeMarks(upload, false) }
+
+func (t *transaction) closeMarks(upload UploadID, closesRun bool) error {
 	for directory, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload)), decodeMarkedDirectoryID) {
 		if err != nil {
 			return err
@@ -282,7 +293,9 @@ func (t *transaction) closeAllDirectories(upload UploadID) error {
 		if err != nil {
 			return err
 		}
-		record.IsClosed = true
+		if closesRun || record.GetRunId() == 0 {
+			record.IsClosed, record.RunId = true, 0
+		}
 	}
 	return nil
 }

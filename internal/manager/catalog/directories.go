@@ -40,6 +40,8 @@ type Directory struct {
 
 	nameChangeTime int64 // as in [pb.Tree]
 
+	isPublishedOutput, hasNoOnlyCopy bool // as in [pb.DirectoryRecord]
+
 	// See guards.go.
 	guard            string
 	guarded          guardedTotals
@@ -60,8 +62,8 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
 		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
-		nameChangeTime: record.GetNameChangeTimeUnixNanos(),
-		guard:          record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
+		nameChangeTime: record.GetNameChangeTimeUnixNanos(), isPublishedOutput: record.GetIsPublishedOutput(), hasNoOnlyCopy: record.GetHasNoOnlyCopy(),
+		guard: record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
 	}
 	for _, upload := range record.GetDirectMarks() {
 		directory.directMarks = append(directory.directMarks, UploadID(upload))
@@ -75,6 +77,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(), HasSpilledMarks: d.hasSpilledMarks,
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName), NameChangeTimeUnixNanos: d.nameChangeTime,
 		Guard: d.guard, GuardedTotals: d.guarded.encode(), HasTooManyGuards: d.hasTooManyGuards,
+		IsPublishedOutput: d.isPublishedOutput, HasNoOnlyCopy: d.hasNoOnlyCopy,
 	}
 	for _, upload := range d.directMarks {
 		record.DirectMarks = append(record.DirectMarks, uint64(upload))
@@ -169,6 +172,8 @@ type treeChange struct {
 	isVisible     bool // it raises the version; a change of policy alone does not
 	hasRemoval    bool
 	hasMove       bool
+	hasNameChange bool // an entry has arrived, left or been replaced by one with other bytes
+	hasOnlyCopy   bool // see Entry.mayBecomeOnlyCopy
 	// nameChangeTime, if set, replaces that of the directory. Its ancestors keep theirs.
 	nameChangeTime *int64
 }
@@ -177,6 +182,7 @@ func (c *treeChange) add(other *treeChange, pathLength int) {
 	c.summary.add(other.summary, 1)
 	c.maxPathLength = max(c.maxPathLength, pathLength)
 	c.isVisible, c.hasRemoval, c.hasMove = c.isVisible || other.isVisible, c.hasRemoval || other.hasRemoval, c.hasMove || other.hasMove
+	c.hasNameChange, c.hasOnlyCopy = c.hasNameChange || other.hasNameChange, c.hasOnlyCopy || other.hasOnlyCopy
 }
 
 func (t *transaction) getTreeChange(id DirectoryID) *treeChange {
@@ -239,7 +245,12 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 	}
 	delete(t.treeChanges, id)
 	t.countGuardedTotals(id, directory, -1)
-	directory.applyChange(change, t.revision)
+	if directory.applyChange(change, t.revision); change.hasNameChange && directory.isPublishedOutput {
+		directory.isPublishedOutput, t.changedOutputs = false, append(t.changedOutputs, id)
+	}
+	if change.hasMove && t.isStagedPath(rootPath+directory.name) {
+		change.hasMove = false // no listing from above has shown those entries
+	}
 	if err := t.applyGuardedChange(id, directory, change.guarded); err != nil {
 		return err
 	}
@@ -267,12 +278,14 @@ func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	if change.hasMove {
 		d.lastMove = revision
 	}
+	d.hasNoOnlyCopy = d.hasNoOnlyCopy && !change.hasOnlyCopy
 }
 
 func (t *transaction) flushDirectories() error {
 	if err := t.propagateChanges(); err != nil {
 		return err
 	}
+	t.unpublishChangedOutputs()
 	for _, id := range slices.Sorted(maps.Keys(t.changedDirectories)) {
 		directory := t.changedDirectories[id]
 		if directory == nil {

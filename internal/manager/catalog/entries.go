@@ -43,6 +43,10 @@ type Entry struct {
 	modeSource uint32 // a checksum of that upload's Source
 	// hasProvisionalGroup means that the entry has a temporary name, and gets the wider group of its final name only by the rename.
 	hasProvisionalGroup bool
+	// output is nil for most entries. It must not be modified.
+	output *pb.OutputRecord
+	// runUpload is the run_upload_id of a [pb.EntryRecord].
+	runUpload UploadID
 
 	// above is the directory through which the entry was reached, or that held it before it went to the trash.
 	// It is nil for the root. Children of a directory point to its self.
@@ -174,10 +178,15 @@ func newEntry(record *pb.EntryRecord) Entry {
 		modeSource:      record.GetModeSource(),
 
 		hasProvisionalGroup: record.GetHasProvisionalGroup(),
+		output:              record.GetOutput(),
+		runUpload:           UploadID(record.GetRunUploadId()),
 	}
 }
 
 func (t *transaction) setEntryRow(entry Entry) {
+	if !t.predatesFormat(5) && entry.mayBecomeOnlyCopy() {
+		t.getTreeChange(entry.parent).hasOnlyCopy = true
+	}
 	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), t.encodeEntry(entry))
 }
 
@@ -195,6 +204,8 @@ func (t *transaction) encodeEntry(entry Entry) *pb.EntryRecord {
 
 		ArrivalTimeUnixNanos: entry.ArrivalTimeUnixNanos, AccessChangeTimeUnixNanos: entry.AccessChangeTimeUnixNanos,
 		HasProvisionalGroup: entry.hasProvisionalGroup,
+		Output:              entry.output,
+		RunUploadId:         uint64(entry.runUpload),
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)

@@ -196,6 +196,7 @@ type savedFile struct {
 	upload     Upload
 	closedBits uint32
 	result     *pb.FileResult
+	isStaged   bool // it may write below a staging directory
 }
 
 // choosePredecessor returns the entry whose mode limits that of a saved one, or nil, and gives entry its group.
@@ -245,7 +246,13 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 	}
 	upload, requestedMode := t.saving.upload, entry.Attributes.GetMode()
 	entry.modeSentBy, entry.modeSource = upload.ID, crc32.ChecksumIEEE(upload.Source)
-	replaced, err := t.choosePredecessor(&entry, path, replaced)
+	var err error
+	if t.saving.isStaged {
+		if path, parent, replaced, err = t.resolveStagedSave(&entry, path, parent, replaced); err != nil {
+			return entry, err
+		}
+	}
+	replaced, err = t.choosePredecessor(&entry, path, replaced)
 	if err := cmp.Or(err, t.checkSymlinkPath(entry, path)); err != nil {
 		return entry, err
 	}

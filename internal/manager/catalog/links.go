@@ -19,7 +19,7 @@ func (t *transaction) removeRow(entry Entry) {
 	t.deleteRow(encodeEntryKey(entry.parent, entry.getSortName()))
 	change := t.getTreeChange(entry.parent)
 	change.summary.addEntry(entry, -1)
-	change.isVisible = true
+	change.isVisible, change.hasNameChange = true, true
 }
 
 // createEntry adds a new entry to a directory, and returns it as a lookup would. The caller must link a file's content.
@@ -30,7 +30,11 @@ func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry 
 	}
 	entry = t.stampArrivalTime(entry).placeBelow(parent)
 	t.insertRow(entry)
-	t.recordNameChange(entry)
+	if t.getTreeChange(entry.parent).hasNameChange = true; entry.IsStagingDirectory() {
+		t.setRow(encodeStagingKey(entry), nil)
+	} else {
+		t.recordNameChange(entry)
+	}
 	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory() && entry.LinkRevision == t.revision})
 	return entry
 }
@@ -43,7 +47,7 @@ func (t *transaction) stampArrivalTime(entry Entry) Entry {
 
 func (t *transaction) createDirectoryRecord(parent DirectoryID, name string) DirectoryID {
 	t.lastDirectory = max(t.lastDirectory, lastReservedDirectory) + 1
-	t.changedDirectories[t.lastDirectory] = &Directory{parent: parent, name: name}
+	t.changedDirectories[t.lastDirectory] = &Directory{parent: parent, name: name, hasNoOnlyCopy: !t.predatesFormat(5)}
 	return t.lastDirectory
 }
 
@@ -91,7 +95,7 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 			return Entry{}, err
 		}
 		t.getTreeChange(entry.parent).summary.add(whole, -1)
-		t.getTreeChange(moved.parent).add(&treeChange{summary: whole}, 1+len(name)+directory.maxPathLength)
+		t.getTreeChange(moved.parent).add(&treeChange{summary: whole, hasOnlyCopy: !directory.hasNoOnlyCopy}, 1+len(name)+directory.maxPathLength)
 		t.countGuardedTotals(entry.Directory, directory, -1)
 		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
 		t.countGuardedTotals(entry.Directory, directory, 1)
@@ -114,6 +118,7 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 	}
 	t.removeRow(entry)
 	t.insertRow(moved)
+	t.getTreeChange(moved.parent).hasNameChange = true
 	source := t.getTreeChange(entry.parent)
 	source.hasMove = source.hasMove || !isEmpty || moved.parent != trashDirectory && moved.parent != purgedDirectory
 	return moved, nil
@@ -130,8 +135,10 @@ func (t *transaction) linkContent(content *Content, entry Entry) {
 func (t *transaction) deleteEntry(entry Entry) error {
 	switch {
 	case entry.IsDirectory():
-		if err := t.clearAllDirectMarks(entry.Directory); err != nil {
+		if err := cmp.Or(t.clearAllDirectMarks(entry.Directory), t.deleteRuns(entry.Directory)); err != nil {
 			return err
+		} else if entry.IsStagingDirectory() {
+			t.deleteRow(encodeStagingKey(entry))
 		}
 		// The mark counts then sum to zero, so spilling them deletes any rows.
 		if err := cmp.Or(t.passChangeToParent(entry.Directory), t.spillMarkCounts(entry.Directory)); err != nil {
@@ -153,7 +160,11 @@ func (t *transaction) deleteEntry(entry Entry) error {
 // recordRemoval tells followers that a path is about to lose its entry, to destination
 // unless that is empty. Replacing a file is no removal.
 func (t *transaction) recordRemoval(entry Entry, destination string) error {
-	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory()}
+	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory(), OutputPath: entry.GetOutputPath()}
+	if entry.above == nil && !t.predatesFormat(5) { // it was found by its content
+		found, _, err := t.GetEntry(entry.Path)
+		removal.OutputPath, t.writeErr = found.GetOutputPath(), cmp.Or(t.writeErr, err)
+	}
 	if entry.IsDirectory() {
 		directory, err := t.readDirectory(entry.Directory)
 		if err != nil {
@@ -171,7 +182,9 @@ func (t *transaction) recordRemoval(entry Entry, destination string) error {
 	}
 	t.getTreeChange(entry.parent).hasRemoval = true
 	t.recordNameChange(entry)
-	t.recordChange(Change{Kind: EntryRemoved, Path: entry.Path, Removal: removal})
+	if !t.isStagedPath(entry.Path) {
+		t.recordChange(Change{Kind: EntryRemoved, Path: entry.Path, Removal: removal})
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -129,8 +130,13 @@ func (a *Access) CheckReadPending(content Content) error {
 	parentPath, name := splitPath(content.Path)
 	parent, _, err := a.GetEntry(parentPath)
 	var replaced Entry
+	staged, isStaged := a.reader.parseStagedPath(content.Path)
+	if isStaged && staged.FinalPath == staged.OutputPath { // its staging directory may not exist yet
+		parentPath, _ = splitPath(staged.OutputPath)
+		parent, _, err = a.GetEntry(parentPath)
+	}
 	if err == nil {
-		replaced, _, err = a.GetEntry(content.Path)
+		replaced, _, err = a.GetEntry(cmp.Or(staged.FinalPath, content.Path))
 	}
 	if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
 		return err

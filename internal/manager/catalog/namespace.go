@@ -26,6 +26,8 @@ func (t *transaction) findTarget(path string) (target, error) {
 	switch {
 	case err != nil:
 		return target{}, err
+	case !t.saving.isStaged && t.isStagedPath(path):
+		return target{}, newReservedPathError(path)
 	case deepest.Path == path:
 		parent, err := t.access.getParent(deepest)
 		return target{path: path, ancestor: parent, existing: &deepest}, err
@@ -87,6 +89,9 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	} else if replaced != nil {
 		entry.Group, entry.hasProvisionalGroup, entry.ArrivalTimeUnixNanos = replaced.Group, replaced.hasProvisionalGroup, replaced.ArrivalTimeUnixNanos
 	}
+	if upload := t.saving.upload; upload.Run != nil && entry.IsFile() && !t.saving.isStaged && parent.GetOutputPath() == "" && entry.output == nil {
+		entry.runUpload = upload.ID
+	}
 	entry, err = t.restrictSavedEntry(entry, destination.path, parent, replaced)
 	if err == nil && existing != nil {
 		err = t.discardReplacedEntry(*existing, entry)
@@ -126,7 +131,7 @@ func (t *transaction) updateAttributes(existing Entry, attributes *pb.Attributes
 // discardReplacedEntry takes a file or symlink out of the way of its replacement.
 func (t *transaction) discardReplacedEntry(existing, replacement Entry) error {
 	isSameSymlink := !existing.IsFile() && !replacement.IsFile() && string(existing.Attributes.GetLinkTarget()) == string(replacement.Attributes.GetLinkTarget())
-	if t.isFormat1Command || isSameSymlink {
+	if t.isFormat1Command || isSameSymlink || t.saving.isStaged {
 		return t.deleteEntry(existing)
 	}
 	return t.moveToTrash(existing, true)

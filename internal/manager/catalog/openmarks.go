@@ -33,7 +33,7 @@ func (t *transaction) openUndeclared(upload Upload, path string) error {
 // reopenIfConfirmed follows a commit, before its name is confirmed. If another upload has confirmed the name
 // already, it may have done so for the files that this one has yet to replace, and nothing else marks the mix.
 func (s *fileSaver) reopenIfConfirmed(path string, commit *pb.FileCommit) error {
-	if !commit.GetIsDeclared() || s.predatesFormat(4) || !s.upload.isTree() || path == s.upload.Root {
+	if !commit.GetIsDeclared() || s.predatesFormat(4) || !s.upload.isTree() || path == s.upload.Root || s.upload.Run != nil || s.saving.isStaged {
 		return nil
 	}
 	parent, err := s.access.getParent(Entry{Path: path})
@@ -41,7 +41,9 @@ func (s *fileSaver) reopenIfConfirmed(path string, commit *pb.FileCommit) error 
 		return err
 	}
 	_, name := splitPath(path)
-	if isMissing, err := s.isMissing(markID{s.upload.ID, parent.Directory}, name); err != nil || isMissing {
+	if parent.GetOutputPath() != "" {
+		return nil
+	} else if isMissing, err := s.isMissing(markID{s.upload.ID, parent.Directory}, name); err != nil || isMissing {
 		return err
 	}
 	return s.openUndeclared(s.upload, path)

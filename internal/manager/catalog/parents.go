@@ -16,6 +16,14 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 	for start := len(ancestor.SortKey()); strings.Contains(path[start:], "/"); {
 		end := start + strings.IndexByte(path[start:], '/')
 		parent, mode := Entry{Path: path[:end], name: path[start:end], Owner: t.caller.GetName()}, uint32(sharedDirectoryMode)
+		if staged, isStaged := t.parseStagedPath(parent.Path); isStaged {
+			var err error
+			if parent, err = t.planStagedParent(parent, append([]Entry{ancestor}, parents...)[len(parents)], staged); err != nil {
+				return nil, err
+			}
+			parents, start = append(parents, parent), end+1
+			continue
+		}
 		former, hadOwnGroup, err := t.findRecreatedDirectory(parent.Path, group)
 		switch {
 		case err != nil:

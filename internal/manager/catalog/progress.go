@@ -26,7 +26,7 @@ func (u Upload) marksWhenSaving() bool { return u.isFile() || u.isTree() && !u.S
 func (u Upload) encodeMark() *pb.MarkRecord {
 	isDeclared := !u.marksWhenSaving()
 	record := &pb.MarkRecord{Owner: u.Owner, OpenTime: int64(u.OpenedAt), IsDeclared: isDeclared, IsClosed: isDeclared, Selection: u.Selection}
-	if u.isFile() {
+	if u.addRunToMark(record); u.isFile() {
 		_, name := splitPath(u.Root)
 		record.FileName = []byte(name)
 	}
@@ -106,6 +106,13 @@ func (s *fileSaver) recordPendingFile(path string) error {
 
 // recordSavedEntry updates the marks after the upload has saved a new entry or a new content.
 func (s *fileSaver) recordSavedEntry(entry Entry) (err error) {
+	if staged, isStaged := s.parseStagedPath(entry.Path); isStaged {
+		directory, err := s.access.getParent(Entry{Path: staged.OutputPath})
+		if err != nil {
+			return err
+		}
+		return s.openRunDirectory(s.upload, directory)
+	}
 	directory := entry
 	if !entry.IsDirectory() {
 		_, name := splitPath(entry.Path)
@@ -118,6 +125,8 @@ func (s *fileSaver) recordSavedEntry(entry Entry) (err error) {
 		return s.finishFile(s.upload)
 	case err == nil && s.upload.marksWhenSaving():
 		return s.markUnfinished(s.upload, directory)
+	case err == nil:
+		return s.openRunDirectory(s.upload, directory)
 	default:
 		return err
 	}
@@ -148,7 +157,7 @@ func (t *transaction) completeUpload(upload Upload) error {
 	switch {
 	case upload.isFile():
 		return cmp.Or(t.confirmPath(upload, upload.Root), t.finishFile(upload))
-	case !upload.isTree():
+	case !upload.isTree() || upload.Run != nil:
 		return nil
 	case upload.SendsDeclarations:
 		return t.completeTree(upload)

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -66,7 +67,7 @@ func (s *Store) updateReadLeases(t *transaction) {
 
 // AffectsEntries reports whether a cached listing may be out of date after the change.
 func (c Change) AffectsEntries() bool {
-	return c.Kind != ExtentRegistered && c.Kind != UploadChanged
+	return c.Kind != ExtentRegistered && c.Kind != UploadChanged && !exnode.IsStagedPath(c.Path)
 }
 
 // loadReadLeases is called when the state has been read from the database.

@@ -22,11 +22,13 @@ type fileSaver struct {
 	upload     Upload
 	confirmed  *confirmation
 	leastLease time.Duration // over the counted replicas of the committed files
+	run        uploadRun     // zero unless the upload has one
+	runState   pb.RunState   // of run, once a seal has needed it
 }
 
-// HasCommit reports whether any of the updates saves a file.
+// HasCommit reports whether any of the updates saves a file or seals an output.
 func HasCommit(updates []*pb.FileUpdate) bool {
-	return slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool { return update.GetCommit() != nil })
+	return slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool { return update.GetCommit() != nil || update.GetSeal() != nil })
 }
 
 // getFilePolicy returns the policy of the file of an update, before it inherits from the one that it replaces.
@@ -64,10 +66,15 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	}
 	t.markIndexes.updates = command.GetFiles()
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
+	if upload.Run != nil {
+		if saver.run, err = t.getUploadRun(upload); err != nil {
+			return nil, err
+		}
+	}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
 		result := &pb.FileResult{}
-		t.saving = savedFile{upload, update.GetClosedBits(), result}
+		t.saving = savedFile{upload: upload, closedBits: update.GetClosedBits(), result: result}
 		if err := saver.saveFile(update, result); errors.Is(err, rowstore.ErrStorage) {
 			return nil, err
 		} else if err != nil {
@@ -90,8 +97,22 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	if err := cmp.Or(ValidatePath(path), err); err != nil {
 		return err
 	}
-	if !exnode.IsWithin(path, s.upload.Root) {
-		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
+	staged, isStaged := s.parseStagedPath(path)
+	switch {
+	case update.GetSeal() != nil:
+		result.Seal, err = s.sealOutput(path, update.GetSeal())
+		return err
+	case isStaged && update.GetRestart() && commit == nil && len(extents) == 0: // an earlier client may have had another staging directory
+		return s.updateContent(update, nil, result)
+	case isStaged:
+		return s.saveStagedEntry(staged, update, extents, result)
+	case update.GetDiscardsStaged():
+		return reject(connect.CodeInvalidArgument, "%q is not a staged path", path)
+	}
+	if err := s.checkWithinRoot(path); err != nil {
+		return err
+	} else if err := s.checkUpdateAllowed(path, update); err != nil {
+		return err
 	}
 	if progress := update.GetProgress(); progress != pb.DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED {
 		return s.recordProgress(path, progress)
@@ -105,6 +126,41 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	if len(update.GetRenamedFrom()) > 0 {
 		return s.renameEntry(string(update.GetRenamedFrom()), path, update.GetMergesDirectory())
 	}
+	return s.saveEntry(update, extents, result)
+}
+
+func (s *fileSaver) checkWithinRoot(path string) error {
+	if !exnode.IsWithin(path, s.upload.Root) {
+		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
+	}
+	return nil
+}
+
+// checkUpdateAllowed rejects an update that a closed run or a published output does not accept.
+func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error {
+	commit, declaration := update.GetCommit(), update.GetDeclaration()
+	if s.predatesFormat(5) || commit.GetIsReceipt() || commit == nil && declaration == nil && len(update.GetExtents()) == 0 {
+		return nil
+	} else if err := s.checkRunAcceptsChanges(); err != nil {
+		return err
+	} else if len(declaration.GetNames()) > 0 {
+		return s.checkOutsideOutput(joinPath(path, exnode.UnfinishedMarkerName))
+	}
+	refusal := s.checkOutsideOutput(path)
+	if refusal == nil || commit == nil || commit.GetKeepContentId() != 0 {
+		return nil
+	}
+	existing, found, err := s.access.GetEntry(path)
+	isSameFile := commit.GetIsSameContent() && existing.Content == exnode.ContentID(commit.GetSameContentId()) && existing.IsFile()
+	if err != nil || found && (existing.IsDirectory() || isSameFile) {
+		return err
+	}
+	return refusal
+}
+
+// saveEntry registers the extents of an update, and applies its commit.
+func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) error {
+	path, commit := string(update.GetPath()), update.GetCommit()
 	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)
 	}

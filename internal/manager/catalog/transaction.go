@@ -32,6 +32,8 @@ type transaction struct {
 	restrictedCount  int64 // of the moved or restored entries whose mode became stricter
 	treeChanges      map[DirectoryID]*treeChange
 	markIndexes      markIndexes
+	stepEntryCount   int           // see maxStepEntries
+	changedOutputs   []DirectoryID // see unpublishChangedOutputs
 	markEdits        markEdits
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -107,6 +108,7 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 	if request.GetIsBatched() {
 		rowBudget = BatchLimit
 	}
+	closer := &runCloser{transaction: t, closure: &pb.RunClosure{}}
 	for _, info := range infos {
 		isBelowPath := exnode.IsWithin(string(info.GetRoot()), path)
 		if !exists && !isBelowPath {
@@ -114,9 +116,11 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 		}
 		isAborted, err := t.acceptOpenFile(entry, info)
 		if err == nil && !isAborted {
-			isAborted, err = t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner), &rowBudget)
+			isAborted, err = closer.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner), &rowBudget)
 		}
-		if err != nil {
+		if errors.Is(err, errStepFull) {
+			isAborted, rowBudget = true, 0
+		} else if err != nil {
 			return nil, err
 		}
 		if isAborted {
@@ -129,52 +133,58 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 	if len(response.GetUploads()) == 0 {
 		return nil, reject(connect.CodePermissionDenied, "the upload of %q belongs to %s, and only that user or an admin can abort it, at that path", infos[0].GetRoot(), infos[0].GetOwner())
 	}
+	if closer.closure.GetIncompleteCount() > 0 {
+		response.Closure = closer.closure
+	}
 	t.recordChange(Change{Kind: UploadChanged, Path: path})
 	return response, nil
 }
 
 // abortListedUpload reports whether the caller may act on the upload. The
 // owner of the directory at path may clear the marks that others have left there.
-func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDirectory bool, rowBudget *int) (bool, error) {
-	id, isOwn := UploadID(info.GetId()), t.access.IsOwner(info.GetOwner())
+func (c *runCloser) abortListedUpload(info *pb.UploadInfo, path string, ownsDirectory bool, rowBudget *int) (bool, error) {
+	id, isOwn := UploadID(info.GetId()), c.access.IsOwner(info.GetOwner())
 	if !isOwn && (!ownsDirectory || info.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE) {
 		return false, nil
 	}
 	if !isOwn {
-		return t.clearListedMarks(id, path, false, rowBudget)
+		return c.clearListedMarks(id, path, false, rowBudget)
 	}
-	upload, isOpen, err := t.GetUpload(id)
+	upload, isOpen, err := c.GetUpload(id)
 	if err == nil && isOpen && (exnode.IsWithin(upload.Root, path) || !upload.Interrupted) {
 		// An upload's pending files are those in flight, which its client bounds. They go with it.
-		pending, _, scanErr := Collect(t.ScanPending(id, ""), BatchLimit)
+		pending, _, scanErr := Collect(c.ScanPending(id, ""), BatchLimit)
 		*rowBudget -= abortRowCount + len(pending)
-		err = cmp.Or(scanErr, t.abortUpload(upload))
+		err = cmp.Or(scanErr, c.abortUpload(upload))
 	}
 	if string(info.GetRoot()) == path { // the mark of a single file is on its parent
-		mark, markErr := t.getMark(id)
+		mark, markErr := c.getMark(id)
 		err = cmp.Or(err, markErr)
 		if len(mark.record.GetFileName()) > 0 {
 			path, _ = splitPath(path)
 		}
 	}
-	_, clearErr := t.clearListedMarks(id, path, true, rowBudget)
+	_, clearErr := c.clearListedMarks(id, path, true, rowBudget)
 	return true, cmp.Or(err, clearErr)
 }
 
 // clearListedMarks clears an upload's marks at or below path, until rowBudget is used up. Unless the upload is the caller's own, it skips others' directories.
-func (t *transaction) clearListedMarks(upload UploadID, path string, isOwn bool, rowBudget *int) (hasCleared bool, err error) {
-	for directory, err := range t.scanMarkedDirectories(upload) {
+func (c *runCloser) clearListedMarks(upload UploadID, path string, isOwn bool, rowBudget *int) (hasCleared bool, err error) {
+	for directory, err := range c.scanMarkedDirectories(upload) {
 		shouldClear := err == nil && directory.path != "" && exnode.IsWithin(directory.path, path)
 		if shouldClear && !isOwn {
 			var entry Entry
-			entry, _, err = t.GetEntry(directory.path)
-			shouldClear = err == nil && t.access.IsOwner(entry.Owner)
+			entry, _, err = c.GetEntry(directory.path)
+			shouldClear = err == nil && c.access.IsOwner(entry.Owner)
 		}
 		if shouldClear {
+			if err := c.abortRunAt(markID{upload, directory.id}, path); err != nil {
+				return true, err
+			}
 			*rowBudget--
-			hasCleared, err = true, t.clearMark(directory.id, upload)
+			hasCleared, err = true, c.clearMark(directory.id, upload)
 		} else if err == nil && isOwn {
-			err = t.reviewMarks(directory.id) // it may be marked only for a subdirectory's sake
+			err = c.reviewMarks(directory.id) // it may be marked only for a subdirectory's sake
 		}
 		if err != nil || shouldClear && *rowBudget <= 0 {
 			return hasCleared, err

@@ -52,6 +52,7 @@ type Upload struct {
 	RootRemoved       bool // since the last heartbeat; it is dropped instead of becoming interrupted
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
 	WriterSite        exnode.Site
+	Run               *pb.UploadRun // nil if it has none; it must not be modified
 
 	ancestors []*pb.Ancestor // the private directories that were above Root when one was moved or removed
 }
@@ -111,6 +112,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		IsRepeated:        record.GetIsRepeated(),
 		WriterSite:        exnode.Site(record.GetWriterSite()),
 		ancestors:         record.GetAncestors(),
+		Run:               record.GetRun(),
 	}, err
 }
 
@@ -139,6 +141,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		IsRepeated:        upload.IsRepeated,
 		WriterSite:        string(upload.WriterSite),
 		Ancestors:         upload.ancestors,
+		Run:               upload.Run,
 	})
 }
 
@@ -196,7 +199,7 @@ func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool,
 func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadResponse, error) {
 	request := command.GetRequest()
 	policy, err := t.settings.ResolvePolicy(request.GetPolicy())
-	if err := cmp.Or(err, ValidatePath(string(request.GetRoot()))); err != nil {
+	if err := cmp.Or(err, ValidatePath(string(request.GetRoot())), validateRunRequest(request)); err != nil {
 		return nil, err
 	}
 	if length := max(len(request.GetSource()), len(request.GetWriterSite())); length > maxSourceLength {
@@ -219,7 +222,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
 	}
-	previous, resumed, err := t.findResumableUpload(upload)
+	previous, resumed, err := t.findResumableUpload(upload, request.GetRun())
 	if resumed {
 		upload.ID, upload.OpenedAt, upload.ancestors, upload.Progress = previous.ID, previous.OpenedAt, previous.ancestors, previous.Progress
 		t.enqueueOrphans(previous.Epoch)
@@ -231,12 +234,22 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
+	if request.GetRun() != nil {
+		if err := t.joinRun(&upload, request.GetRun()); err != nil {
+			return nil, err
+		}
+	}
 	t.writeUpload(upload)
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
-	return &pb.OpenUploadResponse{
+	response := &pb.OpenUploadResponse{
 		Token: upload.encodeToken(), Resumed: resumed, Policy: pbconv.EncodePolicy(policy),
 		Settings: t.settings.Encode(), HeartbeatIntervalNanos: int64(heartbeatInterval),
-	}, nil
+	}
+	if upload.isTree() && !t.predatesFormat(5) {
+		response.StagingName = []byte(upload.getStagingName())
+		response.Run, err = t.getOpeningRunStatus(upload)
+	}
+	return response, err
 }
 
 func (t *transaction) checkNewRoot(root string) error {
@@ -247,13 +260,17 @@ func (t *transaction) checkNewRoot(root string) error {
 	return err
 }
 
-func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
+func (t *transaction) findResumableUpload(upload Upload, run *pb.RunRequest) (Upload, bool, error) {
 	if !upload.IsResumable() {
 		return Upload{}, false, nil
 	}
 	for other, err := range t.scanUploadsWithin(upload.Root) {
-		if err != nil || other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source) {
-			return other, err == nil, err
+		isResumed := err == nil && other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source)
+		if isResumed {
+			isResumed, err = t.mayResume(run, other)
+		}
+		if isResumed || err != nil {
+			return other, isResumed, err
 		}
 	}
 	return Upload{}, false, nil
@@ -305,7 +322,7 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 		if upload.IsResumable() {
 			return nil
 		}
-		return t.discardPendingFiles(upload)
+		return cmp.Or(t.discardPendingFiles(upload), t.discardStagedOutputs(upload))
 	case request.GetCompleted():
 		return cmp.Or(t.completeUpload(upload), t.dropUpload(upload))
 	case upload.isFile(): // a file is saved whole or not at all, and its client wants no trace
@@ -338,6 +355,8 @@ func (t *transaction) discardPendingFiles(upload Upload) error {
 // dropUpload deletes an upload and discards its pending files.
 func (t *transaction) dropUpload(upload Upload) error {
 	if err := t.discardPendingFiles(upload); err != nil {
+		return err
+	} else if err := t.discardStagedOutputs(upload); err != nil {
 		return err
 	}
 	t.replaceUploadRow(upload.ID, nil)

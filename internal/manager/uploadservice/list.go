@@ -24,6 +24,9 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 		if err = cmp.Or(err, uploadErr); upload.Owner == catalog.GetCaller(ctx).GetName() {
 			info.Source = upload.Source
 		}
+		if info.Run, uploadErr = view.DescribeAttempt(upload); err == nil {
+			err = uploadErr
+		}
 		if info.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE {
 			info.OpenRevision = upload.Epoch
 		}

@@ -4,6 +4,7 @@
 package uploadservice
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -28,7 +29,6 @@ type Config struct {
 
 // Service implements UploadService. The caller must restrict it to users and admins.
 type Service struct {
-	pbconnect.UnimplementedUploadServiceHandler
 	catalog  *catalog.Catalog
 	resolver *renewal.Resolver
 	depots   *depotclient.Client
@@ -91,7 +91,11 @@ func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequ
 		}
 		return nil, err
 	}
-	return &pb.UpdateUploadResponse{Depots: directory.depots}, nil
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	upload, _, uploadErr := view.GetUpload(catalog.UploadID(request.GetToken().GetId()))
+	status, err := view.GetRunStatus(upload)
+	return &pb.UpdateUploadResponse{Depots: directory.depots, Run: status}, cmp.Or(uploadErr, err)
 }
 
 // CloseUpload ends an upload, or marks it interrupted.

@@ -152,7 +152,8 @@ type RunRequest struct {
 	StartTimeUnixNanos int64  `protobuf:"fixed64,4,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // by the client's clock; the catalog only stores the attempt's least
 	// From the RunStatus of the client's earlier upload, if it has had one. The request then continues that attempt.
 	AttemptRevision uint64 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`
-	IsWatch         bool   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"` // it publishes no mere subset of a published output
+	IsWatch         bool   `protobuf:"varint,6,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`       // it publishes no mere subset of a published output
+	IsPartial       bool   `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // the attempt's success leaves the run open, as an upload without an attempt does
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -229,13 +230,21 @@ func (x *RunRequest) GetIsWatch() bool {
 	return false
 }
 
+func (x *RunRequest) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 type RunStatus struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	State               RunState               `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.RunState" json:"state,omitempty"`
 	StartTimeUnixNanos  int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt
 	HasSucceeded        bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
 	UnfinishedPartCount uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
-	AttemptRevision     uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"` // at which the attempt began
+	AttemptRevision     uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`         // at which the attempt began
+	HasEarlierAttempt   bool                   `protobuf:"varint,6,opt,name=has_earlier_attempt,json=hasEarlierAttempt,proto3" json:"has_earlier_attempt,omitempty"` // since the run was opened
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -305,6 +314,13 @@ func (x *RunStatus) GetAttemptRevision() uint64 {
 	return 0
 }
 
+func (x *RunStatus) GetHasEarlierAttempt() bool {
+	if x != nil {
+		return x.HasEarlierAttempt
+	}
+	return false
+}
+
 // Seal states that the upload's part of an output is complete. It is idempotent.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -314,8 +330,10 @@ type Seal struct {
 	// The answer to a SealResult's compared_content_id.
 	ComparedContentId uint64 `protobuf:"varint,3,opt,name=compared_content_id,json=comparedContentId,proto3" json:"compared_content_id,omitempty"`
 	IsIdentical       bool   `protobuf:"varint,4,opt,name=is_identical,json=isIdentical,proto3" json:"is_identical,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No part may lack the output. One that an earlier attempt has written may have had parts on disks that are gone.
+	NeedsEveryPart bool `protobuf:"varint,5,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -372,6 +390,13 @@ func (x *Seal) GetComparedContentId() uint64 {
 func (x *Seal) GetIsIdentical() bool {
 	if x != nil {
 		return x.IsIdentical
+	}
+	return false
+}
+
+func (x *Seal) GetNeedsEveryPart() bool {
+	if x != nil {
+		return x.NeedsEveryPart
 	}
 	return false
 }
@@ -684,6 +709,7 @@ type AttemptRecord struct {
 	SucceededParts     []byte                 `protobuf:"bytes,5,opt,name=succeeded_parts,json=succeededParts,proto3" json:"succeeded_parts,omitempty"`  // a bit set
 	StagingVersion     uint64                 `protobuf:"varint,6,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"` // names its staging directories
 	IsContested        bool                   `protobuf:"varint,7,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	IsPartial          bool                   `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -763,6 +789,13 @@ func (x *AttemptRecord) GetStagingVersion() uint64 {
 func (x *AttemptRecord) GetIsContested() bool {
 	if x != nil {
 		return x.IsContested
+	}
+	return false
+}
+
+func (x *AttemptRecord) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -864,7 +897,10 @@ type OutputRecord struct {
 	NextComparedKey  []byte `protobuf:"bytes,6,opt,name=next_compared_key,json=nextComparedKey,proto3" json:"next_compared_key,omitempty"`
 	ComparedRevision uint64 `protobuf:"varint,7,opt,name=compared_revision,json=comparedRevision,proto3" json:"compared_revision,omitempty"`
 	HasDifference    bool   `protobuf:"varint,9,opt,name=has_difference,json=hasDifference,proto3" json:"has_difference,omitempty"`
-	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"` // of a staging directory: the run or upload under which it is indexed
+	NeedsEveryPart   bool   `protobuf:"varint,10,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"` // as in any Seal so far
+	HasEmptyPart     bool   `protobuf:"varint,11,opt,name=has_empty_part,json=hasEmptyPart,proto3" json:"has_empty_part,omitempty"`       // among the sealed ones
+	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"`           // of a staging directory: the run or upload under which it is indexed
+	StagingName      []byte `protobuf:"bytes,12,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"`             // and its name there, which it loses in the trash
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -955,9 +991,30 @@ func (x *OutputRecord) GetHasDifference() bool {
 	return false
 }
 
+func (x *OutputRecord) GetNeedsEveryPart() bool {
+	if x != nil {
+		return x.NeedsEveryPart
+	}
+	return false
+}
+
+func (x *OutputRecord) GetHasEmptyPart() bool {
+	if x != nil {
+		return x.HasEmptyPart
+	}
+	return false
+}
+
 func (x *OutputRecord) GetStagingScope() []byte {
 	if x != nil {
 		return x.StagingScope
+	}
+	return nil
+}
+
+func (x *OutputRecord) GetStagingName() []byte {
+	if x != nil {
+		return x.StagingName
 	}
 	return nil
 }
@@ -967,7 +1024,7 @@ var File_depotfs_v1_outputs_proto protoreflect.FileDescriptor
 const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/outputs.proto\x12\n" +
-	"depotfs.v1\"\xd7\x01\n" +
+	"depotfs.v1\"\xf6\x01\n" +
 	"\n" +
 	"RunRequest\x12\x1d\n" +
 	"\n" +
@@ -977,20 +1034,24 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x121\n" +
 	"\x15start_time_unix_nanos\x18\x04 \x01(\x10R\x12startTimeUnixNanos\x12)\n" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xee\x01\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\x9e\x02\n" +
 	"\tRunStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.depotfs.v1.RunStateR\x05state\x121\n" +
 	"\x15start_time_unix_nanos\x18\x02 \x01(\x10R\x12startTimeUnixNanos\x12#\n" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
 	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
-	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\"\x99\x01\n" +
+	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12.\n" +
+	"\x13has_earlier_attempt\x18\x06 \x01(\bR\x11hasEarlierAttempt\"\xc3\x01\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12.\n" +
 	"\x13compared_content_id\x18\x03 \x01(\x04R\x11comparedContentId\x12!\n" +
-	"\fis_identical\x18\x04 \x01(\bR\visIdentical\"\xfa\x01\n" +
+	"\fis_identical\x18\x04 \x01(\bR\visIdentical\x12(\n" +
+	"\x10needs_every_part\x18\x05 \x01(\bR\x0eneedsEveryPart\"\xfa\x01\n" +
 	"\n" +
 	"SealResult\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\x18\n" +
@@ -1016,7 +1077,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tRunRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x125\n" +
-	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\x82\x02\n" +
+	"\battempts\x18\x03 \x03(\v2\x19.depotfs.v1.AttemptRecordR\battempts\"\xa1\x02\n" +
 	"\rAttemptRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -1025,7 +1086,9 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fsucceeded_parts\x18\x05 \x01(\fR\x0esucceededParts\x12'\n" +
 	"\x0fstaging_version\x18\x06 \x01(\x04R\x0estagingVersion\x12!\n" +
-	"\fis_contested\x18\a \x01(\bR\visContested\"\xc4\x01\n" +
+	"\fis_contested\x18\a \x01(\bR\visContested\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\b \x01(\bR\tisPartial\"\xc4\x01\n" +
 	"\tUploadRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x04R\x05runId\x12)\n" +
 	"\x10attempt_revision\x18\x02 \x01(\x04R\x0fattemptRevision\x12\x12\n" +
@@ -1033,7 +1096,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fstaging_version\x18\x05 \x01(\x04R\x0estagingVersion\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xe7\x02\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xda\x03\n" +
 	"\fOutputRecord\x12!\n" +
 	"\fis_published\x18\x01 \x01(\bR\visPublished\x12-\n" +
 	"\x12published_revision\x18\x02 \x01(\x04R\x11publishedRevision\x12!\n" +
@@ -1042,8 +1105,12 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12*\n" +
 	"\x11next_compared_key\x18\x06 \x01(\fR\x0fnextComparedKey\x12+\n" +
 	"\x11compared_revision\x18\a \x01(\x04R\x10comparedRevision\x12%\n" +
-	"\x0ehas_difference\x18\t \x01(\bR\rhasDifference\x12#\n" +
-	"\rstaging_scope\x18\b \x01(\fR\fstagingScope*\x7f\n" +
+	"\x0ehas_difference\x18\t \x01(\bR\rhasDifference\x12(\n" +
+	"\x10needs_every_part\x18\n" +
+	" \x01(\bR\x0eneedsEveryPart\x12$\n" +
+	"\x0ehas_empty_part\x18\v \x01(\bR\fhasEmptyPart\x12#\n" +
+	"\rstaging_scope\x18\b \x01(\fR\fstagingScope\x12!\n" +
+	"\fstaging_name\x18\f \x01(\fR\vstagingName*\x7f\n" +
 	"\bRunState\x12\x19\n" +
 	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRUN_STATE_OPEN\x10\x01\x12\x15\n" +

@@ -34,6 +34,7 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 // updateUpload reserves what remains of totalBytes, and refreshes the list of depots.
 func (s *Session) updateUpload(ctx context.Context, totalBytes int64) error {
 	request := &pb.UpdateUploadRequest{Token: s.token, TotalBytes: totalBytes, RemainingBytes: max(0, totalBytes-s.reservation.placedBytes.Load())}
+	request.IsContested = s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_CONTESTED
 	if s.options.GetProgress != nil {
 		request.Progress = s.options.GetProgress()
 	}

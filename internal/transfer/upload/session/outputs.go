@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -44,6 +46,8 @@ func (s *Session) DiscardStaged(ctx context.Context, stagedPath string) error {
 type Part struct {
 	// EntryCount includes the output itself.
 	EntryCount, ByteCount int64
+	// NeedsEveryPart is as in [pb.Seal].
+	NeedsEveryPart bool
 	// IsIdentical, if set, reports whether the part's source of the file at finalPath has the bytes of the one at sealedPath.
 	IsIdentical func(ctx context.Context, finalPath, sealedPath string) (bool, error)
 }
@@ -51,10 +55,12 @@ type Part struct {
 // Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED,
 // SUBSET or FAILED. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
 func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.SealResult, error) {
-	for seal := (&pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount}); ; {
+	for seal := (&pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount, NeedsEveryPart: part.NeedsEveryPart}); ; {
 		reply, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(outputPath), Seal: seal}, 0)
 		result := reply.GetSeal()
-		seal = &pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount, ComparedContentId: result.GetComparedContentId()}
+		if seal = proto.CloneOf(seal); result.GetComparedContentId() != 0 {
+			seal.ComparedContentId = result.GetComparedContentId()
+		}
 		switch state := result.GetState(); {
 		case err != nil:
 		case state == pb.OutputState_OUTPUT_STATE_BLOCKED:
@@ -72,10 +78,19 @@ func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.S
 }
 
 func (s *Session) waitForEarlierAttempt(ctx context.Context, state pb.RunState) error {
-	if state == pb.RunState_RUN_STATE_CONTESTED {
-		return fmt.Errorf("%w, %q", ErrContested, s.options.Root)
+	if state != pb.RunState_RUN_STATE_CONTESTED {
+		return wait.Sleep(ctx, runPollInterval)
 	}
-	return wait.Sleep(ctx, runPollInterval)
+	s.contestOnce.Do(func() { // the other attempt must learn of this one, even if it ends before its next heartbeat
+		status := proto.CloneOf(s.GetRunStatus())
+		status.State = state
+		s.recordRunStatus(status)
+		if s.reservation.updateLock.Acquire(ctx, 1) == nil {
+			defer s.reservation.updateLock.Release(1)
+			_ = s.updateUpload(ctx, s.reservation.grantedBytes.Load()) // a heartbeat repeats it
+		}
+	})
+	return fmt.Errorf("%w, %q", ErrContested, s.options.Root)
 }
 
 // ListStagedOutputs returns the unpublished outputs that the upload's part has staged, or that another part has sealed.

@@ -91,10 +91,11 @@ type Session struct {
 	repairWindow time.Duration
 	openLatency  time.Duration // of the request that opened the upload
 
-	parent     context.Context
-	ctx        context.Context // ends with the session, or with the reason that it cannot go on
-	cancel     context.CancelCauseFunc
-	heartbeats sync.WaitGroup
+	parent      context.Context
+	ctx         context.Context // ends with the session, or with the reason that it cannot go on
+	cancel      context.CancelCauseFunc
+	heartbeats  sync.WaitGroup
+	contestOnce sync.Once
 
 	schedulers     schedulerSet
 	scheduler      *replicate.Scheduler // for Policy

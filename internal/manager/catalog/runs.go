@@ -1,0 +1,384 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A run is open from the first upload that asks for it until every part of its last attempt has succeeded, or it is aborted.
+// Meanwhile the marks of its uploads stay open, whatever becomes of those uploads. Only the last attempt publishes.
+
+const (
+	// MaxPartCount bounds the size of an output's record, and the work of publishing it.
+	MaxPartCount = 1 << 14
+	// maxAttemptIDLength and maxAttempts bound the size of a run's record.
+	maxAttemptIDLength, maxAttempts = 256, 8
+)
+
+// uploadRun is the state of the run at an upload's root.
+type uploadRun struct {
+	upload  Upload
+	root    Entry
+	record  *pb.RunRecord
+	attempt *pb.AttemptRecord // the upload's, within record; nil if it has none, or that is forgotten
+}
+
+func encodeRunKey(root DirectoryID, owner string) key {
+	return newKey(tableRun).withUint64(uint64(root)).withString(owner)
+}
+
+func (r *reader) getRunRecord(root DirectoryID, owner string) (*pb.RunRecord, error) {
+	record, found, err := rowstore.Get(&r.rows, encodeRunKey(root, owner), rowstore.DecodeMessage[pb.RunRecord])
+	if !found {
+		record = &pb.RunRecord{}
+	}
+	return record, err
+}
+
+func (r *reader) getUploadRun(upload Upload) (run uploadRun, err error) {
+	run.upload = upload
+	if run.root, _, err = r.GetEntry(upload.Root); err != nil {
+		return run, err
+	}
+	run.record, err = r.getRunRecord(run.root.Directory, upload.Owner)
+	run.attempt = run.findAttempt(func(attempt *pb.AttemptRecord) bool { return attempt.GetRevision() == upload.Run.GetAttemptRevision() })
+	return run, err
+}
+
+func (t *transaction) writeRun(run uploadRun) {
+	t.setMessage(encodeRunKey(run.root.Directory, run.upload.Owner), run.record)
+}
+
+// deleteRuns precedes the deletion of a directory.
+func (t *transaction) deleteRuns(root DirectoryID) error {
+	if t.predatesFormat(5) {
+		return nil
+	}
+	suffixes, _, err := Collect(rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeRunKey(root, "")), rowstore.DecodeKeySuffix), -1)
+	for _, suffix := range suffixes {
+		t.deleteRow(newKey(tableRun).withString(suffix))
+	}
+	return err
+}
+
+// findAttempt returns the last attempt that matches, or nil.
+func (r uploadRun) findAttempt(matches func(*pb.AttemptRecord) bool) *pb.AttemptRecord {
+	for _, attempt := range slices.Backward(r.record.GetAttempts()) {
+		if matches(attempt) {
+			return attempt
+		}
+	}
+	return nil
+}
+
+// isCurrent reports whether an attempt, which may be nil, has begun since the run was last opened, and the run is still open.
+func (r uploadRun) isCurrent(attempt *pb.AttemptRecord) bool {
+	return attempt != nil && r.record.GetIsOpen() && attempt.GetRevision() >= r.record.GetId()
+}
+
+// getLastAttempt returns nil unless the run is open and has an attempt.
+func (r uploadRun) getLastAttempt() *pb.AttemptRecord { return r.findAttempt(r.isCurrent) }
+
+func (r uploadRun) isOpen() bool {
+	return r.record.GetIsOpen() && r.upload.Run.GetRunId() == r.record.GetId()
+}
+
+func (r uploadRun) hasSucceeded() bool {
+	return partSet(r.attempt.GetSucceededParts()).has(r.upload.Run.GetPart())
+}
+
+func countUnfinishedParts(attempt *pb.AttemptRecord) uint32 {
+	return max(1, attempt.GetPartCount()) - partSet(attempt.GetSucceededParts()).count()
+}
+
+// areRivals reports whether two live attempts stop each other. Those with parts need not, since each knows all of its hosts.
+func areRivals(partCount, otherPartCount uint32) bool { return partCount == 0 || otherPartCount == 0 }
+
+// listRunUploads returns the other uploads of the open run that match.
+func (r *reader) listRunUploads(run uploadRun, matches func(Upload) bool) (uploads []Upload, _ error) {
+	for other, err := range r.scanUploadsWithin(run.upload.Root) {
+		if err != nil {
+			return nil, err
+		} else if other.ID != run.upload.ID && other.Run.GetRunId() == run.record.GetId() && other.Run != nil && matches(other) {
+			uploads = append(uploads, other)
+		}
+	}
+	return uploads, nil
+}
+
+func (r *reader) getRunState(run uploadRun) (pb.RunState, error) {
+	link := run.upload.Run
+	switch {
+	case link == nil:
+		return pb.RunState_RUN_STATE_UNSPECIFIED, nil
+	case !run.isOpen():
+		return pb.RunState_RUN_STATE_CLOSED, nil
+	case link.GetAttemptRevision() == 0:
+		return pb.RunState_RUN_STATE_OPEN, nil
+	case run.attempt == nil || run.attempt != run.getLastAttempt() || run.attempt.GetIsContested():
+		return pb.RunState_RUN_STATE_CONTESTED, nil
+	}
+	rival := run.findAttempt(func(other *pb.AttemptRecord) bool {
+		return other != run.attempt && run.isCurrent(other) && areRivals(other.GetPartCount(), link.GetPartCount())
+	})
+	if rival == nil {
+		return pb.RunState_RUN_STATE_OPEN, nil
+	}
+	rivals, err := r.listRunUploads(run, func(other Upload) bool {
+		isEarlier := other.Run.GetAttemptRevision() != 0 && other.Run.GetAttemptRevision() != link.GetAttemptRevision()
+		return isEarlier && !other.Interrupted && areRivals(other.Run.GetPartCount(), link.GetPartCount())
+	})
+	if len(rivals) > 0 {
+		return pb.RunState_RUN_STATE_WAITING, err
+	}
+	return pb.RunState_RUN_STATE_OPEN, err
+}
+
+// GetRunStatus returns nil for an upload without a run.
+func (r *reader) GetRunStatus(upload Upload) (*pb.RunStatus, error) {
+	if upload.Run == nil {
+		return nil, nil
+	}
+	run, err := r.getUploadRun(upload)
+	if err != nil {
+		return nil, err
+	}
+	state, err := r.getRunState(run)
+	return &pb.RunStatus{
+		State: state, StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.hasSucceeded(),
+		UnfinishedPartCount: countUnfinishedParts(run.attempt), AttemptRevision: upload.Run.GetAttemptRevision(),
+		HasEarlierAttempt: run.findAttempt(func(other *pb.AttemptRecord) bool {
+			return run.isCurrent(other) && other.GetRevision() < upload.Run.GetAttemptRevision()
+		}) != nil,
+	}, err
+}
+
+// DescribeAttempt returns the run of a [pb.UploadInfo].
+func (r *reader) DescribeAttempt(upload Upload) (*pb.RunRequest, error) {
+	if upload.Run == nil {
+		return nil, nil
+	}
+	run, err := r.getUploadRun(upload)
+	if err != nil || !run.isOpen() {
+		return nil, err
+	}
+	link := upload.Run
+	return &pb.RunRequest{AttemptId: run.attempt.GetId(), Part: link.GetPart(), PartCount: link.GetPartCount(), IsWatch: link.GetIsWatch()}, nil
+}
+
+func validateRunRequest(request *pb.OpenUploadRequest) error {
+	switch run := request.GetRun(); {
+	case run == nil:
+		return nil
+	case request.GetKind() != pb.UploadKind_UPLOAD_KIND_TREE || !request.GetSendsDeclarations():
+		return reject(connect.CodeInvalidArgument, "the upload of %q has a run, but is not that of a tree with sends_declarations", request.GetRoot())
+	case len(run.GetAttemptId()) > maxAttemptIDLength:
+		return reject(connect.CodeInvalidArgument, "the attempt ID has %d bytes, the limit is %d", len(run.GetAttemptId()), maxAttemptIDLength)
+	case run.GetPartCount() > MaxPartCount || run.GetPart() >= max(1, run.GetPartCount()):
+		return reject(connect.CodeInvalidArgument, "invalid part %d/%d: parts count from 0, and there can be at most %d", run.GetPart(), run.GetPartCount(), MaxPartCount)
+	case run.GetPartCount() > 0 && len(run.GetAttemptId()) == 0:
+		return reject(connect.CodeInvalidArgument, "part %d/%d has no attempt ID", run.GetPart(), run.GetPartCount())
+	default:
+		return nil
+	}
+}
+
+// mayResume reports whether a request may take over an upload with its root and source.
+// An attempt's upload goes only to another attempt in the same open run, because the run's closing drops its missing names.
+func (r *reader) mayResume(request *pb.RunRequest, upload Upload) (bool, error) {
+	if upload.Run == nil {
+		return true, nil
+	}
+	run, err := r.getUploadRun(upload)
+	isSameRole := upload.Run.GetAttemptRevision() == 0 || len(request.GetAttemptId()) > 0 && request.GetPart() == upload.Run.GetPart()
+	return err == nil && run.isOpen() && isSameRole, err
+}
+
+// joinRun links a new or resumed upload to the run at its root, which it opens if need be.
+func (t *transaction) joinRun(upload *Upload, request *pb.RunRequest) error {
+	if err := t.createRunRoot(*upload); err != nil {
+		return err
+	}
+	run, err := t.getUploadRun(*upload)
+	if err == nil && len(request.GetAttemptId()) > 0 {
+		run.attempt, err = run.findRequestedAttempt(request)
+	}
+	if err != nil {
+		return err
+	}
+	link := &pb.UploadRun{Part: request.GetPart(), PartCount: request.GetPartCount(), IsWatch: request.GetIsWatch()}
+	if upload.Run, run.upload.Run = link, link; run.attempt != nil && !run.isCurrent(run.attempt) {
+		link.AttemptRevision = run.attempt.GetRevision() // it has succeeded, and may still request receipts
+		return nil
+	}
+	if !run.record.GetIsOpen() {
+		run.record.Id, run.record.IsOpen = uint64(t.revision), true
+	}
+	if link.RunId = run.record.GetId(); len(request.GetAttemptId()) > 0 {
+		if run.attempt == nil {
+			run.attempt, err = t.beginAttempt(run, request)
+		} else {
+			err = t.continueAttempt(run, request)
+		}
+		link.AttemptRevision, link.StagingVersion = run.attempt.GetRevision(), run.attempt.GetStagingVersion()
+	}
+	t.writeRun(run)
+	return cmp.Or(err, t.openRunDirectory(*upload, run.root))
+}
+
+func (t *transaction) createRunRoot(upload Upload) error {
+	t.saving.upload = upload
+	destination, err := t.findCommitTarget(upload.Root, pb.FileType_FILE_TYPE_DIRECTORY)
+	if err != nil {
+		return err
+	} else if root := destination.existing; root != nil {
+		if outputPath := root.GetOutputPath(); outputPath != "" {
+			return reject(connect.CodeFailedPrecondition, "%q is a published output, and cannot hold a run", outputPath)
+		}
+		return t.access.CheckWrite(*root)
+	}
+	if destination.missingParents, err = t.planParents(destination.ancestor, upload.Root+"/"); err == nil {
+		err = t.restrictMissingParents(destination)
+	}
+	if err == nil {
+		t.createParents(destination, t.proposeTime/1e9)
+	}
+	return err
+}
+
+// findRequestedAttempt returns nil if the request begins a new attempt.
+func (r uploadRun) findRequestedAttempt(request *pb.RunRequest) (*pb.AttemptRecord, error) {
+	revision := request.GetAttemptRevision()
+	attempt := r.findAttempt(func(other *pb.AttemptRecord) bool { return other.GetRevision() <= revision })
+	if later := r.findAttempt(func(other *pb.AttemptRecord) bool { return other.GetRevision() >= revision }); revision != 0 && later != nil {
+		if attempt.GetRevision() != revision || !r.isCurrent(attempt) && countUnfinishedParts(attempt) > 0 {
+			return nil, reject(connect.CodeAborted, "the run %q was aborted or continued by a later attempt while this one was silent", r.upload.Root)
+		}
+	} else if attempt = r.findAttemptWithID(request.GetAttemptId()); attempt == nil || request.GetPartCount() == 0 {
+		return nil, nil // nothing else tells a client without a part from a second host
+	} else if hasSucceeded := attempt.GetPartCount() > 1 && countUnfinishedParts(attempt) == 0; !r.isCurrent(attempt) && !hasSucceeded {
+		return nil, nil
+	}
+	if attempt.GetPartCount() != request.GetPartCount() {
+		return nil, reject(connect.CodeInvalidArgument, "attempt %q of %q has %d parts, not %d",
+			attempt.GetId(), r.upload.Root, max(1, attempt.GetPartCount()), request.GetPartCount())
+	}
+	return attempt, nil
+}
+
+func (r uploadRun) findAttemptWithID(id []byte) *pb.AttemptRecord {
+	return r.findAttempt(func(attempt *pb.AttemptRecord) bool { return bytes.Equal(attempt.GetId(), id) })
+}
+
+// beginAttempt appends an attempt to the run's record. One without several parts takes over what its predecessor has staged, unless that may be live.
+func (t *transaction) beginAttempt(run uploadRun, request *pb.RunRequest) (*pb.AttemptRecord, error) {
+	previous, attempt := run.getLastAttempt(), &pb.AttemptRecord{
+		Id: request.GetAttemptId(), Revision: uint64(t.revision), StartTimeUnixNanos: request.GetStartTimeUnixNanos(),
+		PartCount: request.GetPartCount(), StagingVersion: uint64(t.revision), IsPartial: request.GetIsPartial(),
+	}
+	if repeated := run.findAttemptWithID(attempt.GetId()); run.isCurrent(repeated) {
+		attempt.StartTimeUnixNanos = min(attempt.GetStartTimeUnixNanos(), repeated.GetStartTimeUnixNanos())
+	}
+	run.record.Attempts = append(run.record.Attempts[max(0, len(run.record.GetAttempts())-maxAttempts+1):], attempt)
+	if previous == nil || max(previous.GetPartCount(), attempt.GetPartCount()) > 1 {
+		return attempt, nil
+	}
+	uploads, err := t.listRunUploads(run, func(other Upload) bool { return other.Run.GetAttemptRevision() == previous.GetRevision() })
+	if err != nil || slices.ContainsFunc(uploads, func(other Upload) bool { return !other.Interrupted }) {
+		return attempt, err
+	}
+	attempt.StagingVersion, previous.StagingVersion = previous.GetStagingVersion(), attempt.GetStagingVersion()
+	for _, other := range uploads {
+		t.setTombstone(encodeSupersededKey(other.ID), &pb.TombstoneRecord{}) // its client may only be suspended
+		err = cmp.Or(err, t.abortUpload(other))
+	}
+	return attempt, err
+}
+
+// continueAttempt ends any other upload of the same part, so that each staging directory has one writer.
+func (t *transaction) continueAttempt(run uploadRun, request *pb.RunRequest) error {
+	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
+	run.contestLastAttempt()
+	uploads, err := t.listRunUploads(run, func(other Upload) bool {
+		return other.Run.GetAttemptRevision() == run.attempt.GetRevision() && other.Run.GetPart() == request.GetPart()
+	})
+	for _, other := range uploads {
+		err = cmp.Or(err, t.abortUpload(other))
+	}
+	return err
+}
+
+// contestLastAttempt takes the run of a live upload, and reports whether it has changed the record.
+func (r uploadRun) contestLastAttempt() bool {
+	last := r.getLastAttempt()
+	if last == nil || last == r.attempt || countUnfinishedParts(last) == 0 || last.GetIsContested() || !areRivals(last.GetPartCount(), r.upload.Run.GetPartCount()) {
+		return false
+	}
+	last.IsContested = true
+	return true
+}
+
+// recordContest follows a heartbeat. Only one that was sent after the client had learned of a later attempt proves that both are live.
+func (t *transaction) recordContest(request *pb.UpdateUploadRequest) error {
+	if !request.GetIsContested() {
+		return nil
+	}
+	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
+	if err != nil || upload.Run.GetAttemptRevision() == 0 {
+		return err
+	}
+	run, err := t.getUploadRun(upload)
+	if err == nil && run.isOpen() && run.contestLastAttempt() {
+		t.writeRun(run)
+	}
+	return err
+}
+
+// openRunDirectory keeps a directory unfinished until the upload's run closes. It does nothing for an upload without a run.
+func (t *transaction) openRunDirectory(upload Upload, directory Entry) error {
+	if upload.Run == nil || directory.GetOutputPath() != "" {
+		return nil
+	} else if err := t.markUnfinished(upload, directory); err != nil {
+		return err
+	}
+	record, err := t.editMark(markID{upload.ID, directory.Directory})
+	upload.addRunToMark(record)
+	return err
+}
+
+func (u Upload) addRunToMark(record *pb.MarkRecord) {
+	if u.Run != nil {
+		record.IsDeclared, record.IsClosed, record.RunId, record.IsFromAttempt = true, false, u.Run.GetRunId(), u.Run.GetAttemptRevision() != 0
+	}
+}
+
+// GetRunMark returns the mark of the upload that has saved a file outside any output, while its run is open.
+func (r *reader) GetRunMark(entry Entry) (mark Mark, isOpen bool, err error) {
+	if entry.runUpload == 0 {
+		return Mark{}, false, nil
+	}
+	mark, err = r.getFirstMark(entry.runUpload, encodeMarkKey(entry.runUpload, entry.parent))
+	mark.IsDirect = true
+	return mark, mark.record.GetRunId() != 0, err
+}
+
+// checkRunAcceptsChanges rejects a save by an upload that may only request receipts.
+func (s *fileSaver) checkRunAcceptsChanges() error {
+	switch {
+	case s.upload.Run == nil:
+		return nil
+	case s.run.hasSucceeded():
+		return reject(connect.CodeFailedPrecondition, "part %d of attempt %q has already succeeded, so new data in %q needs another attempt ID",
+			s.upload.Run.GetPart(), s.run.attempt.GetId(), s.upload.Root)
+	case !s.run.isOpen():
+		return reject(connect.CodeAborted, "the run %q has been closed", s.upload.Root)
+	default:
+		return nil
+	}
+}
