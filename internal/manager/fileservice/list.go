@@ -140,7 +140,7 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	if count := len(request.GetPatternRoots()); count > maxPatternRoots {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pattern_roots has %d paths, the limit is %d", count, maxPatternRoots))
 	}
-	if len(request.GetInclude())+len(request.GetExclude()) > 0 {
+	if len(request.GetInclude())+len(request.GetExclude()) > 0 && !request.GetIncludeStaged() { // patterns name final paths
 		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), append([]string{path}, request.GetPatternRoots()...)...); err != nil {
 			return nil, err
 		}
@@ -222,8 +222,14 @@ func (l *listing) appliesFilter(entry catalog.Entry) bool {
 	return l.filter != nil && l.filter.CanMatchQuickly(l.getRelativePath(entry))
 }
 
+func (l *listing) isHidden(entry catalog.Entry) bool {
+	return entry.IsStagingDirectory() && !l.request.GetIncludeStaged()
+}
+
 func (l *listing) isSelected(entry catalog.Entry) bool {
-	if !l.appliesFilter(entry) {
+	if l.isHidden(entry) {
+		return false
+	} else if !l.appliesFilter(entry) {
 		return true
 	}
 	name := l.getRelativePath(entry)
@@ -233,6 +239,8 @@ func (l *listing) isSelected(entry catalog.Entry) bool {
 func (l *listing) shouldDescend(page *page, response *pb.ListResponse, directory catalog.Entry) (bool, error) {
 	switch {
 	case directory.Path == l.root.Path:
+	case l.isHidden(directory):
+		return false, nil
 	case !l.request.GetRecursive() || l.appliesFilter(directory) && !l.filter.MayContainSelected(l.getRelativePath(directory)):
 		return false, nil
 	case page.access.MayRead(directory):

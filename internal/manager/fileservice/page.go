@@ -83,7 +83,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 		file.LinkRevision, file.HasSourceMode = uint64(entry.LinkRevision), entry.HasSourceMode()
 		file.RelativeLinkRevision = uint64(entry.RelativeLinkRevision)
 	}
-	if !entry.IsFile() {
+	if file.OutputPathLength = uint32(len(entry.GetOutputPath())); !entry.IsFile() {
 		file.Version = uint64(entry.Revision)
 	}
 	if !isReadable { // a gateway keeps digests of the bytes there
