@@ -46,12 +46,11 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 		return err
 	}
 	controlGroups, _ := os.ReadFile("/proc/self/cgroup") // only Linux has them
-	// Each batch job has its own $TMPDIR, which can also be longer than a socket's path may be.
-	listener, socketPath, err := agent.Listen("/tmp", name, string(controlGroups))
+	listener, socketPath, err := agent.Listen(agent.TemporaryDirectory, name+describeFileAccess(), string(controlGroups))
 	if err != nil {
 		return err
 	}
-	if err := a.printResult(jsonObject{"socket": socketPath}, "%s", socketPath); err != nil || listener == nil {
+	if err := a.printResult(jsonObject{"socket": socketPath, "protocol": agent.ProtocolVersion}, "%s", socketPath); err != nil || listener == nil {
 		return err
 	}
 	budget.ReduceGarbage()
@@ -69,5 +68,14 @@ func (a *app) identifyAgent() (name string, clusterID uint64, err error) {
 		return "", 0, err
 	}
 	authorityHash := sha256.Sum256(credentials.Authority.Raw)
-	return fmt.Sprint(getBuildInfo(), config, credentials.Certificate().Certificate), binary.BigEndian.Uint64(authorityHash[:]), nil
+	name = fmt.Sprint(getBuildInfo(), agent.ProtocolVersion, config, credentials.Certificate().Certificate)
+	return name, binary.BigEndian.Uint64(authorityHash[:]), nil
+}
+
+// describeFileAccess returns what decides the meaning of a local path, and the rights to it. The agent opens the paths of its callers,
+// so a container that shares /tmp with its host, or a shell after newgrp, needs another.
+func describeFileAccess() string {
+	mountNamespace, _ := os.Readlink("/proc/self/ns/mnt") // only Linux has them
+	groups, _ := os.Getgroups()
+	return fmt.Sprint(mountNamespace, os.Getegid(), groups)
 }

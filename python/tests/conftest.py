@@ -1,12 +1,16 @@
 """Starts one local cluster for all tests. The depotfs program must be on the PATH."""
 
+import json
 import os
 import subprocess
 import uuid
 from collections.abc import Iterator
+from itertools import count
 from pathlib import Path
 
 import pytest
+
+STREAM_LIMITS = count(100)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -35,3 +39,20 @@ def file_url(run_url: str) -> str:
     """The URL of a file in ``run_url`` whose content is ``old``."""
     subprocess.run(["depotfs", "put", "-", f"{run_url.removeprefix('depotfs://')}/data"], input=b"old", check=True)
     return f"{run_url}/data"
+
+
+@pytest.fixture
+def config(tmp_path: Path) -> Path:
+    """A configuration that differs from all others, and so has an agent of its own."""
+    original = Path.home() / ".local/share/depotfs/cluster/admin/config.json"
+    settings = json.loads(original.read_text())
+    settings.update(credentials_file=str(original.parent / settings["credentials_file"]))
+    (tmp_path / "config.json").write_text(json.dumps(settings | {"max_streams": next(STREAM_LIMITS)}))
+    return tmp_path / "config.json"
+
+
+@pytest.fixture
+def public_umask() -> Iterator[None]:
+    previous_umask = os.umask(0o022)
+    yield
+    os.umask(previous_umask)

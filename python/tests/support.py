@@ -1,21 +1,26 @@
 """Helpers that several tests share."""
 
+import fcntl
 import os
+import signal
 import subprocess
-import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
-import pytest
 from fsspec.callbacks import Callback
 
-needs_monitoring = pytest.mark.xfail(
-    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="Python 3.11 lacks sys.monitoring"
-)
+from depotfs import DepotFileSystem
 
 
 def run_depotfs(*arguments: str | os.PathLike[str], input: bytes = b"") -> bytes:
     return subprocess.check_output(["depotfs", "--quiet", *arguments], input=input)
+
+
+def read_unclosed_files(url: str) -> list[bytes]:
+    filesystem, (directory, name) = DepotFileSystem(), os.path.split(url)
+    return [filesystem.cat_file(path) for path in filesystem.glob(f"{directory}/.{name}.~unclosed-*~")]
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -23,6 +28,18 @@ def wait_until(condition: Callable[[], bool]) -> None:
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+@contextmanager
+def block_reads(path: Path) -> Iterator[Callable[[], None]]:
+    """Hold a lease on a local file, as a file server does. A put saves the other files, and waits for this one."""
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    try:
+        with path.open("r+b") as file:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            yield file.close
+    finally:
+        signal.signal(signal.SIGIO, previous_handler)
 
 
 class ProgressHook(Callback):

@@ -1,8 +1,10 @@
-"""A file that only a finalizer closes is saved, unless an exception has abandoned it."""
+"""A file that is not closed cleanly keeps the previous one, and its bytes are saved under another name."""
 
+import errno
 import gc
 import gzip
-import lzma
+import io
+import os
 import pickle
 import subprocess
 import sys
@@ -11,159 +13,184 @@ from contextlib import suppress
 from typing import Any
 
 import fsspec
-import pyarrow
 import pytest
-from support import needs_monitoring
+from support import read_unclosed_files
 
 from depotfs import DepotFileSystem
 
-pytestmark = pytest.mark.filterwarnings(
-    "ignore:depotfs has not saved", "ignore::pytest.PytestUnraisableExceptionWarning"
-)
+
+def open_output(url: str, mode: str = "wb", **options: Any) -> Any:
+    return DepotFileSystem().open(url, mode, **options)
 
 
-def open_output(url: str, mode: str = "w") -> Any:
-    return DepotFileSystem().open(url, mode)
+def run_program(statements: str, url: str) -> subprocess.CompletedProcess[str]:
+    program = f"import depotfs, fsspec, sys\nfs, url = depotfs.DepotFileSystem(), sys.argv[1]\n{statements}"
+    return subprocess.run([sys.executable, "-c", program, url], capture_output=True, text=True, timeout=120)
 
 
-def write_rows(url: str) -> Iterator[int]:
-    with open_output(url) as output:
-        yield output.write("new")
-
-
-def fail_before_close(url: str, mode: str = "w") -> None:
-    output = open_output(url, mode)
-    output.write(b"new" if "b" in mode else "new")
-    raise KeyError
-
-
-def fail_below_wrapper(url: str, wrap: Callable[[Any], Any], content: str | bytes) -> None:
-    output = wrap(open_output(url, "wb"))
-    output.write(content)
-    raise KeyError
-
-
-def fail_in_loop_over_generator(url: str) -> None:
-    for _ in write_rows(url):
-        raise KeyError
-
-
-def fail_with_suspended_generator(url: str) -> None:
-    rows = write_rows(url)
-    raise KeyError(next(rows))
-
-
-def fail_in_chained_archive(url: str) -> None:
-    with fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"}) as output:
-        output.write(b"new")
-        raise KeyError
-
-
-@needs_monitoring
+@pytest.mark.parametrize("has_cycle", [False, True])
 @pytest.mark.parametrize(
-    "write_part",
+    ("open_file", "decode"),
     [
-        fail_before_close,
-        lambda url: fail_before_close(url, "wb"),
-        lambda url: fail_below_wrapper(url, lambda file: gzip.open(file, "wt"), "new"),  # noqa: SIM115
-        lambda url: fail_below_wrapper(url, lambda file: lzma.open(file, "wt"), "new"),  # noqa: SIM115
-        lambda url: fail_below_wrapper(url, lambda file: pyarrow.output_stream(file, buffer_size=4096), b"new"),
-        fail_in_loop_over_generator,
-        fail_with_suspended_generator,
-        fail_in_chained_archive,
+        (open_output, bytes),
+        (lambda url: open_output(url, "w"), bytes),
+        (lambda url: io.BufferedWriter(open_output(url)), bytes),
+        (lambda url: fsspec.open(url, "w").open(), bytes),
+        (lambda url: open_output(url, "w", compression="gzip"), gzip.decompress),
     ],
 )
-def test_handled_exception_keeps_the_previous_file(file_url: str, write_part: Callable[[str], None]) -> None:
-    with suppress(KeyError):
-        write_part(file_url)
-    gc.collect()
+def test_finalizer_keeps_the_previous_file(
+    file_url: str, open_file: Callable[[str], Any], decode: Callable[[bytes], bytes], has_cycle: bool
+) -> None:
+    output = open_file(file_url)
+    output.write("new" if isinstance(output, io.TextIOBase) else b"new")
+    if has_cycle:
+        output.flush()  # the order of the finalizers in a cycle is arbitrary
+        output.cycle = output
+    with pytest.warns(RuntimeWarning, match=r"its bytes are in .*/\.data\.~unclosed-"):
+        del output
+        gc.collect()
     assert DepotFileSystem().cat_file(file_url) == b"old"
+    assert list(map(decode, read_unclosed_files(file_url))) == [b"new"]
 
 
-def test_unrelated_exceptions_do_not_discard_an_unclosed_file(file_url: str) -> None:
-    outputs = []
-    for mode in "wr":  # the second call can reuse the frames of the first
-        with suppress(FileNotFoundError):
-            outputs.append(open_output(file_url if mode == "w" else f"{file_url}.absent", mode))
-    outputs.pop().write("new")
-    assert DepotFileSystem().cat_file(file_url) == b"new"
+@pytest.mark.parametrize("size", [5, 1 << 20, 5 << 20])
+@pytest.mark.parametrize(("mode", "prefix"), [("wb", b""), ("ab", b"old")])
+@pytest.mark.parametrize("block_size", [None, 2])
+def test_unclosed_file_has_all_bytes_and_is_private(
+    run_url: str, file_url: str, size: int, mode: str, prefix: bytes, block_size: int | None
+) -> None:
+    content = os.urandom(size)
+    with pytest.warns(RuntimeWarning, match="its bytes are in"):
+        open_output(file_url, mode, block_size=block_size).write(content)
+    assert read_unclosed_files(file_url) == [prefix + content]
+    assert [(entry["mode"], entry["size"]) for entry in DepotFileSystem().ls(run_url, detail=True)] == [
+        (0o600, len(prefix) + size),
+        (0o644, 3),
+    ]
 
 
-def test_explicit_close_saves_a_file_whose_opener_has_failed(file_url: str) -> None:
-    outputs = []
-
-    def open_and_fail() -> None:
-        outputs.append(open_output(file_url))
-        raise KeyError
-
-    with suppress(KeyError):
-        open_and_fail()
-    with outputs[0] as output:
-        output.write("new")
-    assert DepotFileSystem().cat_file(file_url) == b"new"
+@pytest.mark.parametrize("name", ["é" * 127, "a b%41\r\n\udcff"])
+def test_unclosed_file_may_have_any_name(run_url: str, name: str) -> None:
+    with pytest.warns(RuntimeWarning, match="its bytes are in"):
+        open_output(f"{run_url}/{name}").write(b"new")
+    (path,) = DepotFileSystem().ls(run_url)
+    assert os.path.basename(path).startswith("." + name[:100])
+    assert DepotFileSystem().cat_file(path) == b"new"
 
 
-@pytest.mark.parametrize(("mode", "content"), [("wb", b"new"), ("w", "new")])
-def test_file_that_is_written_after_a_failure_is_saved(file_url: str, mode: str, content: str | bytes) -> None:
-    outputs = []
-
-    def open_and_fail() -> None:
-        outputs.append(open_output(file_url, mode))
-        raise KeyError
-
-    with suppress(KeyError):
-        open_and_fail()
-    outputs.pop().write(content)
-    assert DepotFileSystem().cat_file(file_url) == b"new"
+def test_empty_unclosed_file_saves_nothing(run_url: str) -> None:
+    with pytest.warns(RuntimeWarning, match="nothing is saved"):
+        open_output(f"{run_url}/data")
+    assert DepotFileSystem().ls(run_url) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exception could be the end of the input")
+def test_failed_save_of_an_unclosed_file_is_reported(file_url: str) -> None:
+    with pytest.warns(RuntimeWarning, match="its bytes are lost"):
+        open_output(f"{file_url}/below").write(b"new")
+
+
 def test_exception_that_the_opener_handles_keeps_the_previous_file(file_url: str) -> None:
-    output = open_output(file_url)
+    output = open_output(file_url, "w")
     with suppress(KeyError):
-        output.write("part")
-        raise KeyError
-    del output
+        raise KeyError(output.write("part"))
+    with pytest.warns(RuntimeWarning, match="has not saved"):
+        del output
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the finalizer runs before the exception is visible")
 def test_failed_builtin_that_drops_its_argument_keeps_the_previous_file(file_url: str) -> None:
-    def dump_values() -> None:
-        pickle.dump([bytes(1 << 20), (row for row in ())], open_output(file_url, "wb"))
-
-    with suppress(TypeError):
-        dump_values()
+    with pytest.warns(RuntimeWarning, match="has not saved"), suppress(TypeError):
+        pickle.dump([bytes(1 << 20), (row for row in ())], open_output(file_url))
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
-def test_successful_builtin_saves_its_argument_before_the_next_call(file_url: str) -> None:
-    filesystem = DepotFileSystem()
-    for value in range(20):  # Python specializes the instructions of a loop
-        result = (pickle.dump(value, open_output(file_url, "wb")), filesystem.cat_file(file_url))
-        assert pickle.loads(result[1]) == value
-    with suppress(TypeError):
-        len(pickle.dump("last", open_output(file_url, "wb")))
-    assert pickle.loads(filesystem.cat_file(file_url)) == "last"
+@pytest.mark.parametrize("open_file", [open_output, fsspec.open])
+def test_closing_a_generator_keeps_the_previous_file(file_url: str, open_file: Callable[..., Any]) -> None:
+    def write_rows() -> Iterator[int]:
+        with open_file(file_url, "w") as output:
+            yield output.write("part")
+
+    rows = write_rows()
+    next(rows)
+    with pytest.raises(OSError, match="its bytes are in") as failure:
+        rows.close()
+    assert failure.value.errno == errno.ECANCELED
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"part"])
 
 
-def test_failed_builtin_keeps_the_files_that_its_callback_has_written(run_url: str) -> None:
-    def write_inverse(value: int) -> None:
-        output = open_output(f"{run_url}/{value}")
-        output.write(str(1 / value))
+@pytest.mark.parametrize("url_prefix", ["", "simplecache::"])
+def test_close_in_a_handler_raises_its_exception_again(file_url: str, url_prefix: str) -> None:
+    output = fsspec.open(url_prefix + file_url, "wb").open()
+    with pytest.raises(EOFError, match="its bytes are in"):
+        try:
+            raise EOFError(output.write(b"part"))
+        except EOFError:
+            output.close()
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"part"])
 
-    with suppress(ZeroDivisionError):
-        list(map(write_inverse, (1, 0)))
-    assert DepotFileSystem().cat_file(f"{run_url}/1") == b"1.0"
+
+def test_close_after_a_handler_saves_the_file(file_url: str) -> None:
+    output = open_output(file_url, "w")
+    with suppress(EOFError):
+        raise EOFError(output.write("new"))
+    output.close()
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"new", [])
+
+
+DAEMON_THREAD = "import threading, time; threading.Thread(target=lambda: time.sleep(600), daemon=True).start()"
 
 
 @pytest.mark.parametrize(
-    "statement", ["atexit.register(save); fs.open(url + '.log', 'wb').close()", "breakpoint()\npass"]
+    ("options", "last_statement", "exit_code"),
+    [
+        ("", "pass", 0),
+        ("", "output.cycle = output; raise KeyError", 1),
+        ("", "sys.exit(3)", 3),
+        ("", "with output: sys.exit(3)", 3),
+        ("", "with output: sys.exit(0)", 1),
+        ("", "try: raise KeyError\nexcept KeyError: output.close(); sys.exit(0)", 1),
+        ("", DAEMON_THREAD, 0),
+        ("block_size=2", DAEMON_THREAD, 0),
+        ("compression='gzip'", DAEMON_THREAD, 0),
+    ],
 )
-def test_successful_builtin_saves_its_argument_without_monitoring_events(file_url: str, statement: str) -> None:
-    program = (
-        f"import atexit, fsspec, pickle\nfs, url = fsspec.filesystem('depotfs'), {file_url!r}\n"
-        f"def save(): pickle.dump('new', fs.open(url, 'wb'))\n{statement}"
-    )
-    subprocess.run([sys.executable, "-c", program], input=b"save()\ncontinue\n", check=True, timeout=120)
-    assert DepotFileSystem().cat_file(file_url) == pickle.dumps("new")
+def test_file_that_is_still_referenced_at_exit_is_saved_or_reported(
+    file_url: str, options: str, last_statement: str, exit_code: int
+) -> None:
+    result = run_program(f"output = fs.open(url, 'w', {options})\noutput.write('new')\n{last_statement}", file_url)
+    assert (result.returncode, result.stderr.count("its bytes are in")) == (exit_code, 1), result.stderr
+    decode = gzip.decompress if "gzip" in options else bytes
+    assert (DepotFileSystem().cat_file(file_url), [*map(decode, read_unclosed_files(file_url))]) == (b"old", [b"new"])
+
+
+def test_bytes_that_a_wrapper_flushes_at_exit_are_saved(file_url: str) -> None:
+    result = run_program("output = fsspec.open(url, 'w').open()\noutput.write('new')", file_url)
+    assert "its bytes are in" in result.stderr
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"new"])
+
+
+def test_exit_handler_can_close_a_file(file_url: str) -> None:
+    run_program("import atexit; atexit.register(lambda: f.close())\nf = fs.open(url, 'w'); f.write('new')", file_url)
+    assert DepotFileSystem().cat_file(file_url) == b"new"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "threading.Thread(target=write_part).start()",
+        "context.Process(target=write_part).start()",
+        "with futures.ThreadPoolExecutor() as pool: pool.submit(write_part)",
+        "with futures.ProcessPoolExecutor(1, context) as pool: pool.submit(write_part)",
+    ],
+)
+def test_failed_worker_keeps_the_previous_file(file_url: str, statement: str) -> None:
+    program = f"""import multiprocessing, threading
+from concurrent import futures
+context = multiprocessing.get_context("fork")
+def write_part():
+    output = fs.open(url, "w")
+    raise KeyError(output.write("part"))
+{statement}"""
+    assert "its bytes are in" in run_program(program, file_url).stderr
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"part"])

@@ -24,10 +24,8 @@ def test_zarr_store_name_is_not_a_pattern(run_url: str, name: str) -> None:
     assert sibling[:].tolist() == [1, 2, 3, 4]
 
 
-def test_keys_of_a_mapper_are_not_patterns(run_url: str, file_url: str) -> None:
+def test_removed_keys_of_a_mapper_are_not_patterns(run_url: str, file_url: str) -> None:
     mapper = fsspec.get_mapper(run_url)
-    assert mapper.get("dat?") is None
-    assert mapper.getitems(["d*"], on_error="omit") == {}
     with pytest.raises(KeyError):
         del mapper["dat?"]
     with pytest.raises(FileNotFoundError):
@@ -38,31 +36,31 @@ def test_keys_of_a_mapper_are_not_patterns(run_url: str, file_url: str) -> None:
     assert mapper["data"] == b"old"
 
 
-def test_brackets_are_literal_in_rm_and_mv(run_url: str) -> None:
-    filesystem = DepotFileSystem()
-    filesystem.pipe({f"{run_url}/{name}": b"" for name in ("m1/a", "m[1]/b")})
-    with pytest.raises(FileNotFoundError):
-        filesystem.rm(f"{run_url}/m[1]/a")
-    with pytest.raises(FileNotFoundError):
-        filesystem.mv(f"{run_url}/m[1]/a", f"{run_url}/moved")
-    filesystem.rm(f"{run_url}/m[1]/*")
-    assert list(filesystem.get_mapper(run_url)) == ["m1/a"]
+@pytest.mark.parametrize("name", ["dat?", "d*", "dat[a]"])
+@pytest.mark.parametrize("method", ["rm", "mv"])
+def test_missing_name_with_a_wildcard_selects_no_other_file(
+    run_url: str, file_url: str, method: str, name: str
+) -> None:
+    filesystem, destinations = DepotFileSystem(), [f"{run_url}/moved"] if method == "mv" else []
+    with pytest.raises(FileNotFoundError, match="result of glob"):
+        getattr(filesystem, method)(f"{run_url}/{name}", *destinations)
+    assert filesystem.exists(file_url)
 
 
-@pytest.mark.parametrize(("source", "listing_method"), [("source", "_expand_path"), ("source/*", "_glob")])
-def test_copy_fails_if_a_listed_file_is_moved(run_url: str, source: str, listing_method: str) -> None:
+@pytest.mark.parametrize("recursive", [False, True])
+def test_copy_fails_if_a_match_is_moved(run_url: str, recursive: bool) -> None:
     filesystem, path = DepotFileSystem(skip_instance_cache=True), run_url.removeprefix("depotfs://")
     filesystem.pipe({f"{path}/source/{name}": b"data" for name in "abc"})
-    list_paths = getattr(filesystem, listing_method)
+    list_matches = filesystem._glob
 
-    async def list_and_move(*args: Any, **kwargs: Any) -> list[str]:
-        paths = await list_paths(*args, **kwargs)
+    async def list_and_move(*args: Any, **kwargs: Any) -> Any:
+        matches = await list_matches(*args, **kwargs)
         run_depotfs("mv", f"{path}/source/b", f"{path}/source/renamed")
-        return paths
+        return matches
 
-    setattr(filesystem, listing_method, list_and_move)
+    filesystem._glob = list_and_move
     with pytest.raises(FileNotFoundError):
-        filesystem.copy(f"{path}/{source}", f"{path}/copy", recursive=True)
+        filesystem.copy(f"{path}/source/*", f"{path}/copy", recursive=recursive)
 
 
 def test_agent_starts_without_tmpdir(file_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

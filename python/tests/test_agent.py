@@ -1,7 +1,6 @@
 """The life of the shared agent."""
 
 import asyncio
-import json
 import os
 import signal
 import socket
@@ -10,26 +9,14 @@ import struct
 import subprocess
 import sys
 from contextlib import ExitStack
-from itertools import count
 from pathlib import Path
 
 import pytest
-from support import ProgressHook, wait_until
+from support import ProgressHook, block_reads, read_unclosed_files, wait_until
 
 from depotfs import DepotFileSystem
 
 HOLDER = "import depotfs, sys; depotfs.DepotFileSystem(config=sys.argv[1]).ls('/'); print(flush=True); sys.stdin.read()"
-STREAM_LIMITS = count(100)
-
-
-@pytest.fixture
-def config(tmp_path: Path) -> Path:
-    """A configuration that differs from all others, and so has an agent of its own."""
-    original = Path.home() / ".local/share/depotfs/cluster/admin/config.json"
-    settings = json.loads(original.read_text())
-    settings.update(credentials_file=str(original.parent / settings["credentials_file"]))
-    (tmp_path / "config.json").write_text(json.dumps(settings | {"max_streams": next(STREAM_LIMITS)}))
-    return tmp_path / "config.json"
 
 
 def get_agent_pid(filesystem: DepotFileSystem) -> int:
@@ -76,7 +63,7 @@ def test_suspended_process_group_does_not_stop_its_agent(config: Path) -> None:
             holder.kill()
 
 
-def test_file_that_is_garbage_collected_during_a_request_is_saved(run_url: str) -> None:
+def test_file_that_is_garbage_collected_during_a_request_is_kept(run_url: str) -> None:
     program = """import depotfs, gc, sys
 gc.disable()
 filesystem = depotfs.DepotFileSystem()
@@ -87,7 +74,7 @@ del output
 sys.addaudithook(lambda event, _: event == "socket.connect" and gc.collect())
 filesystem.ls("/")"""
     subprocess.run([sys.executable, "-c", program, f"{run_url}/data"], check=True, timeout=60)
-    assert DepotFileSystem().cat_file(f"{run_url}/data") == b"data"
+    assert read_unclosed_files(f"{run_url}/data") == [b"data"]
 
 
 def test_transfers_continue_when_the_agent_is_killed(config: Path, run_url: str, tmp_path: Path) -> None:
@@ -136,3 +123,22 @@ def test_instances_share_one_idle_connection() -> None:
     descriptor_count = len(os.listdir("/dev/fd"))
     filesystems += [DepotFileSystem(skip_instance_cache=True) for _ in range(4)]
     assert len(os.listdir("/dev/fd")) <= descriptor_count
+
+
+def test_tree_is_saved_although_the_agent_is_killed(config: Path, run_url: str, tmp_path: Path) -> None:
+    filesystem, expected = DepotFileSystem(config=config), {"first": b"1", "blocked": b"2"}
+    (tmp_path / "run").mkdir()
+    for name, content in expected.items():
+        (tmp_path / "run" / name).write_bytes(content)
+    with block_reads(tmp_path / "run/blocked") as release:
+        hook = ProgressHook(lambda: (kill_agent(filesystem), release()))
+        filesystem.put(f"{tmp_path}/run/", f"{run_url}/run", recursive=True, callback=hook)
+    assert dict(DepotFileSystem().get_mapper(f"{run_url}/run")) == expected
+
+
+@pytest.mark.parametrize("announcement", ['{"socket": "/absent"}', '{"socket": "/absent", "protocol": 1000}'])
+def test_program_of_another_release_is_refused(tmp_path: Path, announcement: str) -> None:
+    (tmp_path / "depotfs").write_text(f"#!/bin/sh\necho '{announcement}'\n")
+    (tmp_path / "depotfs").chmod(0o755)
+    with pytest.raises(OSError, match="from the same release"):
+        DepotFileSystem(executable=str(tmp_path / "depotfs"))

@@ -3,11 +3,9 @@
 from pathlib import Path
 
 import pytest
-from fsspec.generic import rsync
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
-from depotfs._symlinks import is_downloaded_symlink
 
 
 @pytest.fixture
@@ -37,30 +35,24 @@ def test_get_replaces_a_downloaded_symlink_below_its_destination(
 
 
 def test_get_refuses_a_downloaded_symlink_in_its_destination(run_url: str, tmp_path: Path, target: Path) -> None:
-    with pytest.raises(FileExistsError, match="symlink that a download has created"):
+    with pytest.raises(OSError, match="follow_local_links=True"):
         DepotFileSystem().get(f"{run_url}/out/", f"{tmp_path}/copy/out", recursive=True)
-    with pytest.raises(FileExistsError, match="symlink that a download has created"):
+    with pytest.raises(FileExistsError, match="follow_local_links=True"):
         DepotFileSystem().get_file(f"{run_url}/out/profile", tmp_path / "copy/out/profile")
     assert {path.name: path.read_bytes() for path in target.iterdir()} == {"profile": b"user"}
 
 
-def test_get_follows_the_users_own_symlink(run_url: str, tmp_path: Path, target: Path) -> None:
-    (tmp_path / "copy/out").unlink()
-    (tmp_path / "copy/out").symlink_to(target)
-    DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
+def test_get_follows_a_symlink_on_request(run_url: str, tmp_path: Path, target: Path) -> None:
+    DepotFileSystem().get_file(f"{run_url}/out/a", tmp_path / "copy/out/profile", follow_local_links=True)
     assert (target / "profile").read_bytes() == b"remote"
+    DepotFileSystem().get(f"{run_url}/out/", f"{tmp_path}/copy/out", recursive=True, follow_local_links=True)
+    assert len(list(target.iterdir())) == 9
 
 
 def test_get_creates_no_directory_through_a_downloaded_symlink(run_url: str, tmp_path: Path, target: Path) -> None:
     DepotFileSystem().pipe_file(f"{run_url}/out/child/data", b"remote")
     DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
     assert not (target / "child").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's local file system writes the files")
-def test_rsync_does_not_follow_a_downloaded_symlink(run_url: str, tmp_path: Path, target: Path) -> None:
-    rsync(run_url, f"{tmp_path}/copy")
-    assert (target / "profile").read_bytes() == b"user"
 
 
 @pytest.fixture
@@ -84,10 +76,10 @@ def retarget_symlink(run_path: str, source: Path, target: str | Path) -> None:
     run_depotfs("put", source, run_path)
 
 
-@pytest.mark.parametrize("name", ["", "latest/data", "result"])
-def test_get_follows_an_unchanged_symlink_within_the_copy(linked_run: str, tmp_path: Path, name: str) -> None:
+@pytest.mark.parametrize("name", ["", "*", "latest", "result"])
+def test_get_updates_the_target_of_an_unchanged_symlink(linked_run: str, tmp_path: Path, name: str) -> None:
     DepotFileSystem().pipe_file(f"{linked_run}/step1/data", b"new")
-    DepotFileSystem().get(f"{linked_run}/{name}", f"{tmp_path}/copy/{name}", recursive=not name)
+    DepotFileSystem().get(f"{linked_run}/{name}", f"{tmp_path}/copy/", recursive=True)
     assert all((tmp_path / "copy" / link).is_symlink() for link in ("latest", "result", "step2/previous"))
     assert (tmp_path / "copy/step1/data").read_bytes() == b"new"
     run_depotfs("get", linked_run, tmp_path / "copy")
@@ -95,8 +87,9 @@ def test_get_follows_an_unchanged_symlink_within_the_copy(linked_run: str, tmp_p
 
 def test_get_does_not_follow_a_retargeted_symlink(linked_run: str, tmp_path: Path) -> None:
     retarget_symlink(linked_run, tmp_path / "source", "step2")
+    DepotFileSystem().pipe_file(f"{linked_run}/step2/data", b"new")
     DepotFileSystem().get(f"{linked_run}/latest", f"{tmp_path}/copy/", recursive=True)
-    assert [(tmp_path / "copy" / name / "data").read_text() for name in ("latest", "step1")] == ["step2", "step1"]
+    assert [(tmp_path / "copy" / name / "data").read_text() for name in ("latest", "step1")] == ["new", "step1"]
 
 
 def test_get_does_not_follow_an_unchanged_symlink_out_of_the_copy(linked_run: str, tmp_path: Path) -> None:
@@ -105,8 +98,10 @@ def test_get_does_not_follow_an_unchanged_symlink_out_of_the_copy(linked_run: st
     retarget_symlink(linked_run, tmp_path / "source", "../home")
     run_depotfs("get", linked_run, tmp_path / "copy")
     DepotFileSystem().get(f"{linked_run}/", f"{tmp_path}/copy", recursive=True)
+    with pytest.raises(FileExistsError, match="does not cover"):
+        DepotFileSystem().get(f"{linked_run}/latest", f"{tmp_path}/copy/", recursive=True)
     assert not (tmp_path / "home/profile").exists()
-    assert (tmp_path / "copy/latest/profile").read_bytes() == b"remote"
+    assert (tmp_path / "copy/latest").is_symlink()
 
 
 @pytest.mark.parametrize("step", ["step2", "step3"])
@@ -114,13 +109,13 @@ def test_get_keeps_a_retargeted_symlink_a_symlink(linked_run: str, tmp_path: Pat
     DepotFileSystem().pipe_file(f"{linked_run}/step3/data", b"step3")
     retarget_symlink(linked_run, tmp_path / "source", step)
     DepotFileSystem().get(f"{linked_run}/", f"{tmp_path}/copy", recursive=True)
-    assert is_downloaded_symlink(tmp_path / "copy/latest")
+    assert (tmp_path / "copy/latest").is_symlink()
     assert [(tmp_path / "copy" / name / "data").read_text() for name in ("latest", "step1")] == [step, "step1"]
     run_depotfs("get", linked_run, tmp_path / "copy")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="depotfs get then refuses to replace the directory")
 def test_get_of_only_a_retargeted_symlink_keeps_it_a_symlink(linked_run: str, tmp_path: Path) -> None:
     retarget_symlink(linked_run, tmp_path / "source", "step2")
     DepotFileSystem().get(f"{linked_run}/latest", f"{tmp_path}/copy/", recursive=True)
     assert (tmp_path / "copy/latest").is_symlink()
+    run_depotfs("get", linked_run, tmp_path / "copy")

@@ -3,18 +3,19 @@
 import asyncio
 import errno
 import gc
-import gzip
-import io
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, closing, suppress
+from collections.abc import Callable
+from contextlib import AsyncExitStack, ExitStack, suppress
+from pathlib import Path
 
 import fsspec
 import pandas
 import pytest
 
 from depotfs import DepotFileSystem
+
+pytestmark = pytest.mark.filterwarnings("ignore:depotfs has not saved")
 
 
 def fail_in_with_block(url: str, mode: str = "wb", compression: str | None = None) -> None:
@@ -98,35 +99,17 @@ def test_cache_has_only_a_complete_file(file_url: str) -> None:
         fail_in_exit_stack(url)
     with fsspec.open(url) as cached:
         assert cached.read() == b"old"
-    with pytest.raises(KeyError):
-        try:
-            raise KeyError
-        finally:
-            with fsspec.open(url, "wb") as output:
-                output.write(b"new")
-    assert DepotFileSystem().cat_file(file_url) == b"new"
-
-
-def test_cached_report_of_a_failure_is_saved(file_url: str) -> None:
-    def save_report() -> None:
-        output = fsspec.open(f"simplecache::{file_url}", "wb").open()
+    with fsspec.open(url, "wb") as output:
         output.write(b"new")
-        output.close()
-
-    with pytest.raises(KeyError), ExitStack() as stack:
-        stack.callback(save_report)
-        raise KeyError
     assert DepotFileSystem().cat_file(file_url) == b"new"
 
 
-def test_file_is_saved_by_a_handler_that_ends_normally(file_url: str) -> None:
-    output = DepotFileSystem().open(file_url, "w")
+def test_put_of_a_report_in_a_handler_is_saved(file_url: str) -> None:
     try:
-        output.write("new")
-        raise EOFError
-    except EOFError:
-        output.close()
-    assert DepotFileSystem().cat_file(file_url) == b"new"
+        raise KeyError
+    except KeyError:
+        DepotFileSystem().put([__file__], [file_url])
+    assert DepotFileSystem().cat_file(file_url) == Path(__file__).read_bytes()
 
 
 def test_file_that_is_opened_during_an_exception_is_saved(file_url: str) -> None:
@@ -136,33 +119,6 @@ def test_file_that_is_opened_during_an_exception_is_saved(file_url: str) -> None
         finally:
             DepotFileSystem().write_text(file_url, "new")
     assert DepotFileSystem().cat_file(file_url) == b"new"
-
-
-def test_closing_a_generator_saves_its_file(file_url: str) -> None:
-    def write_rows() -> Iterator[int]:
-        with DepotFileSystem().open(file_url, "w") as output:
-            yield output.write("new")
-
-    next(write_rows())
-    assert DepotFileSystem().cat_file(file_url) == b"new"
-
-
-@pytest.mark.parametrize("compression", [None, "gzip"])
-@pytest.mark.parametrize("last_statement", ["raise KeyError", "pass", "with output: sys.exit(0)"])
-def test_open_file_is_saved_only_if_the_program_succeeds(
-    file_url: str, compression: str | None, last_statement: str
-) -> None:
-    program = f"""import depotfs, sys
-output = depotfs.DepotFileSystem().open(sys.argv[1], "w", compression={compression!r})
-output.write("new")
-output.cycle = output
-{last_statement}"""
-    exit_code = subprocess.call([sys.executable, "-c", program, file_url], timeout=60)
-    content = DepotFileSystem().cat_file(file_url)
-    if last_statement.startswith("raise"):
-        assert (exit_code, content) == (1, b"old")
-    else:
-        assert (exit_code, gzip.decompress(content) if compression else content) == (0, b"new")
 
 
 def test_failed_to_netcdf_leaves_no_file(run_url: str) -> None:
@@ -222,14 +178,5 @@ def test_change_during_an_append_is_stale(file_url: str, change: str, block_size
 def test_failed_callback_of_an_exit_stack_discards_a_compressed_file(file_url: str, compression: str) -> None:
     with pytest.raises(ZeroDivisionError), ExitStack() as stack:
         stack.enter_context(DepotFileSystem().open(file_url, "wb", compression=compression)).write(b"part")
-        stack.callback(divmod, 1, 0)
-    assert DepotFileSystem().cat_file(file_url) == b"old"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no frame of the package receives the exception")
-@pytest.mark.parametrize("wrapper_type", [closing, io.BufferedWriter])
-def test_failed_callback_of_an_exit_stack_discards_a_wrapped_file(file_url: str, wrapper_type: type) -> None:
-    with pytest.raises(ZeroDivisionError), ExitStack() as stack:
-        stack.enter_context(wrapper_type(DepotFileSystem().open(file_url, "wb"))).write(b"part")
         stack.callback(divmod, 1, 0)
     assert DepotFileSystem().cat_file(file_url) == b"old"

@@ -6,6 +6,7 @@ from typing import Any
 
 import fsspec
 import pytest
+from support import read_unclosed_files
 
 from depotfs import DepotFileSystem
 
@@ -35,10 +36,19 @@ def write_in_exit_stack(file: Any, content: str | bytes) -> None:
 def test_file_is_saved_after_a_suppressed_exception(
     run_url: str, write_content: Callable[..., None], mode: str, content: str | bytes, compression: str | None
 ) -> None:
-    for index, open_file in enumerate([fsspec.open, DepotFileSystem().open]):
-        write_content(open_file(f"{run_url}/{index}", f"w{mode}", compression=compression), content)
-        with open_file(f"{run_url}/{index}", f"r{mode}", compression=compression) as saved:
-            assert saved.read() == content
+    filesystem, url = DepotFileSystem(), f"{run_url}/data"
+    write_content(filesystem.open(url, f"w{mode}", compression=compression), content)
+    with filesystem.open(url, f"r{mode}", compression=compression) as saved:
+        assert saved.read() == content
+
+
+@pytest.mark.parametrize("write_content", [write_in_generator, write_in_exit_stack])
+def test_plain_close_does_not_see_that_an_exception_is_suppressed(
+    file_url: str, write_content: Callable[..., None]
+) -> None:
+    with pytest.raises(EOFError, match="its bytes are in"):
+        write_content(fsspec.open(file_url, "wb"), b"new")
+    assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"new"])
 
 
 def test_exit_method_cannot_suppress_the_exception_that_discards_its_file(file_url: str) -> None:

@@ -1,22 +1,22 @@
-"""The modes of the files that ``put``, ``get`` and ``rsync`` create."""
+"""The modes of the files that the package creates."""
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 
 import fsspec
 import pytest
-from fsspec.generic import rsync
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
 
+pytestmark = pytest.mark.usefixtures("public_umask")
 
-@pytest.fixture(autouse=True)
-def public_umask() -> Iterator[None]:
-    previous_umask = os.umask(0o022)
-    yield
-    os.umask(previous_umask)
+
+def is_public(run_url: str, name: str) -> bool:
+    """Report whether other users who can enter ``run_url`` can read the file ``name`` below it."""
+    filesystem = DepotFileSystem()
+    is_reachable = all(filesystem.info(f"{run_url}/{parent}")["mode"] & 0o001 for parent in Path(name).parents[:-1])
+    return is_reachable and bool(filesystem.info(f"{run_url}/{name}")["mode"] & 0o004)
 
 
 @pytest.mark.parametrize(("local_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o640), (0o777, 0o644)])
@@ -36,8 +36,7 @@ def test_put_keeps_the_files_of_a_private_directory_private(run_url: str, tmp_pa
         (tmp_path / "run" / name / "child/data").write_bytes(b"new")
         (tmp_path / "run" / name).chmod(mode)
     fsspec.url_to_fs(prefix + run_url)[0].put(f"{tmp_path}/run/", run_url, recursive=True)
-    entries = DepotFileSystem().find(run_url, detail=True)
-    assert [entry["mode"] for entry in entries.values()] == [0o600, 0o644]
+    assert [is_public(run_url, f"{name}/child/data") for name in ("private", "public")] == [False, True]
 
 
 def test_put_keeps_the_mode_of_the_file_that_it_replaces(file_url: str, tmp_path: Path) -> None:
@@ -58,50 +57,19 @@ def test_temporary_file_of_a_cache_does_not_make_its_copy_private(run_url: str) 
     assert [entry["mode"] for entry in DepotFileSystem().ls(run_url, detail=True)] == [0o644] * 3
 
 
-@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o600), ("/", 0o644), ("/*", 0o644), ("/data", 0o644)])
+@pytest.mark.parametrize(("suffix", "is_expected_public"), [("", False), ("/", False), ("/*", True), ("/data", True)])
 def test_private_directory_counts_only_if_it_is_itself_saved(
-    run_url: str, tmp_path: Path, suffix: str, expected_mode: int
+    run_url: str, tmp_path: Path, suffix: str, is_expected_public: bool
 ) -> None:
     tmp_path.chmod(0o700)
     (tmp_path / "data").write_bytes(b"new")
-    DepotFileSystem().put(f"{tmp_path}{suffix}", f"{run_url}/", recursive=True)
-    assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [expected_mode]
+    DepotFileSystem().put(f"{tmp_path}{suffix}", f"{run_url}/copy{'/' if suffix else ''}", recursive=True)
+    assert is_public(run_url, "copy/data") == is_expected_public
 
 
-def test_rsync_keeps_private_sources_private(run_url: str, tmp_path: Path) -> None:
-    for name in ("key", "private/child/data", "public/data"):
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_bytes(b"new")
-    for name, mode in ((".", 0o700), ("key", 0o600), ("private", 0o700)):
-        (tmp_path / name).chmod(mode)
-    rsync(str(tmp_path), run_url)
-    assert [entry["mode"] for entry in DepotFileSystem().find(run_url, detail=True).values()] == [0o600, 0o600, 0o644]
-
-
-@pytest.mark.parametrize(("source", "expected_mode"), [("alice/results", 0o644), ("alice", 0o600)])
-def test_rsync_ignores_private_directories_above_its_source(
-    run_url: str, tmp_path: Path, source: str, expected_mode: int
-) -> None:
-    (tmp_path / "alice/results").mkdir(parents=True)
-    (tmp_path / "alice/results/table").write_bytes(b"new")
-    (tmp_path / "alice").chmod(0o700)
-    rsync(f"{tmp_path}/{source}", f"{run_url}/{source}")
-    assert DepotFileSystem().info(f"{run_url}/alice/results/table")["mode"] == expected_mode
-
-
-def test_rsync_keeps_a_private_directory_of_a_relative_source_private(run_url: str, tmp_path: Path) -> None:
-    (tmp_path / "results/private").mkdir(parents=True)
-    (tmp_path / "results/private/table").write_bytes(b"new")
-    (tmp_path / "results/private").chmod(0o700)
-    (tmp_path / "notebooks").mkdir()
-    rsync(f"{tmp_path}/notebooks/../results", f"{run_url}/copy")
-    assert DepotFileSystem().info(f"{run_url}/copy/private/table")["mode"] == 0o600
-
-
-@pytest.mark.parametrize("method", ["put", "rsync"])
 @pytest.mark.parametrize("source", ["..", "../", "../.", "~", "link/..", "link/../../results", Path("..")])
 def test_upload_keeps_a_private_directory_private_for_each_spelling_of_the_source(
-    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, method: str, source: str | Path
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str | Path
 ) -> None:
     filesystem, results = DepotFileSystem(), tmp_path / "results"
     for name, mode in (("private", 0o700), ("public", 0o755)):
@@ -111,22 +79,19 @@ def test_upload_keeps_a_private_directory_private_for_each_spelling_of_the_sourc
     expand_user = os.path.expanduser  # the agent needs the cluster's HOME
     monkeypatch.setattr(os.path, "expanduser", lambda path: str(results) if path == "~" else expand_user(path))
     monkeypatch.chdir(tmp_path if str(source).startswith("link") else results / "public")
-    if method == "put":
-        filesystem.put(source, f"{run_url}/copy", recursive=True)
-    else:
-        rsync(str(source), f"{run_url}/copy")
-    assert [filesystem.info(f"{run_url}/copy/{name}/table")["mode"] for name in ("private", "public")] == [0o600, 0o644]
+    filesystem.put(source, f"{run_url}/copy", recursive=True)
+    assert [is_public(run_url, f"copy/{name}/table") for name in ("private", "public")] == [False, True]
 
 
-@pytest.mark.parametrize(("source", "expected_mode"), [(".", 0o600), ("./", 0o644), ("*", 0o644), ("data", 0o644)])
+@pytest.mark.parametrize(("source", "is_expected_public"), [(".", False), ("./", False), ("*", True), ("data", True)])
 def test_private_working_directory_counts_only_if_it_is_itself_saved(
-    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str, expected_mode: int
+    run_url: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str, is_expected_public: bool
 ) -> None:
     tmp_path.chmod(0o700)
     (tmp_path / "data").write_bytes(b"new")
     monkeypatch.chdir(tmp_path)
-    DepotFileSystem().put(source, f"{run_url}/", recursive=True)
-    assert DepotFileSystem().info(f"{run_url}/data")["mode"] == expected_mode
+    DepotFileSystem().put(source, f"{run_url}/copy/", recursive=True)
+    assert is_public(run_url, "copy/data") == is_expected_public
 
 
 @pytest.mark.parametrize(("remote_mode", "expected_mode"), [(0o600, 0o600), (0o440, 0o660), (0o755, 0o664)])
@@ -143,15 +108,15 @@ def test_get_keeps_a_private_file_private(run_url: str, tmp_path: Path, remote_m
 def test_get_gives_a_new_directory_the_permissions_of_its_source(
     run_url: str, tmp_path: Path, suffix: str, maxdepth: int | None
 ) -> None:
-    modes = {"private": 0o700, "private/child": 0o755, "group": 0o750, "group/child": 0o700, "existing": 0o700}
+    modes = {"private": 0o700, "private/child": 0o755, "group": 0o750, "group/child": 0o700}
     for name, mode in modes.items():
         (tmp_path / "run" / name).mkdir(mode, parents=True)
         (tmp_path / "run" / name / "data").touch()
     run_depotfs("put", tmp_path / "run", run_url.removeprefix("depotfs://") + "/run")
     copy = tmp_path / ("copy" if suffix else "copy/run")
-    (copy / "existing").mkdir(parents=True)
+    copy.mkdir(parents=True)
     DepotFileSystem().get(f"{run_url}/run{suffix}", tmp_path / "copy", recursive=True, maxdepth=maxdepth)
-    assert {name: (copy / name).stat().st_mode & 0o777 for name in modes} == modes | {"existing": 0o755}
+    assert {name: (copy / name).stat().st_mode & 0o777 for name in modes} == modes
 
 
 @pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o700), ("/", 0o700), ("/*", 0o755), ("/data", 0o755)])
@@ -165,18 +130,11 @@ def test_new_destination_is_private_only_as_the_copy_of_a_private_directory(
     assert (tmp_path / "copy").stat().st_mode & 0o777 == expected_mode
 
 
-RSYNC_USES_DEFAULT_MODES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec creates the entries")
-
-
-@pytest.mark.parametrize("method", ["get", pytest.param("rsync", marks=RSYNC_USES_DEFAULT_MODES)])
-def test_download_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
+def test_download_keeps_a_private_directory_private(run_url: str, tmp_path: Path) -> None:
     (tmp_path / "private").mkdir(mode=0o700)
     (tmp_path / "private/data").touch()
     run_depotfs("put", tmp_path / "private", run_url.removeprefix("depotfs://") + "/private")
-    if method == "get":
-        DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
-    else:
-        rsync(run_url, f"{tmp_path}/copy")
+    DepotFileSystem().get(f"{run_url}/", f"{tmp_path}/copy", recursive=True)
     assert not all((tmp_path / name).stat().st_mode & 0o044 for name in ("copy/private", "copy/private/data"))
 
 
@@ -192,7 +150,7 @@ def test_no_directory_of_a_tree_is_created_implicitly(run_url: str, tmp_path: Pa
     assert [entry["mode"] for entry in entries.values()] == [0o755] * 31
 
 
-@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o700), ("/", 0o755)])
+@pytest.mark.parametrize(("suffix", "expected_mode"), [("", 0o700), ("/", 0o700), ("/*", 0o755)])
 def test_put_gives_a_new_directory_the_permissions_of_its_source(
     run_url: str, tmp_path: Path, suffix: str, expected_mode: int
 ) -> None:
@@ -201,8 +159,6 @@ def test_put_gives_a_new_directory_the_permissions_of_its_source(
     for name, mode in modes.items():
         (tmp_path / "run" / name).mkdir(mode)
     filesystem.put(f"{tmp_path}/run{suffix}", f"{run_url}/copy", recursive=True)
-    (tmp_path / "run/group").chmod(0o700)  # an existing directory keeps its mode
-    filesystem.put(f"{tmp_path}/run/", f"{run_url}/copy", recursive=True)
     assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
     assert filesystem.info(f"{run_url}/copy")["mode"] == expected_mode
 
@@ -240,12 +196,12 @@ def test_copy_gives_a_new_directory_the_permissions_of_its_source(run_url: str, 
         (tmp_path / "run" / name).mkdir(mode, parents=True)
     run_depotfs("put", tmp_path / "run", run_url.removeprefix("depotfs://") + "/run")
     filesystem.copy(f"{run_url}/run", f"{run_url}/copy", recursive=True)
-    run_depotfs("chmod", "700", run_url.removeprefix("depotfs://") + "/run/public")  # an existing copy keeps its mode
+    run_depotfs("chmod", "700", run_url.removeprefix("depotfs://") + "/copy/public")
+    modes["public"] = 0o700  # a repeated copy does not undo that
     filesystem.copy(f"{run_url}/run/", f"{run_url}/copy", recursive=True)
     assert {name: filesystem.info(f"{run_url}/copy/{name}")["mode"] for name in modes} == modes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the directory's own mode is copied")
 def test_copy_of_a_directory_out_of_a_private_one_is_private(run_url: str, tmp_path: Path) -> None:
     (tmp_path / "private").mkdir(0o700)
     (tmp_path / "private/child").mkdir(0o755)
@@ -255,7 +211,6 @@ def test_copy_of_a_directory_out_of_a_private_one_is_private(run_url: str, tmp_p
     assert DepotFileSystem().info(f"{run_url}/copy")["mode"] == 0o700
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory that is no source is created implicitly")
 @pytest.mark.parametrize("method", ["put", "copy"])
 def test_pattern_keeps_a_private_directory_private(run_url: str, tmp_path: Path, method: str) -> None:
     filesystem, source = DepotFileSystem(), str(tmp_path / "run")
@@ -266,3 +221,45 @@ def test_pattern_keeps_a_private_directory_private(run_url: str, tmp_path: Path,
         run_depotfs("put", source, source := run_url.removeprefix("depotfs://") + "/run")
     getattr(filesystem, method)(f"{source}/*/data", f"{run_url}/copy/")
     assert filesystem.info(f"{run_url}/copy/private")["mode"] == 0o700
+
+
+@pytest.mark.parametrize(("suffix", "maxdepth"), [("/", None), ("/", 2), ("/*/data", None)])
+def test_put_closes_an_existing_copy_of_a_private_directory(
+    run_url: str, tmp_path: Path, suffix: str, maxdepth: int | None
+) -> None:
+    for name, mode in (("private", 0o700), ("public", 0o755)):
+        (tmp_path / "run" / name).mkdir(mode, parents=True)
+        (tmp_path / "run" / name / "data").touch()
+    DepotFileSystem().mkdir(f"{run_url}/private")
+    DepotFileSystem().put(f"{tmp_path}/run{suffix}", run_url, recursive=True, maxdepth=maxdepth)
+    assert [is_public(run_url, f"{name}/data") for name in ("private", "public")] == [False, True]
+
+
+@pytest.mark.parametrize(("destination", "expected_modes"), [("shared/copy", [0o750, 0o640]), ("copy", [0o700, 0o600])])
+def test_copy_into_another_group_loses_the_bits_of_its_own(
+    run_url: str, tmp_path: Path, destination: str, expected_modes: list[int]
+) -> None:
+    filesystem, path, group = DepotFileSystem(), run_url.removeprefix("depotfs://"), f"g{run_url[-8:]}"
+    (tmp_path / "shared/run/child").mkdir(0o750, parents=True)
+    (tmp_path / "shared/run/child/data").touch(0o640)
+    run_depotfs("put", tmp_path / "shared", f"{path}/shared")
+    run_depotfs("group", "add", group, "admin")
+    run_depotfs("chown", "-R", f":{group}", f"{path}/shared")
+    filesystem.copy(f"{path}/shared/run", f"{path}/{destination}", recursive=True)
+    assert [
+        filesystem.info(f"{path}/{destination}/{name}")["mode"] for name in ("child", "child/data")
+    ] == expected_modes
+
+
+@pytest.mark.parametrize(
+    ("umask", "expected_modes"), [(0o077, [0o700, 0o600]), (0o027, [0o750, 0o640]), (0, [0o755, 0o644])]
+)
+def test_new_entries_obey_the_umask(run_url: str, umask: int, expected_modes: list[int]) -> None:
+    filesystem = DepotFileSystem()
+    os.umask(umask)
+    filesystem.mkdir(f"{run_url}/directory")
+    filesystem.pipe_file(f"{run_url}/piped", b"new")
+    filesystem.touch(f"{run_url}/touched")
+    with filesystem.open(f"{run_url}/streamed", "wb", block_size=2) as output:
+        output.write(b"new")
+    assert [entry["mode"] for entry in filesystem.ls(run_url, detail=True)] == expected_modes + expected_modes[1:] * 2

@@ -1,10 +1,6 @@
 """``put``, ``get`` and ``copy`` with arguments other than a ``str``."""
 
-import errno
-import os
-from contextlib import nullcontext
 from pathlib import Path
-from typing import Any
 
 import fsspec
 import pytest
@@ -94,13 +90,6 @@ def test_two_sequences_are_paired_in_order(method: str, source: Path, destinatio
     assert read_tree(method, destination) == {"a": b"2", "b": b"1"}
 
 
-@pytest.mark.parametrize("names", [["."], ["plt1", "plt2"], list(TREE)])
-def test_list_refuses_files_with_one_name(method: str, source: Path, destination: Path, names: list[str]) -> None:
-    with pytest.raises(FileExistsError, match="same name"):
-        getattr(DepotFileSystem(), method)([source / name for name in names], str(destination), recursive=True)
-    assert read_tree(method, destination) == {}
-
-
 def test_list_may_repeat_a_file(method: str, source: Path, destination: Path) -> None:
     getattr(DepotFileSystem(), method)([source / "plt1/Header"] * 2, destination)
     assert read_tree(method, destination) == {"Header": b"1"}
@@ -131,56 +120,35 @@ def test_put_of_the_parent_directory_stays_in_its_destination(source: Path, dest
     assert read_tree("put", destination) == TREE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's cache derives the local paths itself")
-@pytest.mark.parametrize("method", ["get"])
-def test_get_through_a_cache_keeps_the_tree_of_a_path_object(source: Path, destination: Path) -> None:
-    fsspec.filesystem("simplecache", fs=DepotFileSystem()).get(source, str(destination), recursive=True)
-    assert read_tree("get", destination) == TREE
+def test_list_refuses_files_with_one_name(method: str, source: Path, destination: Path) -> None:
+    with pytest.raises(FileExistsError, match="same name"):
+        getattr(DepotFileSystem(), method)([source / name for name in TREE], str(destination), recursive=True)
+    assert read_tree(method, destination) == {}
 
 
-@pytest.mark.parametrize("method", ["put"])
-def test_put_reports_an_unreadable_directory_after_the_other_files(
-    source: Path, destination: Path, monkeypatch: pytest.MonkeyPatch
+def test_directory_in_a_list_keeps_its_tree(method: str, source: Path, destination: Path) -> None:
+    getattr(DepotFileSystem(), method)([source / "plt1", source / "plt2"], str(destination), recursive=True)
+    assert read_tree(method, destination) == TREE
+
+
+@pytest.mark.parametrize("maxdepth", [None, 2, 3])
+@pytest.mark.parametrize("recursive", [False, True])
+@pytest.mark.parametrize("suffix", ["", "/", "/*", "/*/*", "/**", "/**/Header", "/plt?", "/l*", "/*/L*", "/log"])
+def test_destinations_are_those_of_the_local_file_system(
+    method: str, source: Path, destination: Path, tmp_path: Path, suffix: str, recursive: bool, maxdepth: int | None
 ) -> None:
-    def scan_directory(path: str) -> object:
-        if path == str(source / "plt2"):  # no mode would refuse root
-            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
-        return original_scandir(path)
-
-    original_scandir = os.scandir
-    with monkeypatch.context() as patch, pytest.raises(PermissionError):
-        patch.setattr(os, "scandir", scan_directory)
-        DepotFileSystem().put(source, destination, recursive=True)
-    assert read_tree("put", destination) == {"plt1/Header": b"1"}
+    names = ["log", "plt1/Level_0/Header", "plt1/Level_0/cells/data", "plt2/Level_0/Header", "plt2/Level_0/data"]
+    local = LocalFileSystem(auto_mkdir=True)
+    (local if method == "put" else DepotFileSystem()).pipe({f"{source}/{name}": name.encode() for name in names})
+    local.pipe({f"{tmp_path}/local/run/{name}": name.encode() for name in names})
+    local.pipe({f"{tmp_path}/local/run/{name}": content for name, content in TREE.items()})
+    local.copy(f"{tmp_path}/local/run{suffix}", f"{tmp_path}/expected/", recursive=recursive, maxdepth=maxdepth)
+    getattr(DepotFileSystem(), method)(f"{source}{suffix}", f"{destination}/", recursive=recursive, maxdepth=maxdepth)
+    assert read_tree(method, destination) == read_tree("get", tmp_path / "expected")
 
 
-@pytest.mark.parametrize("method", ["put"])
-@pytest.mark.parametrize(("maxdepth", "is_refused"), [(None, True), (5, True), (2, True), (1, False)])
-def test_put_reports_a_directory_that_it_cannot_search(
-    source: Path, destination: Path, monkeypatch: pytest.MonkeyPatch, maxdepth: int | None, is_refused: bool
-) -> None:
-    class DeniedEntry(str):
-        def stat(self, **_: object) -> None:
-            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), self)
-
-    def scan_directory(path: str) -> object:
-        if path == str(source / "plt2"):  # no mode would refuse root
-            return nullcontext(iter([DeniedEntry(f"{path}/Header")]))
-        return original_scandir(path)
-
-    def get_status(path: str, **options: Any) -> object:
-        return path.stat() if isinstance(path, DeniedEntry) else original_info(LocalFileSystem(), path, **options)
-
-    original_scandir, original_info = os.scandir, LocalFileSystem.info
-    with monkeypatch.context() as patch, pytest.raises(PermissionError) if is_refused else nullcontext():
-        patch.setattr(os, "scandir", scan_directory)
-        patch.setattr(LocalFileSystem, "info", staticmethod(get_status))
-        DepotFileSystem().put(source, destination, recursive=True, maxdepth=maxdepth)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's local find does not enter a symlink")
 @pytest.mark.parametrize("method", ["put"])
 def test_put_saves_the_files_below_a_symlink_to_a_directory(source: Path, destination: Path) -> None:
     (source / "latest").symlink_to("plt2")
     DepotFileSystem().put(source, destination, recursive=True)
-    assert read_tree("put", destination) == TREE | {"latest/Header": b"2"}
+    assert DepotFileSystem().cat_file(destination / "latest/Header") == b"2"

@@ -18,7 +18,10 @@ OPENERS: dict[str, Opener] = {
     "fsspec": lambda url: fsspec.open(url, "w"),
     "simplecache": lambda url: fsspec.open(f"simplecache::{url}", "w"),
 }
-pytestmark = pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS)
+
+
+def use_openers(*names: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("opener", [OPENERS[name] for name in names], ids=names)
 
 
 def write_failed_result(opener: Opener, url: str, error: Exception) -> None:
@@ -37,6 +40,7 @@ def raise_at_exit() -> Iterator[None]:
         raise RuntimeError("the step has failed")
 
 
+@use_openers(*OPENERS)
 def test_exception_of_an_earlier_cell_discards_the_file(
     opener: Opener, file_url: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -46,6 +50,7 @@ def test_exception_of_an_earlier_cell_discards_the_file(
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
+@use_openers(*OPENERS)
 def test_retry_that_raises_the_same_exception_discards_the_file(opener: Opener, file_url: str) -> None:
     with pytest.raises(ZeroDivisionError):
         try:
@@ -56,6 +61,7 @@ def test_retry_that_raises_the_same_exception_discards_the_file(opener: Opener, 
 
 
 @pytest.mark.parametrize("has_body_failed", [False, True])
+@use_openers("text", "gzip")
 def test_exception_of_another_context_discards_the_file(opener: Opener, file_url: str, has_body_failed: bool) -> None:
     with pytest.raises(RuntimeError), ExitStack() as stack:
         stack.enter_context(opener(file_url)).write("part")
@@ -65,6 +71,7 @@ def test_exception_of_another_context_discards_the_file(opener: Opener, file_url
     assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
+@use_openers("text", "gzip", "fsspec")
 def test_report_of_an_exception_is_saved_before_it_is_raised_again(opener: Opener, file_url: str) -> None:
     with pytest.raises(ZeroDivisionError):
         try:

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import zarr
 from support import run_depotfs
 
 from depotfs import DepotFileSystem
@@ -141,7 +142,7 @@ def test_rollback_does_not_mix_removed_files_with_their_successors(run_url: str,
     filesystem = DepotFileSystem()
     filesystem.get_mapper(run_url).setitems({"table/0": b"old", "table/1": b"old", "new": b"new"})
     with pytest.warns(RuntimeWarning, match="table/1"), pytest.raises(IsADirectoryError), filesystem.transaction:
-        filesystem.rm(f"{run_url}/table/*")
+        filesystem.rm(filesystem.glob(f"{run_url}/table/*"))
         if write == "commit":
             filesystem.pipe(f"{run_url}/table/0", b"new")
         elif write == "put_file":
@@ -159,7 +160,32 @@ def test_rollback_ignores_a_write_into_an_existing_sibling(run_url: str, directo
     filesystem = DepotFileSystem()
     filesystem.get_mapper(run_url).setitems({"year=1/old": b"", "year=2/old": b"", "logs/old": b""})
     with pytest.raises(KeyError), filesystem.transaction:
-        filesystem.rm(f"{run_url}/year=*", recursive=True)
+        filesystem.rm(filesystem.glob(f"{run_url}/year=*"), recursive=True)
         filesystem.put_file(__file__, f"{run_url}/{directory}/new")
         raise KeyError
     assert [filesystem.exists(f"{run_url}/year={year}/old") for year in (1, 2)] == [is_restored] * 2
+
+
+def test_zarr_cannot_write_during_a_transaction(run_url: str) -> None:
+    filesystem, options = DepotFileSystem(), {"shape": (1,), "dtype": "i4"}
+    array = zarr.create_array(f"{run_url}/old", **options)
+    array[0] = 1
+    with filesystem.transaction:
+        for name in ("old", "new"):
+            with pytest.raises(OSError, match="does not cover"):
+                zarr.create_array(filesystem.get_mapper(f"{run_url}/{name}"), overwrite=name == "old", **options)
+        assert array[0] == 1
+    assert len(filesystem.ls(run_url)) == 1
+    array[0] = 2
+
+
+@pytest.mark.parametrize("method", ["put", "copy"])
+def test_commit_does_not_undo_a_later_transfer_of_a_tree(run_url: str, tmp_path: Path, method: str) -> None:
+    filesystem, mapper = DepotFileSystem(), DepotFileSystem().get_mapper(f"{run_url}/out")
+    (tmp_path / "a").write_bytes(b"tree")
+    filesystem.pipe_file(f"{run_url}/source/a", b"tree")
+    with filesystem.transaction:
+        mapper.setitems({"a": b"draft", "b": b"draft"})
+        source = tmp_path if method == "put" else f"{run_url}/source"
+        getattr(filesystem, method)(f"{source}/", f"{run_url}/out", recursive=True)
+    assert dict(mapper) == {"a": b"tree", "b": b"draft"}

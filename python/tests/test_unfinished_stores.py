@@ -59,16 +59,17 @@ def test_dask_does_not_read_an_unfinished_dataset_through_a_pattern(run_url: str
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
     with pytest.raises(OSError):
         len(dask.dataframe.read_parquet(f"{run_url}/*.parquet"))
-    fsspec.filesystem("depotfs").mv(f"{run_url}/*.parquet", f"{run_url}/moved/")
-    fsspec.filesystem("depotfs").mv(f"{run_url}/moved/*", run_url)
-    fsspec.filesystem("depotfs").rm(f"{run_url}/*.parquet")
+    filesystem = fsspec.filesystem("depotfs")
+    filesystem.mv(filesystem.glob(f"{run_url}/*.parquet"), f"{run_url}/moved/")
+    filesystem.mv(filesystem.glob(f"{run_url}/moved/*"), run_url)
+    filesystem.rm(filesystem.glob(f"{run_url}/*.parquet"))
 
 
-@pytest.mark.parametrize("expression", ["mapper['3']", "mapper.getitems(['3'], on_error='return')"])
-def test_zarr_2_gets_no_error_that_it_takes_for_absence(run_url: str, tmp_path: Path, expression: str) -> None:
+def test_mapper_raises_no_error_that_zarr_2_takes_for_absence(run_url: str, tmp_path: Path) -> None:
     (tmp_path / ".zarray").write_text("{}")
     run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
-    module = {"__name__": "zarr.storage", "mapper": fsspec.get_mapper(run_url)}  # it cannot be installed beside zarr 3
-    with pytest.raises(RuntimeError, match="partial=True"):
-        eval(expression, module)
-    assert eval("mapper.get('.zattrs')", module) is None
+    mapper = fsspec.get_mapper(run_url)
+    for read_chunk in (lambda: mapper["3"], lambda: mapper.getitems(["3"], on_error="omit")):
+        with pytest.raises(RuntimeError, match="partial=True"):
+            read_chunk()
+    assert mapper.get(".zattrs") is None

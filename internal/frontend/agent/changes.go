@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"path"
 	"strconv"
 	"strings"
@@ -18,8 +19,12 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// maxBufferedWriteBytes bounds a body that is kept in memory, so that it can be saved again at another path.
-const maxBufferedWriteBytes = 4 << 20
+const (
+	// maxBufferedWriteBytes bounds a body that is kept in memory, so that it can be saved again at another path.
+	maxBufferedWriteBytes = 4 << 20
+	// unclosedNameTrailer, if it ends a body, has the percent-encoded name under which that is saved instead of at the request's path.
+	unclosedNameTrailer = "Unclosed-Name"
+)
 
 var (
 	errPathHasSymlink      = errors.New("the path has a symlink")
@@ -35,7 +40,11 @@ func (c *call) writeFile() error {
 			if resolved, err := resolve(); resolved != destination {
 				return exnode.Attributes{}, cmp.Or(err, errPathHasSymlink)
 			}
-			return exnode.Attributes{Mode: c.getNewFileMode(), ModTime: time.Now()}, nil
+			attributes := exnode.Attributes{Mode: 0o600 | c.getPermissions()&0o044, ModTime: time.Now()}
+			if name, _ := url.PathUnescape(c.trailer.Get(unclosedNameTrailer)); name != "" {
+				return attributes, c.divertUnclosed(name)
+			}
+			return attributes, nil
 		})
 	}
 	input := c.body
@@ -55,10 +64,16 @@ func (c *call) writeFile() error {
 	return saveAt(destination, input)
 }
 
-// getNewFileMode returns 0644, less the bits that the query's octal "permissions" lack, if it has any.
-func (c *call) getNewFileMode() fs.FileMode {
-	permissions, _ := strconv.ParseUint(cmp.Or(c.query.Get("permissions"), "644"), 8, 32) // zero if it is malformed
-	return 0o600 | fs.FileMode(permissions)&0o044
+// divertUnclosed has the body saved beside the request's path. It is private, because the file that it would have replaced may be.
+func (c *call) divertUnclosed(name string) error {
+	destination, err := c.resolveDestination(c.path[:strings.LastIndexByte(c.path, '/')+1]+name, false)
+	return cmp.Or[error](err, &client.Diversion{Path: destination, Attributes: exnode.Attributes{Mode: 0o600, ModTime: time.Now()}})
+}
+
+// getPermissions returns the query's octal "permissions", or 0777 if it has none.
+func (c *call) getPermissions() fs.FileMode {
+	permissions, _ := strconv.ParseUint(cmp.Or(c.query.Get("permissions"), "777"), 8, 32) // zero if it is malformed
+	return fs.FileMode(permissions)
 }
 
 func (c *call) getSizeHint() int64 {
@@ -93,7 +108,9 @@ func (c *call) saveStream(destination string, input io.Reader, getAttributes fun
 		}
 	}
 	_, err := c.Client.PutStream(c.ctx, input, destination, options)
-	if mode == "xb" && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPrecondition)) {
+	if errors.As(err, new(*client.Diversion)) {
+		return nil
+	} else if mode == "xb" && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPrecondition)) {
 		if _, statErr := c.Client.Stat(c.ctx, destination); statErr == nil {
 			return newPathError(c.path, syscall.EEXIST)
 		}
@@ -112,25 +129,30 @@ func (c *call) explainTypeConflict(err error, destination string) error {
 	return errnoError{syscall.ENOTDIR, err}
 }
 
-// copyFile copies from depot to depot. For a directory, it creates an empty one that is no more open.
 func (c *call) copyFile() error {
 	source, err := c.findEntry(c.path, true, c.Client.Stat)
 	if err != nil {
 		return err
 	}
-	destination, err := c.resolveDestination(c.query.Get("destination"), true)
+	return c.copyEntry(source, c.query.Get("destination"))
+}
+
+// copyEntry copies from depot to depot. For a directory, it creates an empty one that is no more open.
+func (c *call) copyEntry(source client.Entry, destination string) error {
+	destination, err := c.resolveDestination(destination, true)
 	if err != nil || destination == source.Path {
+		return err
+	}
+	if source.Mode, err = c.Client.GetCopyMode(c.ctx, source, destination); err != nil {
 		return err
 	}
 	if source.Type == exnode.TypeDirectory {
 		_, err = c.createDirectory(destination, source.Mode)
 	} else if err = c.checkReadable(source); err == nil {
 		source.ModTime, source.SourceFingerprint = time.Now(), nil
-		if source.Mode, err = c.Client.GetCopyMode(c.ctx, source, destination); err == nil {
-			isPublic := source.Mode&0o004 != 0
-			_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: isPublic})
-			err = refineError(err, client.ErrNotFound, syscall.ESTALE) // the source did exist
-		}
+		isPublic := source.Mode&0o004 != 0
+		_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: isPublic})
+		err = refineError(err, client.ErrNotFound, syscall.ESTALE) // the source did exist
 	}
 	return c.explainTypeConflict(err, destination)
 }
@@ -200,16 +222,16 @@ func (c *call) removeEntry() error {
 }
 
 // makeDirectory also creates missing parents. With "exclusive", the directory must be new.
-// With "permissions", in octal, a new directory is no more open than that mode.
+// With "permissions", in octal, a new directory is no more open than that mode, and with "restrict" neither is an existing one.
 func (c *call) makeDirectory() error {
 	directory, err := c.resolveDestination(c.path, false)
 	if err != nil {
 		return err
 	}
+	permissions := c.getPermissions()
 	_, err = c.Client.Stat(c.ctx, directory)
 	if errors.Is(err, client.ErrNotFound) {
-		permissions, _ := strconv.ParseUint(cmp.Or(c.query.Get("permissions"), "755"), 8, 32) // zero if it is malformed
-		if isNew, err := c.createDirectory(directory, fs.FileMode(permissions)); isNew || err != nil {
+		if isNew, err := c.createDirectory(directory, permissions); isNew || err != nil {
 			return refineError(err, client.ErrPrecondition, syscall.ENOTDIR)
 		}
 	} else if err != nil {
@@ -218,24 +240,30 @@ func (c *call) makeDirectory() error {
 	existing, err := c.findTarget(directory)
 	if err == nil && (c.query.Has("exclusive") || existing.Type != exnode.TypeDirectory) {
 		return newPathError(c.path, syscall.EEXIST)
+	} else if err == nil && c.query.Has("restrict") && existing.Mode&0o055&^permissions != 0 {
+		return c.restrictDirectory(existing.Path, permissions)
 	}
 	return err
 }
 
-// createDirectory removes from a new directory the read and search bits of its group and others that permissions lacks.
-// It adds no bit, because a directory that is recreated can be more private than the default.
 func (c *call) createDirectory(directory string, permissions fs.FileMode) (isNew bool, err error) {
+	if isNew, err = c.Client.MakeDirectory(c.ctx, directory, nil); isNew && err == nil && permissions&0o055 != 0o055 {
+		err = c.restrictDirectory(directory, permissions)
+	}
+	return isNew, err
+}
+
+// restrictDirectory removes the read and search bits of the group and others that permissions lacks.
+// It adds no bit, because a directory that is recreated can be more private than the default.
+func (c *call) restrictDirectory(directory string, permissions fs.FileMode) error {
 	var clauses []string
 	for bit, clause := range map[fs.FileMode]string{0o040: "g-r", 0o010: "g-x", 0o004: "o-r", 0o001: "o-x"} {
 		if permissions&bit == 0 {
 			clauses = append(clauses, clause)
 		}
 	}
-	isNew, err = c.Client.MakeDirectory(c.ctx, directory, nil)
-	if isNew && err == nil && len(clauses) > 0 {
-		_, err = c.Client.ChangeAccess(c.ctx, directory, client.AccessChange{Mode: strings.Join(clauses, ",")})
-	}
-	return isNew, err
+	_, err := c.Client.ChangeAccess(c.ctx, directory, client.AccessChange{Mode: strings.Join(clauses, ",")})
+	return err
 }
 
 // findTarget returns the entry that remotePath leads to, or a zero one if it leads to none.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"syscall"
 
 	"github.com/suvela/depotfs/client"
@@ -15,6 +16,15 @@ import (
 type errorReply struct {
 	Errno   syscall.Errno `json:"errno"`
 	Message string        `json:"message"`
+}
+
+// optionNames replaces the flags that the client's errors name by Python's arguments.
+var optionNames = strings.NewReplacer(
+	"add --follow-local-links", "pass follow_local_links=True", "--inplace", "inplace=True", "--partial", "partial=True",
+)
+
+func newErrorReply(errno syscall.Errno, err error) errorReply {
+	return errorReply{errno, optionNames.Replace(err.Error())}
 }
 
 // errnoError is an error whose number is more exact than its kind implies.
@@ -56,5 +66,5 @@ func getErrno(err error) syscall.Errno {
 func (c *call) sendError(err error) {
 	c.response.Header().Del("Content-Length")
 	c.response.WriteHeader(http.StatusInternalServerError)
-	_ = c.sendJSON(errorReply{getErrno(err), err.Error()}) // fails only if the caller is gone
+	_ = c.sendJSON(newErrorReply(getErrno(err), err)) // fails only if the caller is gone
 }

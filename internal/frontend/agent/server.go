@@ -1,7 +1,7 @@
 // Package agent serves the file operations of package client to the Python package, as HTTP on a Unix socket.
 // All processes of one user, configuration and job share one agent, and so its connections and its read cache.
 //
-// A request is POST /v1/OPERATION, with its arguments in the query. No request depends on an earlier
+// A request is POST /v2/OPERATION, with its arguments in the query. No request depends on an earlier
 // one, so a new agent can continue where a killed one stopped. A failure is status 500 and an [errorReply].
 package agent
 
@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -23,10 +24,17 @@ import (
 )
 
 const (
+	// ProtocolVersion must equal the Python package's. It changes whenever either side would misread the other.
+	ProtocolVersion = 2
+	// TemporaryDirectory replaces $TMPDIR, which belongs to one batch job, and can be longer than a socket's path may be.
+	TemporaryDirectory = "/tmp"
+
 	// idleTimeout keeps the agent, and its cache, between the programs of a shell loop.
 	idleTimeout     = 5 * time.Second
 	shutdownTimeout = 10 * time.Second
 )
+
+var operationPrefix = fmt.Sprintf("/v%d/", ProtocolVersion)
 
 // Server is an agent.
 type Server struct {
@@ -45,13 +53,17 @@ type call struct {
 	query    url.Values
 	path     string
 	body     io.Reader
+	trailer  http.Header // filled at the end of body
 	response http.ResponseWriter
 }
 
 var operations = map[string]func(*call) error{
-	"/v1/stat": (*call).statPath, "/v1/list": (*call).listDirectory, "/v1/open": (*call).openFile, "/v1/read": (*call).readRange,
-	"/v1/write": (*call).writeFile, "/v1/copy": (*call).copyFile, "/v1/move": (*call).moveEntry,
-	"/v1/remove": (*call).removeEntry, "/v1/restore": (*call).restoreEntry, "/v1/mkdir": (*call).makeDirectory,
+	"stat": (*call).statPath, "list": (*call).listDirectory, "open": (*call).openFile, "read": (*call).readRange,
+	"write": (*call).writeFile, "copy": (*call).copyFile, "move": (*call).moveEntry,
+	"remove": (*call).removeEntry, "restore": (*call).restoreEntry, "mkdir": (*call).makeDirectory, "check-links": (*call).checkLocalLinks,
+	"put-trees":  newTransferOperation((*runningJob).putSources),
+	"get-trees":  newTransferOperation((*runningJob).getSource),
+	"copy-trees": newTransferOperation((*runningJob).copySource),
 }
 
 // Serve answers requests until ctx ends, or no connection has been open for idleTimeout.
@@ -85,9 +97,13 @@ func newIdleHook(onIdle func()) func(net.Conn, http.ConnState) {
 
 func (s *Server) serveRequest(response http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	c := &call{Server: s, ctx: request.Context(), query: query, path: query.Get("path"), body: request.Body, response: response}
-	if operation, found := operations[request.URL.Path]; !found {
-		c.sendError(errnoError{syscall.ENOSYS, fmt.Errorf("unknown operation %q: the depotfs program is older than the Python package", request.URL.Path)})
+	c := &call{
+		Server: s, ctx: request.Context(), query: query, path: query.Get("path"),
+		body: request.Body, trailer: request.Trailer, response: response,
+	}
+	if operation, found := operations[strings.TrimPrefix(request.URL.Path, operationPrefix)]; !found {
+		err := fmt.Errorf("unknown operation %q: install the Python package of the depotfs program's release", request.URL.Path)
+		c.sendError(errnoError{syscall.ENOSYS, err})
 	} else if err := operation(c); err != nil {
 		c.sendError(err)
 	}

@@ -1,5 +1,5 @@
 """Registers ``depotfs://`` with fsspec. It needs the ``depotfs`` program and a login."""
 
-from depotfs._filesystem import DepotFileSystem
+from depotfs._filesystem import DepotFileSystem, ReadError
 
-__all__ = ["DepotFileSystem"]
+__all__ = ["DepotFileSystem", "ReadError"]

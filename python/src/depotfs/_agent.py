@@ -8,9 +8,12 @@ import socket
 import subprocess
 import tempfile
 import threading
+from typing import Any
 from weakref import WeakValueDictionary
 
 MAX_START_ATTEMPTS = 3
+# ProtocolVersion of internal/frontend/agent.
+PROTOCOL_VERSION = 2
 
 # Reentrant, because the garbage collector can close, and so save, a file in the thread that holds it.
 _start_lock = threading.RLock()
@@ -94,11 +97,16 @@ class Agent:
             ) as shell,
         ):
             assert shell.stdout is not None
-            announcement: dict[str, str] = json.loads(shell.stdout.readline() or "{}")
+            announcement: dict[str, Any] = json.loads(shell.stdout.readline() or "{}")
             if "socket" not in announcement:
                 log.seek(0)
                 raise OSError(f"{self._command[0]} agent did not start: {log.read().strip()}")
-            return announcement["socket"]
+            if (version := announcement.get("protocol", 1)) != PROTOCOL_VERSION:
+                raise OSError(
+                    f"{self._command[0]} has protocol version {version}, and this package {PROTOCOL_VERSION}; "
+                    "install the program and the package from the same release"
+                )
+            return str(announcement["socket"])
 
 
 def open_private_socket(path: str) -> socket.socket:

@@ -5,12 +5,31 @@ import math
 import os
 import posixpath
 from collections import defaultdict
-from contextlib import suppress
+from dataclasses import dataclass, replace
 from glob import has_magic
 from typing import Any
 
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.utils import other_paths, stringify_path
+from fsspec.utils import common_prefix, stringify_path
+
+
+@dataclass(frozen=True)
+class Pair:
+    """A selected path, and the path of its copy."""
+
+    source: str
+    destination: str
+    # The number of names at the end of destination that come from source, and not from the caller.
+    derived_name_count: int = 0
+    # The number of levels below source that are selected. None selects all.
+    maxdepth: int | None = None
+
+    def list_parents(self) -> list["Pair"]:
+        """Return the directories between the caller's destination and this one."""
+        if self.derived_name_count <= 1:
+            return []
+        parent = Pair(posixpath.dirname(self.source), posixpath.dirname(self.destination), self.derived_name_count - 1)
+        return [parent, *parent.list_parents()]
 
 
 class LocalPaths:
@@ -21,110 +40,124 @@ class LocalPaths:
     async def _isdir(self, path: str) -> bool:
         return os.path.isdir(path)
 
+    async def _exists(self, path: str) -> bool:
+        return os.path.exists(path)
+
     async def _lexists(self, path: str) -> bool:
         return os.path.lexists(path)
 
-    async def _expand_path(self, argument: Any, recursive: bool, maxdepth: int | None) -> list[str]:
-        filesystem, paths = LocalFileSystem(), set()
-        for path in map(self._strip_protocol, to_path_list(argument)):
-            if await is_pattern(self, path):
-                with suppress(FileNotFoundError):
-                    paths.update(filesystem.expand_path(path, recursive, maxdepth))
-            else:
-                paths.update([path], filesystem.find(path, maxdepth, withdirs=True) if recursive else ())
-        if not paths:
-            raise FileNotFoundError(errno.ENOENT, "Nothing matches", argument)
-        return sorted(paths)
-
-    async def list_entered_directories(self, argument: Any, maxdepth: int) -> set[str]:
-        """Return the directories whose entries a recursive ``_expand_path`` with ``maxdepth`` selects."""
-        paths = list(map(self._strip_protocol, to_path_list(argument)))
-        with suppress(FileNotFoundError):
-            paths += await self._expand_path(argument, True, maxdepth - 1) if maxdepth > 1 else []
-        return set(filter(os.path.isdir, paths))
+    async def _glob(self, pattern: str, maxdepth: int | None, detail: bool, **_: Any) -> Any:
+        return LocalFileSystem().glob(pattern, maxdepth, detail=detail)
 
 
 def is_single_path(argument: Any) -> bool:
     return isinstance(argument, str | os.PathLike)
 
 
-def to_path_list(argument: Any) -> list[Any]:
-    return [argument] if is_single_path(argument) else list(argument)
-
-
-def normalize_argument(argument: Any) -> Any:
-    """Return a ``str`` for a path, and a ``list`` of them for any other iterable."""
-    if is_single_path(argument):
-        return stringify_path(argument)
-    return [stringify_path(element) for element in argument]
+def to_path_list(argument: Any) -> list[str]:
+    return [stringify_path(path) for path in ([argument] if is_single_path(argument) else argument)]
 
 
 async def is_pattern(filesystem: Any, path: str) -> bool:
     return has_magic(path) and not await filesystem._lexists(path)
 
 
+async def find_matches(filesystem: Any, pattern: str, maxdepth: int | None) -> dict[str, bool]:
+    """Return whether each match is a directory. Symlinks are followed, and dangling ones are skipped."""
+    matches = {}
+    for path, entry in (await filesystem._glob(pattern, maxdepth, detail=True, if_finished=True)).items():
+        if not entry["islink"]:
+            matches[path] = entry["type"] == "directory"
+        elif await filesystem._exists(path):
+            matches[path] = await filesystem._isdir(path)
+    if not matches:
+        raise FileNotFoundError(errno.ENOENT, "Nothing matches", pattern)
+    return matches
+
+
 async def pair_paths(
     source_fs: Any, source: Any, destination_fs: Any, destination: Any, recursive: bool, maxdepth: int | None
-) -> tuple[list[str], list[str]]:
-    """Return each path that ``source`` selects, and its destination, as two lists, which fsspec takes literally.
+) -> list[Pair]:
+    """Return each path that ``source`` selects, without those below another, and its destination.
 
-    These are fsspec's rules for a ``str`` and a ``list``, except that an existing name is no pattern, that a final
-    ``..`` selects entries like a final slash, and that two files of a list cannot get one destination. As in fsspec,
-    a ``Path`` of a file is a list of one, so that it goes into ``destination``. Unlike in fsspec, ``maxdepth`` does
-    not change the destination of a directory's files.
+    These are fsspec's rules, except that an existing name is no pattern, that a final ``..`` selects entries like a
+    final slash, and that a directory in a list keeps its tree. As in fsspec, a ``Path`` of a file is a list of one, so
+    that it goes into ``destination``. Unlike in fsspec, ``maxdepth`` does not change any destination.
     """
-    if isinstance(source, os.PathLike):
-        path = source_fs._strip_protocol(stringify_path(source))
-        if not await is_pattern(source_fs, path) and not await source_fs._isdir(path):
-            source = [source]
-    source, destination = normalize_argument(source), normalize_argument(destination)
-    if isinstance(source, list) and isinstance(destination, list):
-        return source, destination
     if maxdepth is not None and maxdepth < 1:
         raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
-    paths = expanded_paths = await source_fs._expand_path(source, recursive, maxdepth)
-    if isinstance(source, list):
-        await check_distinct_names(source_fs, paths, destination)
-        return paths, other_paths(paths, destination_fs._strip_protocol(destination), flatten=True)
-    if not recursive or maxdepth is not None:
-        paths = [path for path in paths if not await source_fs._isdir(path)]
+    spellings = to_path_list(source)
+    paths = list(map(source_fs._strip_protocol, spellings))
+    if not is_single_path(destination):
+        if is_single_path(source) and await is_pattern(source_fs, paths[0]):
+            matches = await find_matches(source_fs, paths[0], maxdepth)
+            paths = [path for path, is_directory in matches.items() if not is_directory]
+        destinations = map(destination_fs._strip_protocol, to_path_list(destination))
+        return [Pair(*pair, maxdepth=0) for pair in zip(paths, destinations, strict=True)]
+    root = destination_fs._strip_protocol(destination)
+    if not is_single_path(source):
+        return await pair_list(source_fs, paths, root, recursive, maxdepth)
+    if await is_pattern(source_fs, paths[0]):
+        return pair_matches(await find_matches(source_fs, paths[0], maxdepth), root, recursive, maxdepth)
+    is_directory = await source_fs._isdir(paths[0])
+    if is_directory and not recursive:
+        return []
+    keeps_name = posixpath.basename(spellings[0]) not in ("", ".", "..") and (
+        (isinstance(source, os.PathLike) and not is_directory)
+        or stringify_path(destination).endswith("/")
+        or await destination_fs._isdir(root)
+    )
+    return [pair_by_name(paths[0], root, maxdepth) if keeps_name else Pair(paths[0], root, 0, maxdepth)]
+
+
+def pair_by_name(source: str, directory: str, maxdepth: int | None) -> Pair:
+    if (name := posixpath.basename(source)) in ("", ".", ".."):
+        return Pair(source, directory, 0, maxdepth)
+    return Pair(source, posixpath.join(directory, name), 1, maxdepth)
+
+
+def pair_matches(matches: dict[str, bool], root: str, recursive: bool, maxdepth: int | None) -> list[Pair]:
+    """As in fsspec, ``root`` is the copy of the deepest directory that is, or contains, all that is selected."""
+    paths = [path for path, is_directory in matches.items() if recursive or not is_directory]
     if not paths:
-        return [], []
-    if isinstance(destination, list):
-        return paths, other_paths(paths, [destination_fs._strip_protocol(path) for path in destination])
-    destination_path = destination_fs._strip_protocol(destination)
-    if await is_pattern(source_fs, source_fs._strip_protocol(source)):
-        return paths, other_paths(paths, destination_path, exists=len(paths) == 1)
-    if posixpath.basename(source) in ("", ".", ".."):
-        keeps_name = False
-    else:
-        keeps_name = destination.endswith("/") or await destination_fs._isdir(destination_path)
-    # other_paths replaces the common prefix, which is source only if the directories are included.
-    copies = dict(zip(expanded_paths, other_paths(expanded_paths, destination_path, exists=keeps_name), strict=True))
-    return paths, [copies[path] for path in paths]
+        return []
+    prefix = common_prefix(paths if matches[paths[0]] else [posixpath.dirname(paths[0]), *paths])
+    pairs: dict[str, Pair] = {}  # by source
+    for path in sorted(paths):
+        names = [name for name in path.removeprefix(prefix).split("/") if name]
+        pair = Pair(path, posixpath.join(root, *names), len(names), maxdepth and maxdepth - 1)
+        parents = (prefix, *(parent.source for parent in pair.list_parents()))
+        if (outer := next((pairs[parent] for parent in parents if parent in pairs), None)) is None:
+            pairs[path] = pair
+        elif maxdepth:  # it counts from each match
+            depth = len(names) - outer.derived_name_count + maxdepth - 1
+            pairs[outer.source] = replace(outer, maxdepth=max(outer.maxdepth or 0, depth))
+    return list(pairs.values())
 
 
-async def check_distinct_names(filesystem: Any, sources: list[str], destination: str) -> None:
-    sources_by_name = defaultdict(list)
-    for source in sources:
-        sources_by_name[posixpath.basename(source)].append(source)
-    for paths in sources_by_name.values():
-        files = [path for path in paths if len(paths) > 1 and not await filesystem._isdir(path)]
-        if len(files) > 1:
-            message = f"{files[0]!r} and {files[1]!r} would get the same name in"
-            raise FileExistsError(errno.EEXIST, message, destination)
+async def pair_list(
+    filesystem: Any, elements: list[str], root: str, recursive: bool, maxdepth: int | None
+) -> list[Pair]:
+    pairs: dict[str, Pair] = {}  # by destination
+    for element in elements:
+        paths, depth = [element], maxdepth
+        if await is_pattern(filesystem, element):
+            paths, depth = list(await find_matches(filesystem, element, maxdepth)), maxdepth and maxdepth - 1
+        for path in paths:
+            pair = pair_by_name(path, root, depth if recursive else 0)
+            if (other := pairs.setdefault(pair.destination, pair).source) != path:
+                raise FileExistsError(errno.EEXIST, f"{other!r} and {path!r} would get the same name in", root)
+    return list(pairs.values())
 
 
-def order_parents_first(sources: list[str], destinations: list[str]) -> list[tuple[list[str], list[str]]]:
-    """Split the pairs into batches: the directories that contain a destination, by depth, and last all others.
+def list_parents(pairs: list[Pair]) -> list[Pair]:
+    """Return the parents that are copies too. Created implicitly, they would not get the modes of their sources."""
+    return list({parent for pair in pairs for parent in pair.list_parents()})
 
-    A directory whose entry arrived before it would be created implicitly, with mode 1777.
-    """
-    parents = set(map(posixpath.dirname, destinations))
-    batches: dict[float, tuple[list[str], list[str]]] = {math.inf: ([], [])}
-    for source, destination in zip(sources, destinations, strict=True):
-        depth = destination.count("/") if destination in parents else math.inf
-        batch_sources, batch_destinations = batches.setdefault(depth, ([], []))
-        batch_sources.append(source)
-        batch_destinations.append(destination)
+
+def order_parents_first(pairs: list[Pair]) -> list[list[Pair]]:
+    """Split ``pairs`` into batches: the directories that contain a destination, by depth, and last all others."""
+    parents, batches = {posixpath.dirname(pair.destination) for pair in pairs}, defaultdict(list)
+    for pair in pairs:
+        batches[pair.destination.count("/") if pair.destination in parents else math.inf].append(pair)
     return [batches[depth] for depth in sorted(batches)]

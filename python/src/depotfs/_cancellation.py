@@ -1,11 +1,13 @@
 """Keeps a call that has raised an exception from changing anything afterwards, although its threads still run."""
 
+import asyncio
 import errno
 import functools
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager, suppress
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any
 
@@ -101,3 +103,32 @@ def cancel_on_error(method: Callable[..., Any]) -> Callable[..., Any]:
                 raise
 
     return call_method
+
+
+async def run_in_thread(call: Callable[[], Any]) -> Any:
+    """Like ``asyncio.to_thread``, whose executor has few threads and refuses work once the main thread has ended.
+
+    If it is cancelled, ``call`` begins no other change, and one that is in progress is awaited.
+    """
+    with open_cancel_scope() as scope:
+        result = start_thread(call)
+    try:
+        return await result
+    except asyncio.CancelledError:
+        scope.refuse_changes()
+        await start_thread(scope.wait_for_changes)
+        raise
+
+
+def start_thread(call: Callable[[], Any]) -> Awaitable[Any]:
+    future: Future[Any] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_call() -> None:
+        try:
+            future.set_result(call())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=copy_context().run, args=(run_call,), daemon=True).start()
+    return asyncio.wrap_future(future)

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import errno
 import json
+import logging
 import os
 import socket
 from collections.abc import Callable, Iterable, Iterator
@@ -11,13 +12,17 @@ from contextlib import closing, contextmanager, suppress
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
-from depotfs._agent import Agent
+from fsspec.callbacks import Callback
+
+from depotfs._agent import PROTOCOL_VERSION, Agent
 from depotfs._cancellation import check_not_cancelled, defer_cancellation
 
 MAX_ATTEMPTS = 3
 TRANSFER_BLOCK_SIZE = 1 << 20
+
+logger = logging.getLogger("depotfs")
 
 Bytes = bytes | bytearray | memoryview
 
@@ -32,6 +37,10 @@ def to_absolute_path(path: str) -> str:
 
 def decode_name(encoded: str) -> str:
     return base64.b64decode(encoded).decode(errors="surrogateescape")
+
+
+def encode_name(name: str) -> str:
+    return base64.b64encode(name.encode(errors="surrogateescape")).decode()
 
 
 def decode_open_reply(path: str, reply: dict[str, Any]) -> dict[str, Any]:
@@ -51,10 +60,11 @@ class Request:
         self._connection = HTTPConnection("agent")
         self._connection.auto_open = False
         self._connection.sock = agent.connect()
-        self._connection.putrequest("POST", f"/v1/{operation}?{query}", skip_accept_encoding=True)
-        self._has_body = operation == "write"
-        if self._has_body:
+        self._connection.putrequest("POST", f"/v{PROTOCOL_VERSION}/{operation}?{query}", skip_accept_encoding=True)
+        self._is_write, self._trailer = operation == "write", b""
+        if self._is_write or operation.endswith("-trees"):
             self._connection.putheader("Transfer-Encoding", "chunked")
+            self._connection.putheader("Trailer", "Unclosed-Name")
         with suppress(ConnectionError):  # reading the response reports it
             self._connection.endheaders()
 
@@ -70,13 +80,26 @@ class Request:
             self.read_reply()  # raises the reason why the agent has stopped reading
             raise
 
+    def divert(self, name: str) -> None:
+        """Have a write saved under ``name``, beside its path."""
+        self._trailer = b"Unclosed-Name: %s\r\n" % quote(name, errors="surrogateescape").encode()
+
+    def end_body(self) -> None:
+        with suppress(ConnectionError):  # reading the response reports it
+            self._connection.send(b"0\r\n%s\r\n" % self._trailer)
+
+    def cancel(self) -> None:
+        """Make the agent stop. Its response can still be read."""
+        with suppress(OSError):  # it has ended already
+            self._connection.sock.shutdown(socket.SHUT_WR)
+
     @contextmanager
     def finish(self) -> Iterator[HTTPResponse]:
-        """End the body, and yield a successful response."""
+        """End the body of a write, and yield a successful response."""
         try:
-            if self._has_body:
+            if self._is_write:
+                self.end_body()
                 with suppress(ConnectionError):
-                    self._connection.send(b"0\r\n\r\n")
                     self._wait_for_outcome()
             with self._connection.getresponse() as response:
                 if response.status != HTTPStatus.OK:
@@ -173,8 +196,43 @@ class Client:
             with defer_cancellation():
                 request.read_reply()
 
-    def write_bytes(self, path: str, mode: str, data: Bytes, **conditions: str) -> None:
-        retry_call(lambda: self.write_file(path, mode, len(data), [data], **conditions), is_idempotent=mode == "wb")
+    def write_bytes(self, path: str, mode: str, data: Bytes, **arguments: str) -> None:
+        retry_call(lambda: self.write_file(path, mode, len(data), [data], **arguments), is_idempotent=mode == "wb")
+
+    def transfer_trees(self, operation: str, jobs: list[dict[str, Any]], callback: Callback, **arguments: bool) -> None:
+        """Run ``jobs``. A repetition resumes them. ``callback`` counts files."""
+        reported_count, arguments["partial"] = 0, self._partial
+
+        def process_report(report: dict[str, Any]) -> None:
+            nonlocal reported_count
+            for notice in report.get("notices", ()):
+                logger.warning("depotfs: %s", notice)
+            if report["files"] > reported_count:
+                callback.set_size(report["total_files"])
+                callback.relative_update(report["files"] - reported_count)
+                reported_count = report["files"]
+            if failure := report.get("error"):
+                raise OSError(failure["errno"], failure["message"])
+            check_not_cancelled()
+
+        def run_once() -> None:
+            with defer_cancellation(), closing(Request(self.agent, operation, "", **arguments)) as request:
+                request.send_chunk(json.dumps(jobs).encode())
+                request.end_body()
+                with request.finish() as response:
+                    try:
+                        for report in map(json.loads, response):
+                            process_report(report)
+                            if report.get("is_last"):
+                                return
+                        raise ConnectionResetError
+                    except BaseException:
+                        request.cancel()
+                        with suppress(ConnectionError, HTTPException):
+                            response.read()  # once it has ended, the agent changes nothing more
+                        raise
+
+        retry_call(run_once)
 
 
 def retry_call(call: Callable[[], Any], is_idempotent: bool = True) -> Any:

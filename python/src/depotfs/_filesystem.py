@@ -6,56 +6,43 @@ import errno
 import os
 import posixpath
 import threading
-import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
-from concurrent.futures import Future
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
-from contextvars import copy_context
+from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial as bind
 from glob import has_magic
-from pathlib import Path, PurePosixPath
+from itertools import compress
+from pathlib import PurePosixPath
 from typing import Any
 
-from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync_wrapper
+from fsspec.asyn import AsyncFileSystem, get_loop, mirror_sync_methods, sync, sync_wrapper
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.utils import stringify_path
 
-from depotfs._adapters import (
-    convert_errors_for_zarr_2,
-    detect_mapper,
-    detect_opened_matches,
-    discard_failed_cache_files,
-    is_mapper_call,
-    keep_generic_uploads_private,
-    report_generic_copy_errors,
-)
 from depotfs._agent import Agent
 from depotfs._arguments import (
     LocalPaths,
+    Pair,
+    is_pattern,
     is_single_path,
-    normalize_argument,
+    list_parents,
     order_parents_first,
     pair_paths,
     to_path_list,
 )
-from depotfs._cancellation import cancel_on_error, defer_cancellation, open_cancel_scope
+from depotfs._cachedwrites import check_cached_files_complete
+from depotfs._cancellation import cancel_on_error, defer_cancellation, run_in_thread
 from depotfs._client import Client, decode_name, to_absolute_path
-from depotfs._compression import CompressedWriter
-from depotfs._file import FileReader, FileWriter, TextWriter
-from depotfs._local import (
-    check_directories_readable,
-    download_file,
-    find_source_root,
-    get_directory_permissions,
-    list_parent_directories,
-    upload_file,
-)
+from depotfs._local import download_file, get_default_permissions, upload_file
 from depotfs._parquet import check_dataset_finished
 from depotfs._patterns import check_matches_finished
-from depotfs._symlinks import update_downloaded_symlinks
-from depotfs._transaction import RestoringTransaction
+from depotfs._reader import FileReader
+from depotfs._transaction import RestoringTransaction, check_no_enclosing_transaction
+from depotfs._trees import encode_jobs
+from depotfs._writer import CompressedWriter, FileWriter, TextWriter
 
 Entry = dict[str, Any]
 
@@ -74,14 +61,16 @@ IGNORED_OPTIONS = frozenset(
 MUTATING_METHODS = (
     "copy cp_file get get_file makedirs mkdir mv pipe pipe_file put put_file rm rm_file rmdir".split()  # noqa: SIM905
 )
-# Each wraps a blocking method.
-ADAPTERS = (
-    ("cat", convert_errors_for_zarr_2),
-    ("cat", detect_mapper),
-    ("glob", detect_opened_matches),
-    ("rm", detect_mapper),
-    ("put", discard_failed_cache_files),
-)
+ABSENT_KEY_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
+
+
+class ReadError(RuntimeError):
+    """``cat`` could not read a file that may exist. ``errno`` is that of the ``OSError`` that is its cause.
+
+    A mapper reads through ``cat``, and some of its callers, such as zarr 2, take every ``OSError`` for an absent key.
+    """
+
+    errno: int | None = None
 
 
 class ThreadIdentifier:
@@ -130,8 +119,6 @@ class DepotFileSystem(AsyncFileSystem):
         mirror_sync_methods(self)
         for name in MUTATING_METHODS:
             setattr(self, name, cancel_on_error(getattr(self, name)))
-        for name, wrap in ADAPTERS:
-            setattr(self, name, wrap(getattr(self, name)))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -161,8 +148,18 @@ class DepotFileSystem(AsyncFileSystem):
         is_idempotent = operation not in ("move", "remove") and not arguments.get("exclusive")
         call = self.client.call if is_idempotent else self.client.call_once
         if operation not in ("stat", "list"):
+            self._check_transaction()
             call = defer_cancellation()(call)
-        return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
+        try:
+            return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
+        except FileNotFoundError as error:
+            if operation in ("move", "remove") and has_magic(stringify_path(path)):
+                error.add_note("rm and mv take no patterns: pass them the result of glob")
+            raise
+
+    def _check_transaction(self) -> None:
+        if self.asynchronous and not self._intrans:
+            check_no_enclosing_transaction()
 
     def _list_deferred_writes(self, path: str, recursive: bool) -> list[FileWriter]:
         """Return the complete files of the transaction at ``path``, and with ``recursive`` below it."""
@@ -178,6 +175,17 @@ class DepotFileSystem(AsyncFileSystem):
         """Keep the commit of a transaction from undoing the removal or replacement of ``path``, which was immediate."""
         for file in self._list_deferred_writes(path, recursive):
             file.discard()
+
+    async def _list_superseded_writes(self, source_fs: Any, pair: Pair) -> list[FileWriter]:
+        """Return the complete files of the transaction that the copy of a tree is going to replace."""
+        files = []
+        for file in self._list_deferred_writes(pair.destination, recursive=True):
+            names = PurePosixPath(to_absolute_path(file.path)).relative_to(to_absolute_path(pair.destination)).parts
+            if len(names) <= (pair.maxdepth or len(names)) and await source_fs._lexists(
+                posixpath.join(pair.source, *names)
+            ):
+                files.append(file)
+        return files
 
     def _record_immediate_write(self, path: str) -> None:
         if self._intrans:
@@ -309,24 +317,17 @@ class DepotFileSystem(AsyncFileSystem):
         sizes = {name: entry["size"] for name, entry in entries.items()}
         return sum(sizes.values()) if total else sizes
 
-    async def _match_paths(
-        self, patterns: Any, maxdepth: int | None = None, escape_brackets: bool = False, if_finished: bool = False
-    ) -> list[str]:
+    async def _match_paths(self, patterns: Any, maxdepth: int | None) -> list[str]:
         """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
         paths: list[str] = []
         for pattern in self._strip_protocol(to_path_list(patterns)):
-            has_wildcard = has_magic(pattern.replace("[", "") if escape_brackets else pattern)
-            if has_wildcard and not is_mapper_call.get() and not await self._lexists(pattern):
-                escaped_pattern = pattern.replace("[", "[[]") if escape_brackets else pattern
-                paths += await self._glob(escaped_pattern, maxdepth, if_finished)
-            else:
-                paths.append(pattern)
+            paths += await self._glob(pattern, maxdepth, True) if await is_pattern(self, pattern) else [pattern]
         if patterns and not paths:
             raise FileNotFoundError(errno.ENOENT, "Nothing matches", patterns)
         return paths
 
     async def _expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> Any:
-        paths = await self._match_paths(path, maxdepth, if_finished=True)
+        paths = await self._match_paths(path, maxdepth)
         if recursive and paths:
             if maxdepth is not None and is_single_path(path) and paths != [self._strip_protocol(path)]:
                 maxdepth -= 1  # the pattern has taken one level
@@ -374,13 +375,10 @@ class DepotFileSystem(AsyncFileSystem):
         if "b" not in mode:
             text_options = {name: kwargs.pop(name) for name in ("encoding", "errors", "newline") if name in kwargs}
             binary = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **kwargs)
-            return order_finalizers(TextWriter(binary, **text_options), binary)
+            return TextWriter(binary, **text_options)
         compression = get_compression(self._strip_protocol(path), compression)
         writer = super().open(path, mode, block_size, cache_options, **kwargs)
-        if compression is None:
-            return writer
-        codec = compr[compression](writer, mode=mode[0])
-        return order_finalizers(CompressedWriter(codec, writer), codec)
+        return writer if compression is None else CompressedWriter(compr[compression](writer, mode=mode[0]), writer)
 
     def _open(
         self,
@@ -402,7 +400,8 @@ class DepotFileSystem(AsyncFileSystem):
                 self.client.call("stat", path)
                 raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
         conditions = self._get_append_conditions(path) if mode == "ab" else {}
-        return FileWriter(self, path, mode, conditions, block_size=block_size, autocommit=autocommit)
+        arguments = {"permissions": get_default_permissions(), **conditions}
+        return FileWriter(self, path, mode, arguments, block_size=block_size, autocommit=autocommit)
 
     def _get_append_conditions(self, path: str) -> dict[str, str]:
         """Return the request arguments that make an append fail unless ``path`` still has its current content."""
@@ -412,6 +411,20 @@ class DepotFileSystem(AsyncFileSystem):
             return {"handle": self.client.call("stat", path, follow=True).get("handle", "")}
         except FileNotFoundError:
             return {"handle": ""}
+
+    def cat(self, path: Any, *args: Any, **kwargs: Any) -> Any:
+        """As in fsspec, but a file that may exist and cannot be read raises ``ReadError``, not ``OSError``.
+
+        For a list it does so with ``on_error="return"`` too, with which a mapper omits the keys that have failed.
+        """
+        try:
+            contents = sync(self.loop, self._cat, path, *args, **kwargs)
+        except OSError as error:
+            check_not_unreadable(error)
+            raise
+        for content in contents.values() if isinstance(path, list) else ():
+            check_not_unreadable(content)
+        return contents
 
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> Any:
         path = self._strip_protocol(path)
@@ -430,7 +443,40 @@ class DepotFileSystem(AsyncFileSystem):
         if self._intrans:
             await run_in_thread(add_to_transaction)
         else:
-            await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
+            self._check_transaction()
+            path, permissions = self._strip_protocol(path), get_default_permissions()
+            await run_in_thread(lambda: self.client.write_bytes(path, WRITE_MODES[mode], data, permissions=permissions))
+
+    # Transfers. The agent runs a tree whole, as the depotfs program would.
+
+    async def _transfer_trees(self, operation: str, pairs: list[Pair], callback: Callback, **arguments: bool) -> None:
+        if not pairs:
+            return
+        superseded: list[FileWriter] = []
+        if operation != "get":
+            self._check_transaction()
+            for pair in pairs if self._intrans else ():
+                superseded += await self._list_superseded_writes(LocalPaths() if operation == "put" else self, pair)
+        jobs = encode_jobs(pairs, merges_siblings=operation == "put")
+        await run_in_thread(lambda: self.client.transfer_trees(f"{operation}-trees", jobs, callback, **arguments))
+        for file in superseded:
+            file.discard()
+        for pair in pairs if operation != "get" else ():
+            self._record_immediate_write(pair.destination)
+
+    async def _transfer_entries(
+        self, transfer_entry: Callable[..., Awaitable[Any]], pairs: list[Pair], callback: Callback = DEFAULT_CALLBACK
+    ) -> None:
+        """Transfer each file, or create each directory, after the directories among ``pairs`` that contain it."""
+
+        async def transfer_pair(pair: Pair) -> None:
+            await callback.branch_coro(transfer_entry)(pair.source, pair.destination)
+            callback.relative_update(1)
+
+        if pairs:
+            callback.set_size(len(pairs))
+        for batch in order_parents_first(pairs):
+            await gather_results(transfer_pair, batch, self.batch_size)
 
     async def _get(
         self,
@@ -439,23 +485,26 @@ class DepotFileSystem(AsyncFileSystem):
         recursive: bool = False,
         callback: Callback = DEFAULT_CALLBACK,
         maxdepth: int | None = None,
-        **kwargs: Any,
-    ) -> Any:
-        sources, destinations = await pair_paths(self, rpath, LocalPaths(), lpath, recursive, maxdepth)
-        root = Path(LocalPaths._strip_protocol(lpath)) if is_single_path(lpath) else None
-        if root is not None and is_single_path(rpath):
-            copies = dict(zip(sources, destinations, strict=True))
-            copies = await run_in_thread(lambda: update_downloaded_symlinks(self.client, copies, root))
-            sources, destinations = list(copies), list(copies.values())
-            # fsspec would create these with the default mode, and through downloaded symlinks.
-            for level in list_parent_directories(copies, self._strip_protocol(rpath), root):
-                await gather_results(lambda pair: self._get_file(pair[0], pair[1], root=root), level)
-        return await super()._get(sources, destinations, callback=callback, root=root, **kwargs)
+        follow_local_links: bool = False,
+        inplace: bool = False,
+        **_: Any,
+    ) -> None:
+        pairs = await pair_paths(self, rpath, LocalPaths(), lpath, recursive, maxdepth)
+        get_entry = bind(self._get_file, follow_local_links=follow_local_links)
+        trees = [pair for pair in pairs if recursive and pair.maxdepth != 0]
+        await self._transfer_entries(get_entry, list_parents(pairs))
+        await self._transfer_entries(get_entry, [*set(pairs).difference(trees)], callback)
+        await self._transfer_trees("get", trees, callback, follow_local_links=follow_local_links, inplace=inplace)
 
     async def _get_file(
-        self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, root: Path | None = None, **_: Any
+        self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, follow_local_links: bool = False, **_: Any
     ) -> None:
-        await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback, root))
+        path = self._strip_protocol(rpath)
+        await run_in_thread(lambda: download_file(self.client, path, lpath, callback, follow_local_links))
+
+    def put(self, lpath: Any, rpath: Any, *args: Any, **kwargs: Any) -> None:
+        check_cached_files_complete(self.client, lpath, rpath)
+        sync(self.loop, self._put, lpath, rpath, *args, **kwargs)
 
     async def _put(
         self,
@@ -465,46 +514,34 @@ class DepotFileSystem(AsyncFileSystem):
         callback: Callback = DEFAULT_CALLBACK,
         batch_size: int | None = None,
         maxdepth: int | None = None,
-        **kwargs: Any,
-    ) -> Any:
-        async def make_directory(pair: tuple[str, str]) -> None:
-            await self._call("mkdir", pair[1], permissions=get_directory_permissions(pair[0], source_roots))
-
-        lpath = lpath if is_single_path(lpath) else list(lpath)
-        source_roots = set(map(find_source_root, to_path_list(normalize_argument(lpath))))
+        mode: str = "overwrite",
+        **_: Any,
+    ) -> None:
         is_str_to_path = isinstance(lpath, str) and isinstance(rpath, os.PathLike)
         if is_str_to_path and os.path.isdir(LocalPaths._strip_protocol(lpath)):
             lpath += "/"  # as in fsspec, the Path is the directory's copy, even if it exists
-        sources, destinations = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
-        file_sources, file_destinations = [], []
-        for batch in order_parents_first(sources, destinations):
-            directories = []
-            for source, destination in zip(*batch, strict=True):
-                if os.path.isdir(source):
-                    directories.append((source, destination))
-                else:
-                    file_sources.append(source)
-                    file_destinations.append(destination)
-            await gather_results(make_directory, directories)
-        kwargs.update(callback=callback, batch_size=batch_size, source_roots=source_roots)
-        results = await super()._put(file_sources, file_destinations, **kwargs)
-        if recursive and maxdepth is None:
-            check_directories_readable(set(sources).difference(file_sources))
-        elif recursive and maxdepth:
-            check_directories_readable(await LocalPaths().list_entered_directories(lpath, maxdepth))
-        return results
+        pairs = await pair_paths(LocalPaths(), lpath, self, rpath, recursive, maxdepth)
+        trees, entries = [], []
+        for pair in pairs:
+            is_file = os.path.isfile(pair.source)
+            if is_file and len(pairs) > 1 and pair.derived_name_count and mode == "overwrite":
+                trees.append(replace(pair, maxdepth=pair.maxdepth or None))
+            elif pair.maxdepth == 0 or not os.path.isdir(pair.source):
+                entries.append(pair)
+            elif mode == "overwrite":
+                trees.append(pair)
+            else:
+                raise ValueError(f"mode is {mode!r}, but the directory {pair.source!r} is merged into its destination")
+        await self._transfer_entries(self._put_file, list_parents(pairs))
+        await self._transfer_entries(bind(self._put_file, mode=mode), entries, callback)
+        await self._transfer_trees("put", trees, callback)
 
     async def _put_file(
-        self,
-        lpath: str,
-        rpath: str,
-        callback: Callback = DEFAULT_CALLBACK,
-        mode: str = "overwrite",
-        source_roots: Collection[Path] = (),
-        **_: Any,
+        self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
     ) -> None:
+        self._check_transaction()
         path = self._strip_protocol(rpath)
-        await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback, source_roots))
+        await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
         self._discard_deferred_writes(path)
         self._record_immediate_write(path)
 
@@ -515,12 +552,16 @@ class DepotFileSystem(AsyncFileSystem):
         recursive: bool = False,
         on_error: str | None = None,
         maxdepth: int | None = None,
-        *args: Any,
-        **kwargs: Any,
+        **_: Any,
     ) -> None:
-        for batch in order_parents_first(*await pair_paths(self, path1, self, path2, recursive, maxdepth)):
-            # By default fsspec's recursive copy skips each file that is missing, and succeeds.
-            await super()._copy(*batch, recursive, on_error or "raise", maxdepth, *args, **kwargs)
+        """Unlike in fsspec, a missing source is an error by default, with ``recursive`` too."""
+        pairs = await pair_paths(self, path1, self, path2, recursive, maxdepth)
+        if on_error == "ignore":
+            pairs = list(compress(pairs, await gather_results(lambda pair: self._exists(pair.source), pairs)))
+        trees = [pair for pair in pairs if recursive and pair.maxdepth != 0]
+        await self._transfer_entries(self._cp_file, list_parents(pairs))
+        await self._transfer_entries(self._cp_file, [*set(pairs).difference(trees)])
+        await self._transfer_trees("copy", trees, DEFAULT_CALLBACK)
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
@@ -535,7 +576,7 @@ class DepotFileSystem(AsyncFileSystem):
         await self._makedirs(path)
 
     async def _makedirs(self, path: str, exist_ok: bool = False) -> None:
-        await self._call("mkdir", path, exclusive=not exist_ok)
+        await self._call("mkdir", path, exclusive=not exist_ok, permissions=get_default_permissions())
 
     async def _rmdir(self, path: str) -> None:
         await self._call("remove", path, directory=True)
@@ -560,16 +601,12 @@ class DepotFileSystem(AsyncFileSystem):
                 sibling_names[directory] = [decode_name(reply["relative_path"]) for reply in replies]
 
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
-        """Remove exactly the given paths. zarr passes names that need not exist, and that are never patterns."""
+        """Remove exactly the given paths. As in fsspec's local file system, none is a pattern."""
         paths = self._strip_protocol(to_path_list(path))
         if recursive and maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but a tree is removed whole")
         paths = select_outermost_paths(paths) if recursive else list(dict.fromkeys(paths))
         await gather_results(lambda name: self._remove_entry(name, bool(recursive)), paths)
-
-    async def _remove_matches(self, path: Any, *args: Any, **kwargs: Any) -> None:
-        """Remove one path or several, in which ``*`` and ``?`` are wildcards."""
-        await self._rm(await self._match_paths(path, escape_brackets=True), *args, **kwargs)
 
     async def _mv_file(self, path1: str, path2: str, into: bool = False) -> None:
         async def get_handle(file: FileWriter) -> Any:
@@ -594,8 +631,8 @@ class DepotFileSystem(AsyncFileSystem):
             for source, destination in list(zip(to_path_list(path1), path2, strict=True)):
                 await self._mv_file(source, destination)
             return
-        sources = select_outermost_paths(await self._match_paths(path1, escape_brackets=True))
-        if is_single_path(path1) and sources == [self._strip_protocol(path1)]:
+        sources = select_outermost_paths(self._strip_protocol(to_path_list(path1)))
+        if is_single_path(path1):
             moves_contents = stringify_path(path1).endswith("/") and await self._isdir(path1)
             if moves_contents or not stringify_path(path2).endswith("/"):
                 return await self._mv_file(path1, path2, into=not moves_contents)
@@ -610,12 +647,7 @@ class DepotFileSystem(AsyncFileSystem):
     islink = sync_wrapper(_islink)
     modified = sync_wrapper(_modified)
     rmdir = sync_wrapper(_rmdir)
-    rm = sync_wrapper(_remove_matches)
     mv = sync_wrapper(_mv)
-
-
-report_generic_copy_errors(DepotFileSystem)
-keep_generic_uploads_private(DepotFileSystem)
 
 
 def decode_entry(root: str, reply: Entry) -> Entry:
@@ -626,11 +658,11 @@ def decode_entry(root: str, reply: Entry) -> Entry:
     return reply | {"name": name, "islink": False}
 
 
-def order_finalizers(wrapper: Any, wrapped: Any) -> Any:
-    """Return ``wrapper``. In a reference cycle, ``wrapped`` would be closed first, without the buffered bytes."""
-    finalizer: Any = weakref.finalize(wrapper, id, wrapped)  # only holds the reference
-    finalizer.atexit = False
-    return wrapper
+def check_not_unreadable(result: object) -> None:
+    if isinstance(result, OSError) and not isinstance(result, ABSENT_KEY_ERRORS):
+        error = ReadError(str(result))
+        error.errno = result.errno
+        raise error from result
 
 
 def select_outermost_paths(paths: list[str]) -> list[str]:
@@ -639,9 +671,11 @@ def select_outermost_paths(paths: list[str]) -> list[str]:
     return [path for key, path in spellings.items() if not any(parent in spellings for parent in key.parents)]
 
 
-async def gather_results(call: Callable[[Any], Awaitable[Any]], arguments: Iterable[Any]) -> list[Any]:
+async def gather_results(
+    call: Callable[[Any], Awaitable[Any]], arguments: Iterable[Any], batch_size: int = DEFAULT_BATCH_SIZE
+) -> list[Any]:
     """Run ``call`` concurrently for each argument. An error is raised only once every call has ended."""
-    slots = asyncio.Semaphore(DEFAULT_BATCH_SIZE)
+    slots = asyncio.Semaphore(batch_size if batch_size > 0 else DEFAULT_BATCH_SIZE)
 
     async def run_call(argument: Any) -> Any:
         async with slots:
@@ -652,32 +686,3 @@ async def gather_results(call: Callable[[Any], Awaitable[Any]], arguments: Itera
         if isinstance(result, BaseException):
             raise result
     return results
-
-
-async def run_in_thread(call: Callable[[], Any]) -> Any:
-    """Like ``asyncio.to_thread``, whose executor has few threads and refuses work once the main thread has ended.
-
-    If it is cancelled, ``call`` begins no other change, and one that is in progress is awaited.
-    """
-    with open_cancel_scope() as scope:
-        result = start_thread(call)
-    try:
-        return await result
-    except asyncio.CancelledError:
-        scope.refuse_changes()
-        await start_thread(scope.wait_for_changes)
-        raise
-
-
-def start_thread(call: Callable[[], Any]) -> Awaitable[Any]:
-    future: Future[Any] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run_call() -> None:
-        try:
-            future.set_result(call())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=copy_context().run, args=(run_call,), daemon=True).start()
-    return asyncio.wrap_future(future)

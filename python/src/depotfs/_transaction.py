@@ -1,14 +1,26 @@
 """Transactions whose rollback also undoes removals."""
 
 import errno
+import os
 import posixpath
 import warnings
+from contextvars import ContextVar
 from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec.transaction import Transaction
 
 from depotfs._client import Client, decode_name, to_absolute_path
+
+# The transactions that this context has started. zarr's event loop runs its calls in copies of the caller's context.
+_transactions: ContextVar[tuple["RestoringTransaction", ...]] = ContextVar("depotfs_transactions", default=())
+
+
+def check_no_enclosing_transaction() -> None:
+    """Refuse a change through an instance that a library has made for itself, which the rollback would not undo."""
+    if any(transaction.pid == os.getpid() for transaction in _transactions.get()):
+        message = "A transaction does not cover another file system instance, such as zarr's; write outside it, and mv"
+        raise OSError(errno.ENOTSUP, message)
 
 
 class RestoringTransaction(Transaction):
@@ -20,6 +32,7 @@ class RestoringTransaction(Transaction):
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
+        self.pid: int | None = None  # of the process in which it is running
         self.removals: list[dict[str, Any]] = []
         self.saved_paths: list[str] = []
         self.sibling_names: dict[str, list[str]] = {}
@@ -27,9 +40,12 @@ class RestoringTransaction(Transaction):
     def start(self) -> None:
         super().start()
         self.removals, self.saved_paths, self.sibling_names = [], [], {}  # those of a parent process
+        _transactions.set((*(other for other in _transactions.get() if other.pid), self))
+        self.pid = os.getpid()
 
     def complete(self, commit: bool = True) -> None:
         client, files, removals, self.removals = self.fs.client, list(self.files), self.removals, []
+        self.pid = None
         try:
             super().complete(commit)
         except BaseException:

@@ -1,0 +1,46 @@
+# Python: only a clean close publishes, and trees run in Go
+
+## The problem
+
+`close` means both "release" and "commit", and the package guessed which from the caller's bytecode, stack frames and `sys.monitoring` events.
+fsspec splits a tree into independent calls, so the package rebuilt modes, symlink rules and error checks in Python, and replaced two private
+functions of `fsspec.generic`. Each fix found another case: some 45 files in `bugs/` begin with `python-`. A killed recursive `put` left no mark at all.
+
+## Closing
+
+| Option | Verdict |
+|---|---|
+| Discard a file that may be incomplete | `pickle.dump(value, fs.open(...))` would lose its only copy |
+| Save it aside, and only warn | `except EOFError: file.close()` would return, and the program exit 0 with the old file |
+| Save it aside, and raise `OSError` from `close` | `with fsspec.open(...)` calls a plain `close`, so this would replace every exception, Ctrl-C too |
+| **Save it aside, and raise the handled exception again, with a note** | Chosen. In `with` and `finally` it was on its way anyway. `GeneratorExit` and `sys.exit(0)` look like success, and become `OSError` |
+
+A file beyond 32 MiB is already streaming to its path when it turns out to be unclosed.
+
+| Option | Verdict |
+|---|---|
+| Stream every file to the hidden name, and rename it | Followers see the hidden name, and the rename has no condition for `"xb"` and `"ab"`. It burdens the common case |
+| Keep a local copy | It needs a disk as large as the file |
+| Commit a pending file at another path | A new catalog command, for a rare case |
+| **Copy the pending extents from depot to depot** (`client.Diversion`) | Chosen. An HTTP trailer asks for it |
+
+At exit, a buffered file is saved aside but stays open: fsspec's text wrapper flushes only in its finalizer, and a later exit handler may still close it.
+
+**What it costs.** A wrapper that calls `close` from its own finalizer (`zip://` chains, pyarrow's streams), or hides the exception that it received, now
+publishes a part, as on a local disk; the inspection had caught some of those. `simplecache::` closes a file by `put([cache_file], [path])` and never says when it
+opened it, so any handled exception counts there. The cache's file name tells that call from a user's `put` of a report. Recording the time in `_strip_protocol`
+would be exact more often, but is the kind of guess that this change removes. `fsspec.generic.rsync` ignores errors and modes again, as with every file system;
+`test_other_programs.py` shows each case on the local one too.
+
+## Trees
+
+Python only pairs the arguments, and sends the pairs as jobs in one request. Ending its side of the socket cancels them, and the response ends once nothing more can change.
+`copy` writes the listing as a portable exNode, with the modes of the copy, and imports that.
+
+- **Patterns are not translated** to `--include`: the syntaxes differ, and a match that is a symlink must be followed, as in a shell. Each match is an argument,
+  and those of one directory are one upload. A literal `--include` for each match would cost matches times entries.
+- **One file still passes through Python.** File objects and pipes need that path, and the engine would give a temporary file the remote mode and time.
+- **A directory in a list keeps its tree.** fsspec flattens it, which needed a second walk in Python, with its own check for unreadable directories.
+- **The agent opens local paths,** so its identity now includes the mount namespace and the groups.
+- **Wrong guess:** that `maxdepth` counts from the root of a pattern. fsspec counts it from each match, so `**` reaches 2n - 1 levels. A comparison with the local
+  file system over 180 combinations found that.

@@ -1,0 +1,30 @@
+"""Applies the rule of ``close`` to the files of ``simplecache::``, which closes one by ``put([file], [path])``."""
+
+import functools
+import os
+import sys
+from typing import Any
+
+from fsspec.implementations.cache_mapper import HashCacheMapper
+
+from depotfs._client import TRANSFER_BLOCK_SIZE, Client
+from depotfs._writer import make_unclosed_path, raise_unpublished, save_unclosed
+
+
+def check_cached_files_complete(client: Client, sources: Any, paths: Any) -> None:
+    """While an exception is being handled, save the cache's files at unclosed paths, and raise it again.
+
+    The cache does not say when it has opened a file, so every exception counts as newer.
+    """
+    error, get_cache_name = sys.exception(), HashCacheMapper()
+    if error is None or not (isinstance(sources, list) and isinstance(paths, list)):
+        return
+    messages = []
+    for source, path in zip(sources, paths, strict=True):
+        if isinstance(path, str) and os.path.basename(source) == get_cache_name(path):
+            with open(source, "rb") as file:
+                chunks = iter(functools.partial(file.read, TRANSFER_BLOCK_SIZE), b"")
+                messages.append(save_unclosed(client, path, "wb", make_unclosed_path(path), chunks))
+            os.remove(source)  # the cache would answer reads of path with it
+    if messages:
+        raise_unpublished(error, "\n".join(messages))

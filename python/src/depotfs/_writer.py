@@ -1,0 +1,303 @@
+"""Files that are open for writing. Only an explicit, clean close publishes one.
+
+The end of a ``with`` block says whether the file is complete. A plain ``close`` does not: pandas, ``fsspec.open`` and
+``finally`` clauses call it after a failure too. So it publishes only while no exception newer than the file is being
+handled. A file that may be incomplete is saved under another name, and the caller is told.
+"""
+
+import atexit
+import errno
+import functools
+import io
+import os
+import posixpath
+import secrets
+import sys
+import warnings
+import weakref
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from contextvars import Context
+from typing import Any, BinaryIO, NoReturn
+
+from fsspec import AbstractFileSystem
+from fsspec.spec import AbstractBufferedFile
+
+from depotfs._client import Client, Request
+
+# A file that fits is sent at close, in one request that can be repeated if the agent dies.
+WRITE_BUFFER_SIZE = 32 << 20
+MAX_NAME_BYTES = 255
+
+
+class FileWriter(AbstractBufferedFile):
+    """Publishes a file atomically when it is closed, or when its transaction is committed.
+
+    ``arguments`` are those of the write request.
+    """
+
+    DEFAULT_BLOCK_SIZE = WRITE_BUFFER_SIZE
+
+    def __init__(
+        self, filesystem: AbstractFileSystem, path: str, mode: str, arguments: dict[str, str], **options: Any
+    ) -> None:
+        self._client: Client = filesystem.client
+        self._pid = self._last_writer_pid = os.getpid()
+        self._arguments = arguments
+        self._handled_at_open = sys.exc_info()[1:]
+        # During the exit of a with block, one element: its exception, or None.
+        self._exit_errors: list[BaseException | None] = []
+        self._is_abandoned = self._is_discarded = self.is_saved = False
+        self._unclosed_path, self._unclosed_size = make_unclosed_path(path), -1
+        self._request: Request | None = None
+        self._last_chunk = b""
+        super().__init__(filesystem, path, mode, **options)
+        get_open_files(self._pid)[id(self)] = self
+
+    def write(self, data: Any) -> int:
+        self._last_writer_pid = os.getpid()
+        return int(super().write(data))
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self.exit_block(error, self.close)
+
+    def exit_block(self, error: BaseException | None, close_outermost: Callable[[], None]) -> None:
+        """Close the file, through its wrappers, at the end of a ``with`` block that has raised ``error`` or nothing."""
+        self._exit_errors = [error]
+        close_outermost()
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        error = self._exit_errors[0] if self._exit_errors else self._get_newer_error()
+        if self._pid != os.getpid():  # a forked child must not save its parent's file
+            self.discard()
+            if self._last_writer_pid == os.getpid() and not self._is_abandoned:
+                raise OSError(errno.EBADF, "Only the process that has opened a file can save it", self.path)
+        elif self.is_saved or (error is None and not self._is_abandoned):
+            super().close()
+        elif self._exit_errors and error is not None and not isinstance(error, GeneratorExit | SystemExit):
+            self.discard()
+            error.add_note(f"depotfs has not saved {self.path!r}, because this exception has ended its with block")
+        else:
+            try:
+                message = self._save_unclosed()
+            finally:
+                self.discard()
+            if error is not None and not self._is_abandoned:
+                raise_unpublished(error, message)
+            warn_unpublished(message)
+
+    def _get_newer_error(self) -> BaseException | None:
+        """Return the exception that is being handled, if it was raised, or raised again, since the file was opened."""
+        _, error, traceback = sys.exc_info()
+        return None if error is self._handled_at_open[0] and traceback is self._handled_at_open[1] else error
+
+    def _save_unclosed(self) -> str:
+        """Save what has been written at the unclosed path. Return what to tell the caller, if there is any news."""
+        if self._unclosed_size == self.loc:
+            return ""
+        self._unclosed_size = self.loc
+        if self.loc == 0 or self._is_discarded:
+            return describe_unclosed(self.path, "nothing is saved")
+        rest = self._last_chunk or self.buffer.getvalue()
+        return save_unclosed(self._client, self.path, self.mode, self._unclosed_path, [rest], self._request)
+
+    def save_at_exit(self) -> None:
+        """A buffered file stays open, for a later exit handler to close, or for a wrapper's finalizer to flush."""
+        if self._request is not None:
+            self.__del__()
+        elif not self.closed:
+            warn_unpublished(self._save_unclosed())
+
+    def _upload_chunk(self, final: bool = False) -> None:
+        self._check_not_discarded()
+        if final:
+            self._last_chunk = self.buffer.getvalue()
+            if self.autocommit:
+                self._publish()
+        else:
+            self._send_chunk(self.buffer.getvalue())
+
+    def _send_chunk(self, data: bytes) -> Request:
+        try:
+            self._request = self._request or Request(
+                self._client.agent, "write", self.path, mode=self.mode, **self._arguments
+            )
+            self._request.send_chunk(data)
+        except BaseException:
+            self._abort_upload()  # a later close must not save a file with a gap
+            raise
+        return self._request
+
+    def _publish(self) -> None:
+        self._check_not_discarded()
+        data, self._last_chunk = self._last_chunk, b""
+        if self._request is None:
+            # The garbage collector can run a wrapper's close in the context of an unrelated call that was cancelled.
+            Context().run(self._client.write_bytes, self.path, self.mode, data, **self._arguments)
+        else:
+            self._send_chunk(data).read_reply()
+        self.is_saved = True
+
+    def _abort_upload(self) -> None:
+        self._is_discarded = True
+        if self._request is not None:
+            self._request.close()
+
+    def _check_not_discarded(self) -> None:
+        if self._is_discarded:
+            raise OSError(errno.EIO, "The file was not saved, because an earlier write failed", self.path)
+
+    def commit(self) -> None:
+        if self.autocommit:
+            return self.close()
+        self.autocommit: bool = True  # a second commit must not save an empty file
+        if self.closed or self.forced:  # otherwise it is incomplete, and close saves it
+            self._publish()
+
+    def discard(self) -> None:
+        self._abort_upload()
+        self.closed: bool = True
+        self.autocommit = True  # the commit of its transaction skips it
+
+    def _dealloc_warn(self, _source: object) -> None:
+        """Record that a finalizer calls ``close``. Those of the wrappers in module ``io`` call this method first."""
+        self._is_abandoned = True
+
+    def __del__(self) -> None:
+        self._is_abandoned = True
+        if not (self.closed or self._is_discarded):
+            self.close()
+
+
+class CompressedWriter(io.BufferedIOBase):
+    """Closes ``writer`` after ``codec``, which writes to it. fsspec's codecs leave it open, and so unsaved."""
+
+    def __init__(self, codec: BinaryIO, writer: FileWriter) -> None:
+        self._codec, self._writer = codec, writer
+        self.exit_block, self._dealloc_warn = writer.exit_block, writer._dealloc_warn
+        register_wrapper(self, codec)
+
+    @property
+    def closed(self) -> bool:
+        return self._writer.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return self._codec.seekable()
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        return self._codec.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._codec.tell()
+
+    def write(self, data: Any) -> int:
+        return self._codec.write(data)
+
+    def flush(self) -> None:
+        self._codec.flush()
+
+    def close(self) -> None:
+        if not self.closed:
+            try:
+                self._codec.close()
+            except BaseException:
+                self._writer.discard()
+                raise
+            self._writer.close()
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self.exit_block(error, self.close)
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        self.close()
+
+    save_at_exit = __del__
+
+
+class TextWriter(io.TextIOWrapper):
+    """Tells its binary file how its ``with`` block has ended."""
+
+    def __init__(self, binary: Any, **options: Any) -> None:
+        super().__init__(binary, **options)
+        self._exit_block = binary.exit_block
+        register_wrapper(self, binary)
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        self._exit_block(error, self.close)
+
+    def save_at_exit(self) -> None:
+        self.flush()
+
+
+def register_wrapper(wrapper: Any, wrapped: Any) -> None:
+    """Have ``wrapper`` finalized first. In a cycle, ``wrapped`` would be closed without the buffered bytes."""
+    finalizer: Any = weakref.finalize(wrapper, id, wrapped)  # only holds the reference
+    finalizer.atexit = False
+    get_open_files(os.getpid())[id(wrapper)] = wrapper
+
+
+@functools.cache
+def get_open_files(pid: int) -> "weakref.WeakValueDictionary[int, Any]":
+    """Return the files that a process has opened, by object ID, because fsspec's hash of a file can send a request.
+
+    They are saved at its exit, since Python need not run their finalizers. A worker inherits no exit handler.
+    """
+
+    def save_files() -> None:
+        for file in reversed(list(files.values())) if pid == os.getpid() else ():  # a wrapper precedes its file
+            if not file.closed:
+                file.save_at_exit()
+
+    files: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+    atexit.register(save_files)
+    return files
+
+
+def make_unclosed_path(path: str) -> str:
+    directory, name = posixpath.split(path)
+    suffix = f".~unclosed-{secrets.token_hex(4)}~"
+    while len(f".{name}{suffix}".encode(errors="surrogateescape")) > MAX_NAME_BYTES:
+        name = name[:-1]
+    return posixpath.join(directory, f".{name}{suffix}")
+
+
+def save_unclosed(
+    client: Client, path: str, mode: str, unclosed_path: str, chunks: Iterable[bytes], request: Request | None = None
+) -> str:
+    """Save ``chunks``, after what ``request`` has sent for ``path``, at ``unclosed_path``. Describe the outcome."""
+    try:
+        with closing(request or Request(client.agent, "write", path, mode=mode)) as request:
+            for chunk in chunks:
+                request.send_chunk(chunk)
+            request.divert(posixpath.basename(unclosed_path))
+            request.read_reply()
+    except OSError as error:
+        return describe_unclosed(path, f"its bytes are lost: {error}")
+    return describe_unclosed(path, f"its bytes are in {unclosed_path!r}")
+
+
+def describe_unclosed(path: str, outcome: str) -> str:
+    return f"depotfs has not saved {path!r}, because it was not closed, or closed during an exception; {outcome}"
+
+
+def warn_unpublished(message: str) -> None:
+    if message:
+        warnings.warn(message, RuntimeWarning, stacklevel=1)
+
+
+def raise_unpublished(error: BaseException, message: str) -> NoReturn:
+    """Keep a ``close`` during ``error`` from returning. A ``finally`` clause would raise ``error`` again anyway."""
+    if isinstance(error, GeneratorExit) or (
+        isinstance(error, SystemExit) and not error.code
+    ):  # these look like success
+        raise OSError(errno.ECANCELED, message)
+    if isinstance(error, SystemExit):  # Python prints no note of it
+        warn_unpublished(message)
+    error.add_note(message)
+    raise error

@@ -1,0 +1,133 @@
+"""A recursive ``put``, ``get`` or ``copy`` behaves as the depotfs program does."""
+
+import errno
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from fsspec.callbacks import Callback
+from fsspec.generic import rsync
+from support import ProgressHook, block_reads, run_depotfs, wait_until
+
+from depotfs import DepotFileSystem
+
+pytestmark = pytest.mark.usefixtures("public_umask")
+
+
+def describe_tree(root: Path) -> dict[str, tuple[object, ...]]:
+    def describe_entry(path: Path) -> tuple[object, ...]:
+        if path.is_symlink():
+            return (os.readlink(path),)
+        return path.stat().st_mode, path.is_file() and (path.read_bytes(), path.stat().st_mtime_ns)
+
+    return {str(path.relative_to(root)): describe_entry(path) for path in root.rglob("*")}
+
+
+def test_tree_keeps_its_modes_times_and_symlinks(run_url: str, tmp_path: Path) -> None:
+    filesystem, source = DepotFileSystem(), tmp_path / "run"
+    for name, mode in {"plt1/Header": 0o644, "private/key": 0o600, "bin/run {a,b}\udcff": 0o755}.items():
+        (source / name).parent.mkdir(parents=True)
+        (source / name).write_bytes(os.fsencode(name))
+        (source / name).chmod(mode)
+    (source / "private").chmod(0o700)
+    (source / "empty").mkdir()
+    for name, target in {"latest": "plt1", "dangling": "absent", "cycle": "."}.items():
+        (source / name).symlink_to(target)
+    put_progress, get_progress = Callback(), Callback()
+    filesystem.put(source, f"{run_url}/run", recursive=True, callback=put_progress)
+    filesystem.copy(f"{run_url}/run", f"{run_url}/copy", recursive=True)
+    filesystem.get(f"{run_url}/copy", tmp_path / "copy", recursive=True, callback=get_progress)
+    assert describe_tree(tmp_path / "copy") == describe_tree(source)
+    assert filesystem.cat_file(f"{run_url}/run/latest/Header") == b"plt1/Header"
+    assert [(progress.value, progress.size) for progress in (put_progress, get_progress)] == [(3, 3)] * 2
+
+
+@pytest.fixture
+def source(tmp_path: Path) -> Path:
+    (tmp_path / "run").mkdir()
+    for index in range(10):
+        (tmp_path / "run" / f"{index}.dat").write_bytes(b"new")
+    return tmp_path / "run"
+
+
+def get_upload_state(path: str) -> str:
+    return json.loads(run_depotfs("uploads", "ls", "--json", path.removeprefix("depotfs://")))["state"]
+
+
+@pytest.mark.parametrize(("suffix", "recursive"), [("", True), ("/*", True), ("/*.dat", False)])
+def test_killed_put_leaves_an_unfinished_tree(run_url: str, source: Path, suffix: str, recursive: bool) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://") + "/run"
+    program = f"import depotfs; depotfs.DepotFileSystem().put('{source}{suffix}', {path!r}, {recursive})"
+    with block_reads(source / "0.dat"), subprocess.Popen([sys.executable, "-c", program]) as put:
+        try:
+            wait_until(lambda: len(DepotFileSystem(partial=True).find(path)) == 9)
+        finally:
+            put.kill()
+        wait_until(lambda: get_upload_state(path) == "interrupted")
+    assert subprocess.call(["depotfs", "get", "--quiet", path, source.with_name("copy")]) == 6
+    for transfer, destination in ((filesystem.get, source.parent), (filesystem.copy, run_url)):
+        with pytest.raises(OSError) as failure:
+            transfer(path, f"{destination}/copy-2", recursive=True)
+        assert failure.value.errno == errno.ENODATA
+    assert filesystem.exists(f"{run_url}/copy-2/!UNFINISHED")
+    filesystem.put(f"{source}{suffix or '/'}", path, recursive)
+    assert list(filesystem.cat(f"{path}/*").values()) == [b"new"] * 10
+
+
+@pytest.mark.parametrize("cause", ["signal", "callback"])
+def test_interrupted_put_saves_nothing_afterwards(run_url: str, source: Path, cause: str) -> None:
+    hook = ProgressHook(lambda: os.kill(os.getpid(), signal.SIGINT) if cause == "signal" else {}["absent"])
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores SIGINT
+    try:
+        with block_reads(source / "0.dat"), pytest.raises(KeyboardInterrupt if cause == "signal" else KeyError):
+            DepotFileSystem().put(source, f"{run_url}/run", recursive=True, callback=hook)
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert get_upload_state(f"{run_url}/run") == "interrupted"
+    assert not DepotFileSystem(partial=True).exists(f"{run_url}/run/0.dat")
+
+
+def test_put_reports_an_unreadable_directory_after_the_other_files(run_url: str, tmp_path: Path) -> None:
+    """No mode refuses root, but a path that is longer than PATH_MAX does."""
+    (tmp_path / "data").write_bytes(b"new")
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    for name in ["d" * 250] * 17:
+        os.mkdir(name, dir_fd=descriptor)
+        parent, descriptor = descriptor, os.open(name, os.O_RDONLY, dir_fd=descriptor)
+        os.close(parent)
+    os.close(descriptor)
+    with pytest.raises(OSError, match="too long"):
+        DepotFileSystem().put(f"{tmp_path}/", run_url, recursive=True)
+    assert DepotFileSystem(partial=True).cat_file(f"{run_url}/data") == b"new"
+    assert DepotFileSystem().exists(f"{run_url}/!UNFINISHED")
+
+
+def test_missing_source_or_wrong_type_has_its_errno(run_url: str, file_url: str, tmp_path: Path) -> None:
+    filesystem = DepotFileSystem()
+    for transfer, source, destination, expected_error in (
+        (filesystem.put, f"{tmp_path}/absent", run_url, FileNotFoundError),
+        (filesystem.get, f"{run_url}/absent", tmp_path, FileNotFoundError),
+        (filesystem.copy, f"{run_url}/absent", f"{run_url}/copy", FileNotFoundError),
+        (filesystem.put, f"{tmp_path}/", file_url, NotADirectoryError),
+        (filesystem.copy, run_url, file_url, NotADirectoryError),
+        (filesystem.get, run_url, f"{__file__}/below", NotADirectoryError),
+    ):
+        with pytest.raises(expected_error):
+            transfer(source, destination, recursive=True)
+
+
+def test_put_of_a_directory_refuses_to_be_exclusive(run_url: str, tmp_path: Path) -> None:
+    with pytest.raises(ValueError, match="create"):
+        DepotFileSystem().put(tmp_path, run_url, recursive=True, mode="create")
+
+
+def test_rsync_raises_on_request(run_url: str, tmp_path: Path) -> None:
+    (tmp_path / "chk.h5").write_bytes(b"saved")
+    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
+    with pytest.raises(OSError) as failure:
+        rsync(run_url, str(tmp_path / "copy"), on_error="raise")
+    assert failure.value.errno == errno.ENODATA
