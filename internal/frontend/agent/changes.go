@@ -149,7 +149,7 @@ func (c *call) copyEntry(source client.Entry, destination string) error {
 	if source.Type == exnode.TypeDirectory {
 		_, err = c.createDirectory(destination, source.Mode)
 	} else if err = c.checkReadable(source); err == nil {
-		source.ModTime, source.SourceFingerprint = time.Now(), nil
+		source.ModTime = time.Now()
 		isPublic := source.Mode&0o004 != 0
 		_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: isPublic})
 		err = refineError(err, client.ErrNotFound, syscall.ESTALE) // the source did exist

@@ -330,7 +330,10 @@ type ListDamagedFilesRequest struct {
 	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The page starts after the rank of this file, whose path is ignored. Repair only
 	// lowers a file's rank, so it may repeat a file on a later page, but skips none.
-	After         *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	After *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, the response is no page. It has one element for each of these canonical paths, in order, with the
+	// damage to all files at or below it whose paths the caller may see. A path may not lie below another.
+	SummedPaths   [][]byte `protobuf:"bytes,190,rep,name=summed_paths,json=summedPaths,proto3" json:"summed_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +385,13 @@ func (x *ListDamagedFilesRequest) GetLimit() uint32 {
 func (x *ListDamagedFilesRequest) GetAfter() *DamagedFile {
 	if x != nil {
 		return x.After
+	}
+	return nil
+}
+
+func (x *ListDamagedFilesRequest) GetSummedPaths() [][]byte {
+	if x != nil {
+		return x.SummedPaths
 	}
 	return nil
 }
@@ -1795,11 +1805,12 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x18under_replicated_extents\x18\x02 \x01(\x03R\x16underReplicatedExtents\x12!\n" +
 	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x04 \x01(\x04R\tcontentId\"v\n" +
+	"content_id\x18\x04 \x01(\x04R\tcontentId\"\x9a\x01\n" +
 	"\x17ListDamagedFilesRequest\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
-	"\x05after\x18\x03 \x01(\v2\x17.depotfs.v1.DamagedFileR\x05after\"\xb2\x01\n" +
+	"\x05after\x18\x03 \x01(\v2\x17.depotfs.v1.DamagedFileR\x05after\x12\"\n" +
+	"\fsummed_paths\x18\xbe\x01 \x03(\fR\vsummedPaths\"\xb2\x01\n" +
 	"\x18ListDamagedFilesResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.depotfs.v1.DamagedFileR\x05files\x12\x1f\n" +
 	"\vtotal_files\x18\x02 \x01(\x03R\n" +
