@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -37,21 +36,20 @@ type RestoreOptions struct {
 //
 // That is atomic, except for a tree that was removed file by file, as S3 clients do. It returns file
 // by file. If some have been purged or cannot be restored, it restores the others and then fails. The tree
-// is unfinished until all of it is back.
+// is unfinished until all of it is back, by this call or by later ones.
 func (c *Client) Restore(ctx context.Context, remotePath string, options RestoreOptions) (TreeSize, error) {
 	root, rootErr := cleanPath(remotePath)
 	destination, err := cleanPath(cmp.Or(options.Destination, remotePath))
-	var removal treeRemoval
-	if err = cmp.Or(rootErr, err); err == nil && options.ID == 0 {
-		removal, err = c.findLastRemoval(ctx, root, destination)
+	if err = cmp.Or(rootErr, err); err != nil {
+		return TreeSize{}, classifyError(err)
 	}
-	restorer := treeRestorer{Client: c, root: root, destination: destination, total: TreeSize{KeptItems: removal.otherItemCount}}
-	if err == nil && len(removal.parts) == 0 {
+	restorer := treeRestorer{Client: c, root: root, destination: destination}
+	if options.ID != 0 {
 		err = restorer.restoreItem(ctx, root, options.ID)
-	} else if err == nil {
-		err = restorer.restoreTree(ctx, removal)
+	} else {
+		err = restorer.restoreLastRemoval(ctx)
 	}
-	if err == nil && (removal.isIncomplete || restorer.hasLostPart) {
+	if err == nil && restorer.isMissingPart {
 		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, was restored elsewhere, or belongs to other users", root, restorer.total.Entries)
 	}
 	return restorer.total, classifyError(err)
@@ -60,110 +58,64 @@ func (c *Client) Restore(ctx context.Context, remotePath string, options Restore
 // treeRemoval is what the trash has of the last removal at a path.
 type treeRemoval struct {
 	parts          []TrashItem // in order of path; none if the latest item of the path itself is all of it
+	interval       *pb.RemovalInterval
 	otherItemCount int64
-	isIncomplete   bool
 }
 
-func (c *Client) findLastRemoval(ctx context.Context, root, destination string) (treeRemoval, error) {
+func (c *Client) findLastRemoval(ctx context.Context, root string, history *trashHistory) (treeRemoval, error) {
 	var items []TrashItem
-	var lastWhole, lastPart TrashID
-	omitted := map[string]uint64{}
-	for item, err := range c.listTrash(ctx, root, omitted) {
-		switch {
+	var lastWhole TrashID
+	var lastPart TrashItem
+	for item, err := range c.listTrash(ctx, root, history) {
+		switch history.lastRemovedRevision = max(history.lastRemovedRevision, item.removedRevision); {
 		case err != nil:
 			return treeRemoval{}, err
 		case item.Path == root && !item.isEmptyDirectory():
 			lastWhole = max(lastWhole, item.ID)
 		case !item.WasOverwritten:
-			items, lastPart = append(items, item), max(lastPart, item.ID)
+			if items = append(items, item); item.ID > lastPart.ID {
+				lastPart = item
+			}
 		}
 	}
 	whole := treeRemoval{otherItemCount: int64(len(items))}
-	if lastPart <= lastWhole {
+	if lastPart.ID <= lastWhole {
 		return whole, nil
 	}
-	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it, or their restore has begun
+	if lastWhole != 0 && lastPart.begunRemoval == nil { // the parts are then a tree of their own only if nothing is left of it
 		current, err := c.Stat(ctx, root)
-		mayHaveData := current.Tree.Bytes+current.Size > 0 || current.Tree.HasUncountedEntries || current.Type == exnode.TypeDirectory && current.Unreadable
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return whole, err
-		} else if mayHaveData {
-			if hasBegun, err := c.hasOpenRestore(ctx, root, destination); !hasBegun {
-				return whole, err
-			}
+		}
+		isUnreadable := current.Tree.HasUncountedEntries || current.Type == exnode.TypeDirectory && current.Unreadable
+		if current.Tree.Bytes+current.Size > 0 || isUnreadable {
+			return whole, nil
 		}
 	}
-	removal := selectLastRemoval(items, omitted)
-	if len(removal.parts) == 1 && removal.parts[0].Path == root {
+	removal := selectLastRemoval(items, history.lastOmittedRevision)
+	isAll := lastPart.begunRemoval == nil && history.lastOmittedRevision <= removal.interval.GetAfterRevision()
+	if isAll && len(removal.parts) == 1 && removal.parts[0].Path == root {
 		removal.parts = nil
 	}
-	isSplit, err := c.hasRestoredPartElsewhere(ctx, removal.parts, root, destination)
-	removal.isIncomplete = removal.isIncomplete || isSplit
-	return removal, err
+	return removal, nil
 }
 
-// hasRestoredPartElsewhere reports whether an interrupted restore has taken other items of the removal of parts,
-// and its unfinished tree is not where a restore of root to destination would put them.
-func (c *Client) hasRestoredPartElsewhere(ctx context.Context, parts []TrashItem, root, destination string) (bool, error) {
-	uploadIDs := map[uint64]bool{}
-	for _, part := range parts {
-		for _, id := range part.restoreUploadIDs {
-			uploadIDs[id] = true
-		}
-	}
-	// The parents of root and destination have the same mapping as long as the last elements are equal.
-	for source, target := root, destination; len(uploadIDs) > 0; source, target = path.Dir(source), path.Dir(target) {
-		response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(target)})
-		if err != nil {
-			return false, err
-		}
-		for _, info := range response.GetUploads() {
-			uploadRoot := string(info.GetRoot())
-			expectedSource := hashRestoreSource(path.Join(source, strings.TrimPrefix(uploadRoot, target)))
-			if uploadRoot == destination || exnode.IsWithin(uploadRoot, target) && bytes.Equal(info.GetSource(), expectedSource) {
-				delete(uploadIDs, info.GetId())
-			}
-		}
-		if target == "/" || path.Base(source) != path.Base(target) {
-			break
-		}
-	}
-	return len(uploadIDs) > 0, nil
-}
-
-// hashRestoreSource returns the source of the upload under which the parts of root are restored.
-func hashRestoreSource(root string) []byte {
-	source := sha256.Sum256([]byte("restore\x00" + root))
-	return source[:]
-}
-
-// hasOpenRestore reports whether restoreTree would resume an upload of the caller.
-func (c *Client) hasOpenRestore(ctx context.Context, root, destination string) (bool, error) {
-	response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(destination)})
-	return slices.ContainsFunc(response.GetUploads(), func(info *pb.UploadInfo) bool {
-		return string(info.GetRoot()) == destination && bytes.Equal(info.GetSource(), hashRestoreSource(root))
-	}), err
-}
-
-// selectLastRemoval selects the items that were removed after the last of them was saved. They all existed at that moment,
-// so no two have the same path, and none belongs to an earlier tree at those paths. omitted is as in listTrash.
-func selectLastRemoval(items []TrashItem, omitted map[string]uint64) (removal treeRemoval) {
-	var lastSaved uint64
+// selectLastRemoval selects the items that were removed after the last of them was saved. They all existed at that moment, so no two have
+// the same path, and none belongs to an earlier tree at those paths. The items that a begun restore has taken count too.
+func selectLastRemoval(items []TrashItem, lastOmittedRevision uint64) treeRemoval {
+	interval := &pb.RemovalInterval{LastRevision: lastOmittedRevision}
 	for _, item := range items {
-		lastSaved = max(lastSaved, item.savedRevision)
+		interval.AfterRevision = max(interval.GetAfterRevision(), item.savedRevision, item.begunRemoval.GetAfterRevision())
+		interval.LastRevision = max(interval.GetLastRevision(), item.removedRevision, item.begunRemoval.GetLastRevision())
 	}
 	latest := map[string]TrashItem{}
 	for _, item := range items {
-		if item.removedRevision > lastSaved && item.ID > latest[item.Path].ID {
+		if item.removedRevision > interval.GetAfterRevision() && item.ID > latest[item.Path].ID {
 			latest[item.Path] = item
 		}
 	}
-	for _, revision := range omitted {
-		removal.isIncomplete = removal.isIncomplete || revision > lastSaved
-	}
-	removal.parts = slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
-	removal.otherItemCount = int64(len(items) - len(latest))
-	return removal
+	parts := slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
+	return treeRemoval{parts: parts, interval: interval, otherItemCount: int64(len(items) - len(latest))}
 }
 
 func (i TrashItem) isEmptyDirectory() bool {
@@ -174,23 +126,74 @@ func (i TrashItem) isEmptyDirectory() bool {
 type treeRestorer struct {
 	*Client
 	root, destination string
-	uploadID          uint64  // whose marks the restored items get, if any
-	lastID            TrashID // of the part that is restored last, if any
+	uploadID          uint64          // whose marks the restored items get, if any
+	tree              *pb.TreeRestore // that the items are parts of, if any
 
-	mutex       sync.Mutex // guards the fields below
-	total       TreeSize
-	hasLostPart bool // of a restored tree, which expired or was purged in the trash
+	mutex         sync.Mutex // guards the fields below
+	total         TreeSize
+	isMissingPart bool
+}
+
+// restoreLastRemoval also finishes the earlier restores whose destinations it completes.
+func (r *treeRestorer) restoreLastRemoval(ctx context.Context) error {
+	var history trashHistory
+	removal, err := r.findLastRemoval(ctx, r.root, &history)
+	if err != nil {
+		return err
+	}
+	r.total.KeptItems = removal.otherItemCount
+	isBegun := slices.ContainsFunc(removal.parts, func(part TrashItem) bool { return part.begunRemoval != nil })
+	for _, open := range history.openRestores {
+		// The repetition of a restore that was killed after its last item must not go on to an earlier removal.
+		// An upload's ID is the revision at which it was opened.
+		isRepeated := string(open.GetSource()) == r.root && string(open.GetDestination()) == r.destination
+		if isRepeated && !isBegun && history.lastRemovedRevision < open.GetUploadId() {
+			if isFinished, err := r.finishRestore(ctx, open); err != nil || isFinished {
+				return err
+			}
+		}
+	}
+	if len(removal.parts) == 0 {
+		err = r.restoreItem(ctx, r.root, 0)
+	} else {
+		err = r.restoreTree(ctx, removal)
+	}
+	for _, open := range history.openRestores {
+		if open.GetUploadId() != r.uploadID && !isInterruption(ctx, err) {
+			_, finishErr := r.finishRestore(ctx, open)
+			err = cmp.Or(err, finishErr)
+		}
+	}
+	return err
+}
+
+func isInterruption(ctx context.Context, err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || ctx.Err() != nil
+}
+
+// finishRestore reports whether the destination of a restore has all its parts, which ends its upload.
+func (c *Client) finishRestore(ctx context.Context, open *pb.OpenRestore) (isFinished bool, _ error) {
+	for request := (&pb.FinishRestoreRequest{UploadId: open.GetUploadId(), Source: open.GetSource()}); ; {
+		request.RequestId = managerclient.NewRequestID()
+		batch, err := c.files.FinishRestore(ctx, request)
+		if request.Cursor = batch.GetNextCursor(); len(request.Cursor) == 0 {
+			if connect.CodeOf(err) == connect.CodeNotFound { // it has restored nothing, or its record has expired
+				return false, nil
+			}
+			return err == nil && !batch.GetIsMissingPart(), err
+		}
+	}
 }
 
 func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id TrashID) error {
 	relativePath := strings.TrimPrefix(formerPath, strings.TrimSuffix(r.root, "/"))
 	response, err := r.files.RestoreTrash(ctx, &pb.RestoreTrashRequest{
-		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id), UploadId: r.uploadID, LastId: uint64(r.lastID),
+		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id), UploadId: r.uploadID, Tree: r.tree,
 		Destination: []byte(path.Join(r.destination, relativePath)), Depth: uint32(strings.Count(relativePath, "/")),
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasLostPart = r.hasLostPart || response.GetIsIncomplete()
+	r.isMissingPart = r.isMissingPart || response.GetIsIncomplete()
 	r.total.Entries += response.GetEntries()
 	r.total.Bytes += response.GetBytes()
 	r.total.RestrictedEntries += response.GetRestrictedEntries()
@@ -198,86 +201,58 @@ func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id Tr
 }
 
 // restoreTree restores the parts of removal under an upload, which keeps the tree unfinished until they are all back.
-// A repeated call resumes that upload. Its selection keeps it from finishing what another upload has left open.
+// A repeated call resumes that upload. Its selection keeps any other upload of the same root from completing it.
 func (r *treeRestorer) restoreTree(ctx context.Context, removal treeRemoval) error {
-	source := hashRestoreSource(r.root)
+	r.tree = &pb.TreeRestore{Source: []byte(r.root), Interval: removal.interval}
+	interval := removal.interval
+	source := sha256.Sum256(fmt.Appendf(nil, "restore %d %d %s", interval.GetAfterRevision(), interval.GetLastRevision(), r.root))
 	opened, err := r.uploadService.OpenUpload(ctx, &pb.OpenUploadRequest{
-		RequestId: managerclient.NewRequestID(), Root: []byte(r.destination), Source: source, Selection: source,
+		RequestId: managerclient.NewRequestID(), Root: []byte(r.destination), Source: source[:], Selection: source[:],
 		Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true, Policy: &pb.Policy{MinReplicas: 1}, // it saves no file
 	})
 	if err != nil {
 		return err
 	}
 	r.uploadID = opened.GetToken().GetId()
-	isWhole, err := r.restoreParts(ctx, removal.parts)
-	if connect.CodeOf(err) == connect.CodeUnavailable || ctx.Err() != nil {
+	if err = r.restoreParts(ctx, removal.parts); isInterruption(ctx, err) {
 		return cmp.Or(err, ctx.Err())
 	}
-	isWhole = isWhole && !removal.isIncomplete && !r.hasLostPart
-	_, closeErr := r.uploadService.CloseUpload(ctx, &pb.CloseUploadRequest{
-		Token: opened.GetToken(), Completed: isWhole, KeepResumable: !isWhole && (opened.GetResumed() || r.total.Entries > 0),
-	})
+	isFinished, finishErr := r.finishRestore(ctx, &pb.OpenRestore{UploadId: r.uploadID, Source: r.tree.GetSource()})
+	if isFinished || finishErr != nil {
+		return cmp.Or(err, finishErr)
+	}
+	r.isMissingPart = opened.GetResumed() || r.total.Entries > 0 // otherwise it has not begun
+	_, closeErr := r.uploadService.CloseUpload(ctx, &pb.CloseUploadRequest{Token: opened.GetToken(), KeepResumable: r.isMissingPart})
 	return cmp.Or(err, closeErr)
 }
 
-// findNewestPart returns the index of an item that was saved last, or -1 if other parts lie below that.
-func findNewestPart(parts []TrashItem) (newest int) {
-	for index, part := range parts {
-		if part.savedRevision >= parts[newest].savedRevision {
-			newest = index
-		}
-	}
-	if slices.ContainsFunc(parts[newest+1:], func(part TrashItem) bool { return exnode.IsWithin(part.Path, parts[newest].Path) }) {
-		return -1
-	}
-	return newest
-}
-
 // restoreParts takes items in order of path. It restores each directory before it starts on later items.
-// The newest item comes last: while that is in the trash, selectLastRemoval gives a repeated call the rest of the same removal.
-// isWhole means that each path has an entry now, if only a newer one.
-func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) (isWhole bool, _ error) {
-	failures, newest := make([]error, len(parts)), findNewestPart(parts)
-	if r.lastID = parts[len(parts)-1].ID; newest >= 0 {
-		r.lastID = parts[newest].ID
-	}
-	restorePart := func(ctx context.Context, index int) error {
-		switch err := r.restoreItem(ctx, parts[index].Path, parts[index].ID); {
-		case connect.CodeOf(err) == connect.CodeUnavailable:
-			return err // the others would each wait for the timeout too
-		case connect.CodeOf(err) != connect.CodeAlreadyExists || !parts[index].isEmptyDirectory():
-			failures[index] = err
-		}
-		return nil
-	}
+func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) error {
+	failures := make([]error, len(parts))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRestores)
 	for index, part := range parts {
-		if index == newest {
-			continue
-		}
 		done := make(chan struct{})
 		group.Go(func() error {
 			defer close(done)
-			return restorePart(groupCtx, index)
+			switch err := r.restoreItem(groupCtx, part.Path, part.ID); {
+			case connect.CodeOf(err) == connect.CodeUnavailable:
+				return err // the others would each wait for the timeout too
+			case connect.CodeOf(err) != connect.CodeAlreadyExists || !part.isEmptyDirectory():
+				failures[index] = err
+			}
+			return nil
 		})
 		if part.Type == exnode.TypeDirectory {
 			<-done
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return false, err
-	}
-	if refused := slices.IndexFunc(failures, func(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }); newest >= 0 && refused >= 0 {
-		failures[newest] = failures[refused]
-	} else if newest >= 0 {
-		if err := restorePart(ctx, newest); err != nil {
-			return false, err
-		}
+		return err
 	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
-		isWhole = !slices.ContainsFunc(failures, func(err error) bool { return connect.CodeOf(err) != connect.CodeAlreadyExists })
-		return isWhole, fmt.Errorf("restored only %d of the %d items of %q: %w", len(parts)-len(failures), len(parts), r.root, classifyError(failures[0]))
+		return fmt.Errorf("restored only %d of the %d items of %q: %w",
+			len(parts)-len(failures), len(parts), r.root, classifyError(failures[0]))
 	}
-	return true, nil
+	return nil
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -28,7 +30,7 @@ type TrashItem struct {
 
 	// The entry got its path at savedRevision, which is zero if that is unknown.
 	savedRevision, removedRevision uint64
-	restoreUploadIDs               []uint64 // as in pb.TrashItem
+	begunRemoval                   *pb.RemovalInterval // as in pb.TrashItem
 }
 
 // TreeSize counts the entries of every type, and the bytes before replication, that a change covered.
@@ -48,18 +50,26 @@ func (c *Client) ListTrash(ctx context.Context, remotePath string) iter.Seq2[Tra
 	return c.listTrash(ctx, remotePath, nil)
 }
 
-// listTrash also collects the last_omitted_removals of all pages in omitted, unless that is nil.
-func (c *Client) listTrash(ctx context.Context, remotePath string, omitted map[string]uint64) iter.Seq2[TrashItem, error] {
+// trashHistory is what a listing reports besides its items.
+type trashHistory struct {
+	lastRemovedRevision uint64 // of the items; findLastRemoval sets it
+	lastOmittedRevision uint64 // the highest of the last_omitted_removals
+	openRestores        []*pb.OpenRestore
+}
+
+// listTrash also fills in history, unless that is nil.
+func (c *Client) listTrash(ctx context.Context, remotePath string, history *trashHistory) iter.Seq2[TrashItem, error] {
 	return func(yield func(TrashItem, error) bool) {
 		root, err := cleanPath(remotePath)
-		for request := (&pb.ListTrashRequest{Path: []byte(root), IncludePurged: omitted != nil}); err == nil; {
+		for request := (&pb.ListTrashRequest{Path: []byte(root), IncludePurged: history != nil}); err == nil; {
 			var page *pb.ListTrashResponse
 			if page, err = c.files.ListTrash(ctx, request); err != nil {
 				break
 			}
-			for user, revision := range page.GetLastOmittedRemovals() {
-				if omitted != nil {
-					omitted[user] = max(omitted[user], revision)
+			if history != nil {
+				history.openRestores = page.GetOpenRestores()
+				for _, revision := range page.GetLastOmittedRemovals() {
+					history.lastOmittedRevision = max(history.lastOmittedRevision, revision)
 				}
 			}
 			for _, item := range page.GetItems() {
@@ -79,7 +89,7 @@ func decodeTrashItem(item *pb.TrashItem) TrashItem {
 	return TrashItem{
 		ID: TrashID(item.GetId()), File: pbconv.DecodeFile(item.GetFile()), RemovedBy: item.GetRemovedBy(), WasOverwritten: item.GetOverwritten(),
 		Age: time.Duration(item.GetAgeNanos()), Remaining: time.Duration(item.GetRemainingNanos()),
-		savedRevision: item.GetSavedRevision(), removedRevision: item.GetRemovedRevision(), restoreUploadIDs: item.GetRestoreUploadIds(),
+		savedRevision: item.GetSavedRevision(), removedRevision: item.GetRemovedRevision(), begunRemoval: item.GetBegunRemoval(),
 	}
 }
 
@@ -96,6 +106,24 @@ func (c *Client) EmptyTrash(ctx context.Context, remotePath string) (purged Tree
 		purged.KeptItems += batch.GetKeptItems()
 		if request.Cursor = batch.GetNextCursor(); len(request.Cursor) == 0 {
 			return purged, classifyError(err)
+		}
+	}
+}
+
+// ReleasePaths lets other users take the paths at or below remotePath that are reserved for the caller's former
+// directories, and returns their number. An admin releases everyone's. It fails with [ErrPermission] if remotePath stays reserved.
+func (c *Client) ReleasePaths(ctx context.Context, remotePath string) (releasedCount int64, err error) {
+	if remotePath, err = cleanPath(remotePath); err != nil {
+		return 0, err
+	}
+	for request := (&pb.ReleasePathsRequest{Path: []byte(remotePath)}); ; {
+		request.RequestId = managerclient.NewRequestID()
+		batch, batchErr := c.files.ReleasePaths(ctx, request)
+		if releasedCount += batch.GetReleasedCount(); batch.GetIsRefused() {
+			err = fmt.Errorf("%w: %q is reserved for another user, who or an admin can release it", ErrPermission, remotePath)
+		}
+		if request.Cursor = batch.GetNextCursor(); len(request.Cursor) == 0 {
+			return releasedCount, cmp.Or(classifyError(batchErr), err)
 		}
 	}
 }

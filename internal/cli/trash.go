@@ -41,6 +41,16 @@ func (a *app) newTrashCommand() *cobra.Command {
 			Short: "Permanently remove your items that were at or below a path; for an admin, everyone's",
 			Args:  cobra.MaximumNArgs(1),
 			RunE:  a.withClient(a.emptyTrash),
+		},
+		&cobra.Command{
+			Use:   "release REMOTE",
+			Short: "Let others take the paths of your former private or group directories, at or below a path",
+			Long: `Let other users take the paths of your former directories at or below REMOTE.
+
+The path of a private or group directory stays reserved after "mv" and "rm", because
+a job may still save there. An admin releases everyone's. No file is deleted.`,
+			Args: cobra.ExactArgs(1),
+			RunE: a.withClient(a.releasePaths),
 		})
 }
 
@@ -135,4 +145,16 @@ func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []stri
 			terminal.FormatCount(size.Entries, "entry"), terminal.FormatCount(size.KeptItems, "tree"))
 	}
 	return a.printResult(size, "Removed %s (%s) permanently", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes))
+}
+
+func (a *app) releasePaths(ctx context.Context, c *client.Client, arguments []string) error {
+	root, err := resolveTrashRoot(ctx, c, arguments[0])
+	if err != nil {
+		return err
+	}
+	releasedCount, err := c.ReleasePaths(ctx, root)
+	if err != nil {
+		return err
+	}
+	return a.printResult(entryCountReport{releasedCount}, "Released %s", terminal.FormatCount(releasedCount, "path"))
 }

@@ -7,3 +7,4 @@
 - **Test:** `TestUnrelatedRemovalsEvictNoProtectingTombstone`, and `TestPrivateDirectoryIsRecreatedPrivateAfterItsTombstoneIsEvicted`, which is expected to fail.
 - **Cost:** Up to two million more tombstones per owner, and two more lookups for each tombstone of a directory. Not measured. Tombstones of earlier releases stay in the shared queue.
 - **Argument:** the number of removed private paths has no bound, so bounded state must confuse some of them with unused paths. An unused path needs a shared parent, and a former private one a closed parent. A Bloom filter per owner would choose the closed one, and so make more and more new directories private. It was not built.
+- **Closed in format 5:** see [reserved paths](../reserved-paths.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestRepeatedRestoreSelectsNoEarlierRemoval`. The trial on real processes passes too.
 - **Cost:** One more round trip for each such restore.
 - **Limit:** a repetition after the last item is back looks like a request for the earlier removal.
+- **Closed in format 5:** see [restore records](../restore-records.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestReplacedTailStaysInTheTrash` and `TestReplacedTailExpiresWithItsFile`. The tester's script passes too.
 - **Cost:** One trash item of up to 64 MiB for every 256 saves of a growing file.
 - **Open:** A backup that is restored after the item's purge, 6 W later at most, still lacks the tail. A fix needs adoption of allocations with other boundaries, and was not tried. `TestMergedTailOutlivesItsTrashItem` is expected to fail.
+- **Closed in format 5:** see [provenance](../provenance.md).

@@ -8,3 +8,4 @@
 - **Cost:** Such a directory stays as an empty common prefix, until `depotfs rm` or DeleteBucket removes it.
 - **Failed attempt:** keeping every directory of mode 755 in a shared parent too. A tester (a model) showed that `aws s3 rm --recursive` and `rclone move` of a run then left a prefix that no S3 request removes. Such a directory hides nothing, so its name is free again, as after `rm -r`.
 - **Still open:** Such a directory, for that reason. `TestDeletionOfTheLastObjectLetsNoOtherUserTakeItsDirectory` is expected to fail.
+- **Closed in format 5:** see [reserved paths](../reserved-paths.md).

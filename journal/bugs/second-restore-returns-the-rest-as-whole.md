@@ -7,3 +7,4 @@
 - **Test:** `TestRestoreOfTheRestOfARemoval` and `TestRestoreOfATreeIsRepeatedAfterANameConflict`.
 - **Cost:** One field of a trash item in format 4, one lookup for each restored item, and one request for a repeated restore.
 - **Limit:** Once the first part has been accepted with `uploads abort`, or purged, the rest counts as a removal of its own. So do the items that failed while the last one returned.
+- **Closed in format 5:** see [restore records](../restore-records.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestRestoreOfASubdirectoryContinuesAnInterruptedRestore` and `TestRestoreOfTheRestToASubdirectoryFails`.
 - **Cost:** At most one request for each ancestor of the destination, only after an interrupted restore.
 - **Open:** A restore of the parent returns every file and exits 0, but does not close the interrupted upload. No fix was tried. `TestRestoreOfTheParentFinishesAnInterruptedRestore` is expected to fail.
+- **Closed in format 5:** see [restore records](../restore-records.md).

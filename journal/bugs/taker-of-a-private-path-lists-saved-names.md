@@ -9,3 +9,4 @@
 - **Limit:** the taker sees the names that are saved directly in their own directory. No mode hides those from its owner, and refusing the save would let any user fail a running job. `TestTakerOfAPrivatePathSeesNoSavedName` is expected to fail.
 - **Failed attempt:** refusing a new name directly in the taker's directory hid the names. It also failed an upload that was running while its directory moved (`TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload`), so any user could fail a job by creating one directory. It was not kept.
 - **Follow-up:** a tester (a model) found that the first version also closed the parents of moves and restores, and treated every former directory as an admin's. Now only saves close a parent, and an admin counts as an ordinary user there (`TestOnlySavesOfAFormerUserCloseTheParentsBelowATakenPath`).
+- **Closed in format 5:** see [reserved paths](../reserved-paths.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestEmptyingTheTrashOfAFilePurgesOnlyItsTails`.
 - **Cost:** One more range scan for each request. Overwritten versions of a user's own file with a name of that form are included too.
 - **Open:** A name that would exceed 255 bytes with the suffix is shortened, and only its directory's path covers it. Matching it could purge another file's tail. `TestEmptyingTheTrashOfAFileWithALongNamePurgesItsTails` is expected to fail.
+- **Closed in format 5:** see [provenance](../provenance.md).

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -76,8 +75,12 @@ func interruptRestoreOfFourFiles(t *testing.T) harness.User {
 	user := logInNewUser(t, admin, "rosa")
 	putText(user, "/parent/run/old/small", "1").RequireExitCode(0)
 	largePaths := []string{"/parent/run/old/large", "/parent/run/new/a", "/parent/run/new/b"}
-	for _, path := range largePaths {
+	putText(user, "/parent/run/old/earlier", "of an earlier removal").RequireExitCode(0)
+	for index, path := range largePaths {
 		putText(user, path, "more than the quota").RequireExitCode(0)
+		if index == 0 {
+			user.MustRun("rm", "/parent/run/old/earlier")
+		}
 	}
 	user.MustRun(append([]string{"rm", "/parent/run/old/small"}, largePaths...)...)
 	admin.MustRun("user", "quota", "rosa", "5")
@@ -112,10 +115,10 @@ func TestRestoreOfASubdirectoryFailsIfItsRestoredPartWasMoved(t *testing.T) {
 	user := interruptRestoreOfFourFiles(t)
 	user.MustRun("mv", "/parent/run", "/aside")
 
-	exitCode := user.Run("trash", "restore", "/parent/run/old").ExitCode
+	user.Run("trash", "restore", "/parent/run/old").RequireExitCode(1)
 
 	require.Equal(t, 1, countRemoteFiles(user, "/parent/run/old"))
-	knownbug.ExpectFailure(t, exitCode != 0, "only the newest item of a removal records an interrupted restore")
+	user.Run("get", "/parent/run/old", t.TempDir()).RequireExitCode(6)
 }
 
 func TestRestoreOfTheParentFinishesAnInterruptedRestore(t *testing.T) {
@@ -125,7 +128,7 @@ func TestRestoreOfTheParentFinishesAnInterruptedRestore(t *testing.T) {
 	user.MustRun("trash", "restore", "/parent")
 
 	require.Equal(t, 4, countRemoteFiles(user, "/parent"))
-	knownbug.ExpectFailure(t, user.Run("get", "/parent", t.TempDir()).ExitCode == 0, "only a restore of the same root closes the upload of an interrupted one")
+	user.MustRun("get", "/parent", t.TempDir())
 }
 
 func TestRestoreOfTheRestElsewhereFailsAfterARestoreOfASubdirectory(t *testing.T) {
@@ -133,9 +136,45 @@ func TestRestoreOfTheRestElsewhereFailsAfterARestoreOfASubdirectory(t *testing.T
 	user := interruptRestoreOfFourFiles(t)
 	user.MustRun("trash", "restore", "/parent/run/new")
 
-	exitCode := user.Run("trash", "restore", "/parent/run", "/other").ExitCode
+	user.Run("trash", "restore", "/parent/run", "/other").RequireExitCode(1)
 
 	require.Equal(t, 1, countRemoteFiles(user, "/other"))
-	isCorrect := exitCode == 1 && user.Run("get", "/other", t.TempDir()).ExitCode == 6
-	knownbug.ExpectFailure(t, isCorrect, "the restore of a subdirectory takes the newest item, which alone records the interrupted restore")
+	user.Run("get", "/other", t.TempDir()).RequireExitCode(6)
+	user.Run("get", "/parent/run", t.TempDir()).RequireExitCode(6)
+}
+
+func TestRestoreOfTheRestFailsIfTheRestoredPartWasPurged(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+	user.MustRun("rm", "-r", "--purge", "/parent/run")
+
+	user.Run("trash", "restore", "/parent/run").RequireExitCode(1)
+
+	require.Equal(t, 3, countRemoteFiles(user, "/parent/run"))
+	user.Run("get", "/parent/run", t.TempDir()).RequireExitCode(6)
+}
+
+func TestRestoreContinuesInAMovedDestination(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+	user.MustRun("mv", "/parent/run", "/aside")
+
+	user.MustRun("trash", "restore", "/parent/run", "/aside")
+
+	require.Equal(t, 4, countRemoteFiles(user, "/aside"))
+	user.MustRun("get", "/aside", t.TempDir())
+}
+
+// The subdirectory's own newest file is older than the removal of "earlier".
+func TestRestoresOfAllPartsFinishTheTreeWithoutAnEarlierRemoval(t *testing.T) {
+	t.Parallel()
+	user := interruptRestoreOfFourFiles(t)
+
+	user.MustRun("trash", "restore", "/parent/run/new/a")
+	user.MustRun("trash", "restore", "/parent/run/new/b")
+	user.Run("get", "/parent/run", t.TempDir()).RequireExitCode(6)
+	user.MustRun("trash", "restore", "/parent/run/old")
+
+	require.Equal(t, 4, countRemoteFiles(user, "/parent/run"))
+	user.MustRun("get", "/parent/run", t.TempDir())
 }

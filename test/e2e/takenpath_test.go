@@ -18,6 +18,9 @@ func testSymlinkAtTakenPrivatePath(t *testing.T, f treesFixture) {
 	for _, name := range []string{"0", "new"} { // the former directory had a subdirectory 0
 		require.NoError(t, os.Symlink("/taken-target", links+"/"+name))
 	}
+	require.Contains(t, f.omar.Run("put", links, "/taken").RequireExitCode(1).Stderr, "trash release")
+	require.Contains(t, f.omar.Run("trash", "release", "/taken").RequireExitCode(1).Stderr, "reserved for another user")
+	require.Contains(t, f.mira.MustRun("trash", "release", "/taken").Stdout, "Released 1 path")
 	f.omar.MustRun("put", links, "/taken")
 	for _, arguments := range [][]string{
 		{"put", source, "/taken/0"}, {"put", source + "/0/0", "/taken/new/file"}, {"put", source + "/0/0", "/taken/new"},

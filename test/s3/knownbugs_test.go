@@ -8,9 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/testutil/knownbug"
-	"github.com/suvela/depotfs/test/harness"
 )
 
 // The requests are those of a program's own move with equal source and destination. "rclone move"
@@ -28,18 +26,4 @@ func testListingOfATreeWithASymlinkIsComplete(t *testing.T, f fixture) {
 	require.NoError(t, os.Symlink("chk_1", source+"/latest"))
 	f.cli.MustRun("put", source, "/"+f.plain.bucket+"/run")
 	knownbug.ExpectFailure(t, len(f.plain.listAllPages(url.Values{})) > 0, "an S3 copy of a tree omits its symlinks with no error")
-}
-
-func TestDeletionOfTheLastObjectLetsNoOtherUserTakeItsDirectory(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
-	mira, omar := cluster.LogInNewUser("mira"), cluster.LogInNewUser("omar")
-	owner, other := newBucketClient(t, mira.StartGateway(), "runs"), newBucketClient(t, omar.StartGateway(), "runs")
-	source := t.TempDir()
-	harness.WriteRandomFile(t, source+"/data", 1)
-	mira.MustRun("put", source, "/runs/42")
-	mira.MustRun("chmod", "755", "/runs/42")
-	other.send("PUT", "42/added", "").requireError(403, "AccessDenied")
-	owner.mustSend("DELETE", "42/data", "")
-	knownbug.ExpectFailure(t, other.send("PUT", "42/added", "").status == 403, "another user can recreate a public directory after an S3 deletion of its last object")
 }

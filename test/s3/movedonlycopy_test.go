@@ -2,12 +2,12 @@ package s3
 
 import (
 	"net/url"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -15,15 +15,28 @@ func TestOverwriteKeepsAnOnlyCopyAfterAnS3Move(t *testing.T) {
 	t.Parallel()
 	user, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}).User, t.TempDir()
 	c := newBucketClient(t, user.StartGateway(), "runs")
-	harness.WriteRandomFile(t, source+"/control", 10)
-	harness.WriteRandomFile(t, source+"/source", 10)
+	for _, name := range []string{"control", "source", "parts-source", "checkpoint"} {
+		require.NoError(t, os.WriteFile(source+"/"+name, []byte("only copy"), 0o644))
+	}
 	user.MustRun("put", source, "/runs/42", "--remove-source")
-	c.mustSend("PUT", "42/moved", "", "X-Amz-Copy-Source", "runs/42/source")
-	c.mustSend("DELETE", "42/source", "")
+	moveObject := func(from, to string) {
+		c.mustSend("PUT", "42/"+to, "", "X-Amz-Copy-Source", "runs/42/"+from)
+		c.mustSend("DELETE", "42/"+from, "")
+	}
+	moveObject("source", "moved-once")
+	moveObject("moved-once", "moved")
+	c.mustSend("PUT", "42/moved", "", "X-Amz-Copy-Source", "runs/42/moved", "X-Amz-Metadata-Directive", "REPLACE",
+		"Content-Type", "text/plain")
+	_, target := c.createUpload("42/multipart")
+	c.mustSend("PUT", target+"&partNumber=1", "", "X-Amz-Copy-Source", "runs/42/parts-source")
+	c.completeUpload(target, "<Part><PartNumber>1</PartNumber><ETag>"+computeETag("only copy")+"</ETag></Part>").requireSuccess()
+	c.mustSend("DELETE", "42/parts-source", "")
+	c.mustSend("PUT", "42/temporary", "", "X-Amz-Copy-Source", "runs/42/checkpoint")
+	moveObject("temporary", "latest") // its original stays
 
-	c.mustSend("PUT", "42/control", "new")
-	c.mustSend("PUT", "42/moved", "new")
-
-	require.Len(t, c.listAllPages(url.Values{"prefix": {"42/control"}}), 2)
-	knownbug.ExpectFailure(t, len(c.listAllPages(url.Values{"prefix": {"42/moved"}})) == 2, "an overwrite sends an only copy to the trash after an S3 move")
+	for name, expectedCount := range map[string]int{"control": 1, "moved": 1, "multipart": 1, "latest": 0} {
+		c.mustSend("PUT", "42/"+name, "new")
+		c.mustSend("PUT", "42/"+name, "newer")
+		require.Len(t, c.listAllPages(url.Values{"prefix": {"42/." + name + ".~"}}), expectedCount, name)
+	}
 }

@@ -58,6 +58,14 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_EmptyTrash:
 		value, err := t.emptyTrash(operation.EmptyTrash)
 		return &pb.CommandResult{Value: &pb.CommandResult_EmptyTrash{EmptyTrash: value}}, err
+	case *pb.Command_FinishRestore:
+		value, err := t.finishRestore(operation.FinishRestore)
+		return &pb.CommandResult{Value: &pb.CommandResult_FinishRestore{FinishRestore: value}}, err
+	case *pb.Command_ReleasePaths:
+		value, err := t.releasePaths(operation.ReleasePaths)
+		return &pb.CommandResult{Value: &pb.CommandResult_ReleasePaths{ReleasePaths: value}}, err
+	case *pb.Command_RecordBackup:
+		return &pb.CommandResult{}, t.recordBackup(operation.RecordBackup)
 	case *pb.Command_PurgeTrash:
 		value, err := t.purgeTrash(operation.PurgeTrash)
 		return &pb.CommandResult{Value: &pb.CommandResult_PurgeTrash{PurgeTrash: value}}, err

@@ -113,6 +113,9 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 		t.writeContent(&content)
 	}
 	err := t.writeChangedChildTombstone(entry)
+	if entry.IsDirectory() { // it is reserved anew, with its new protection, when it leaves
+		err = cmp.Or(err, t.deleteReservation(entry.Path))
+	}
 	updated.AccessChangeTimeUnixNanos = max(entry.AccessChangeTimeUnixNanos, t.proposeTime) // a command before format 4 has no proposeTime
 	t.updateEntry(entry, updated)
 	return err

@@ -40,6 +40,7 @@ const (
 func isBulkCommand(command *pb.Command, encodedSize int) bool {
 	switch operation := command.GetOperation().(type) {
 	case *pb.Command_CollectEntries, *pb.Command_CollectGarbage, *pb.Command_ExpireFiles, *pb.Command_PurgeTrash,
+		*pb.Command_FinishRestore, *pb.Command_ReleasePaths,
 		*pb.Command_EmptyTrash, *pb.Command_AbortUploads, *pb.Command_ChangePolicy, *pb.Command_ReassessExtents:
 		return true
 	case *pb.Command_ChangeAccess:

@@ -44,7 +44,10 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 		if err != nil {
 			return nil, err
 		}
-		commit = t.inheritOnlyCopy(commit, &sourceEntry)
+		commit = t.inheritCopyRecord(t.inheritOnlyCopy(commit, &sourceEntry), sourceEntry)
+		if first := source.getFirstContentID(0); !t.predatesFormat(5) {
+			content.tailOrigin.content = min(first, content.getFirstContentID(0))
+		}
 		if index == 0 && request.GetKeepsMinReplicas() && source.Policy.MinReplicas < replaced.Policy.MinReplicas {
 			return nil, reject(connect.CodeAborted, "%q has k = %d, but its first source has k = %d", path, replaced.Policy.MinReplicas, source.Policy.MinReplicas)
 		} else if index == 0 {
@@ -77,7 +80,8 @@ func (t *transaction) updateSoleSource(command *pb.ConcatenateCommand, confirmed
 	if err != nil {
 		return err
 	}
-	commit, health := t.inheritOnlyCopy(command.GetRequest().GetCommit(), &entry), confirmed.newHealthCheck(content.Policy)
+	commit := t.inheritCopyRecord(t.inheritOnlyCopy(command.GetRequest().GetCommit(), &entry), entry)
+	health := confirmed.newHealthCheck(content.Policy)
 	for extent, err := range t.ScanExtents(content.ID, 0) {
 		if err != nil {
 			return err

@@ -30,6 +30,7 @@ type Content struct {
 
 	directory   DirectoryID // of a saved content's entry
 	name        string
+	tailOrigin  tailOrigin
 	pendingMode uint32        // the mode that a pending content's file will have
 	charged     contentCharge // as of the stored record; writeContent charges the difference
 }
@@ -55,6 +56,7 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		directory:     DirectoryID(record.GetDirectoryId()),
 		name:          string(record.GetName()),
 		pendingMode:   record.GetPendingMode(),
+		tailOrigin:    tailOrigin{record.GetTailOffset(), exnode.ContentID(record.GetTailContentId())},
 	}
 	content.charged = content.getCharge()
 	return content, err
@@ -112,6 +114,8 @@ func (t *transaction) writeContent(content *Content) {
 		Checksums:     content.Checksums,
 		DirectoryId:   uint64(content.directory),
 		Name:          []byte(content.name),
+		TailOffset:    content.tailOrigin.offset,
+		TailContentId: uint64(content.tailOrigin.content),
 	}
 	if content.IsPending() {
 		record.Path, record.PendingMode = []byte(content.Path), content.pendingMode

@@ -10,7 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestPrivateDirectoryIsRecreatedPrivateAfterItsTombstoneIsEvicted(t *testing.T) {
@@ -22,7 +21,7 @@ func TestPrivateDirectoryIsRecreatedPrivateAfterItsTombstoneIsEvicted(t *testing
 		require.NoError(t, s.purgeTree(directory))
 	}
 	saved := s.mustSaveFile(catalogtest.NewFile("/private/later", 1))
-	knownbug.ExpectFailure(t, !s.mayRead("bob", saved), "a private directory is recreated public once its tombstone is evicted")
+	require.False(t, s.mayRead("bob", saved))
 }
 
 func TestOneDisplacedTreeEvictsFewTombstones(t *testing.T) {
@@ -39,6 +38,7 @@ func TestOneDisplacedTreeEvictsFewTombstones(t *testing.T) {
 		require.NoError(t, s.moveTree("/run", fmt.Sprint("/old-", index)))
 		s.mustSaveFile(catalogtest.NewFile("/run/logs/log", 1))
 	}
+	s.mustReleasePaths("/")
 	require.False(t, s.mayRead("bob", s.mustSaveFile(catalogtest.NewFile("/private/later", 1))))
 }
 
@@ -52,6 +52,7 @@ func TestUnrelatedRemovalsEvictNoProtectingTombstone(t *testing.T) {
 		},
 		"succeeded by another user's": func(s session) error {
 			require.NoError(s.t, s.purgeTree("/run/sub/private"))
+			s.mustReleasePaths("/")
 			bob := s.switchUser("bob")
 			bob.mustSaveFile(catalogtest.NewFile("/run/sub/private/file", 1))
 			return bob.purgeTree("/run/sub/private")
@@ -63,6 +64,7 @@ func TestUnrelatedRemovalsEvictNoProtectingTombstone(t *testing.T) {
 			s.mustSaveFile(catalogtest.NewFile("/run/sub/private/file", 1))
 			s.mustSetMode("/run/sub/private", 0o700, "")
 			require.NoError(t, leavePath(s))
+			s.mustReleasePaths("/")
 			bob := s.switchUser("bob")
 			for index := range 20 {
 				publicPath, privatePath := fmt.Sprint("/public-", index), fmt.Sprint("/bob-", index)

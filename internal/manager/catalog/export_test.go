@@ -203,3 +203,27 @@ func SetMaxTombstones(t *testing.T, count uint64) {
 	maxTombstones = count
 	t.Cleanup(func() { maxTombstones = previous })
 }
+
+// SetMaxReservationEntries lasts until the end of a test, which must not be parallel.
+func SetMaxReservationEntries(t *testing.T, count int) { setLimit(t, &maxReservationEntries, count) }
+
+// SetMaxCheckedParts lasts until the end of a test, which must not be parallel.
+func SetMaxCheckedParts(t *testing.T, count int) { setLimit(t, &maxCheckedParts, count) }
+
+func setLimit[T any](t *testing.T, limit *T, value T) {
+	previous := *limit
+	*limit = value
+	t.Cleanup(func() { *limit = previous })
+}
+
+// GetCatalogBytes returns what a user's records cost before the allowance.
+func (r *reader) GetCatalogBytes(user string) int64 {
+	stored, _ := r.getAccount(user)
+	return stored.catalogBytes
+}
+
+// CountExpiringRows counts those rows.
+func (r *reader) CountExpiringRows() (int, error) {
+	rows, _, err := Collect(rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableExpiring)), rowstore.DecodeKeySuffix), -1)
+	return len(rows), err
+}

@@ -295,6 +295,7 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 		},
 		"replacement by another user": func(s session) error {
 			defer s.switchUser("bob").mustSaveFile(catalogtest.NewFile("/project/private/other", 1))
+			defer s.mustReleasePaths("/")
 			return s.removeTree("/project")
 		},
 	}
@@ -367,6 +368,7 @@ func TestOldestTombstonesExpireFirst(t *testing.T) {
 		s.mustSetMode(directory, 0o700, "")
 		require.NoError(t, s.purgeTree(directory))
 	}
+	s.mustReleasePaths("/")
 	for directory, expectedMode := range map[string]uint32{"/a": 0o700, "/b": 0o1777, "/c": 0o1777, "/d": 0o700, "/e": 0o700, "/f": 0o700} {
 		s.mustSaveFile(catalogtest.NewFile(directory+"/second", 1))
 		require.Equal(t, expectedMode, s.readModelEntry(directory).mode, directory)

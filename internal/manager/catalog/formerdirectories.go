@@ -150,6 +150,9 @@ func (a *Access) listFormerDirectories(path string) ([]Entry, error) {
 			directories = append(directories, child)
 		}
 	}
+	if directories, err = a.reader.addReservedDirectory(directories, path); err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(directories, func(a, b Entry) int { return cmp.Compare(b.LinkRevision, a.LinkRevision) })
 	if a.reader.predatesFormat(4) {
 		directories = directories[:min(1, len(directories))]

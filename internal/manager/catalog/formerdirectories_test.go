@@ -52,14 +52,18 @@ func TestWriterTakesNoOverwrittenFileOutOfItsDirectory(t *testing.T) {
 }
 
 func TestNewTreeDoesNotInheritTheGroupOfAnUnrelatedUser(t *testing.T) {
-	s := startSession(t)
-	s.addGroup("others", "bob")
-	bob := s.switchUser("bob")
-	bob.saveFileWithMode("/run/old", 0o644)
-	bob.mustSetMode("/run", 0o751, "others")
-	require.NoError(t, bob.purgeTree("/run"))
-	require.False(t, s.mayRead("bob", s.saveTreeWithModes("/run", 0o750, 0o644)))
-	require.Empty(t, s.readModelEntry("/run").group)
+	for _, formerMode := range []uint32{0o751, 0o750} {
+		s := startSession(t)
+		s.addGroup("others", "bob")
+		bob := s.switchUser("bob")
+		bob.saveDirectoryWithMode("/run", formerMode, "others")
+		require.NoError(t, bob.purgeTree("/run"))
+		_, err := s.openUploadOf(pb.UploadKind_UPLOAD_KIND_TREE, "/run")
+		require.ErrorContains(t, err, "reserved for bob")
+		bob.mustReleasePaths("/run")
+		require.False(t, s.mayRead("bob", s.saveTreeWithModes("/run", 0o750, 0o644)))
+		require.Empty(t, s.readModelEntry("/run").group)
+	}
 }
 
 func TestRecreatedPublicDirectoryKeepsItsGroup(t *testing.T) {
@@ -102,6 +106,7 @@ func TestPrivateSubdirectoryIsRecreatedPrivate(t *testing.T) {
 			}
 		},
 		"many later parents of another user": func(s session) {
+			s.mustReleasePaths("/")
 			bob := s.switchUser("bob")
 			for range 40 {
 				bob.saveFileWithMode("/run/sub/private/log", 0o644)
@@ -144,6 +149,7 @@ func TestTreeAtAnUnrelatedUsersFormerPathInheritsTheParentsGroup(t *testing.T) {
 	s := startNestedGroups(t, "project", "team")
 	s.mustSetMode("/project/team", 0o751, "team")
 	require.NoError(t, s.purgeTree("/project/team"))
+	s.mustReleasePaths("/")
 	require.True(t, s.mayRead("bob", s.switchUser("carol").saveTreeWithModes("/project/team", 0o750, 0o640)))
 }
 
@@ -223,6 +229,7 @@ func TestUserWhoTakesAPrivatePathListsNoSubdirectory(t *testing.T) {
 		s.saveFileWithMode("/run/first", 0o644)
 		s.mustSetMode("/run", mode, "")
 		require.NoError(t, s.moveTree("/run", "/old"))
+		s.mustReleasePaths("/")
 		bob := s.switchUser("bob")
 		bob.saveFileWithMode("/run/notes", 0o644)
 		bob.mustSetMode("/run", 0o1777, "")
@@ -239,6 +246,7 @@ func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {
 	require.NoError(t, s.purgeTree("/project"))
 	bob := s.switchUser("bob")
 	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/links/team"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("/bob")}}})
+	s.mustReleasePaths("/")
 	require.NoError(t, bob.moveTree("/links", "/project"))
 	link, err := s.GetView().RequireEntry("/project/team")
 	require.NoError(t, err)
@@ -255,6 +263,7 @@ func TestOnlySavesOfAFormerUserCloseTheParentsBelowATakenPath(t *testing.T) {
 		s.saveFileWithMode("/run/first", 0o644)
 		s.mustSetMode("/run", mode, "")
 		require.NoError(t, s.purgeTree("/run"))
+		s.mustReleasePaths("/")
 		bob, admin := s.switchUser("bob"), s.asAdmin()
 		restored := bob.saveFileWithMode("/run/sub/file", 0o644)
 		bob.mustSetMode("/run", 0o1777, "")

@@ -47,6 +47,10 @@ const (
 	tableUnsettled    = 's' // content, offset
 	tableUpload       = 'u' // upload -> UploadRecord
 	tableExpiry       = 'x' // time, content
+	tableBackup       = 'q' // -> last content of the latest backup
+	tableReservedPath = 't' // path -> TombstoneRecord
+	tableDeadline     = 'w' // time, key in tableExpiring
+	tableExpiring     = 'y' // see expiringrows.go
 
 	tableFormat4Missing = 'O' // upload, directory, declared name; see format4marks.go
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestTemporaryNameGetsNoWiderGroupThanItsParent(t *testing.T) {
@@ -78,18 +77,6 @@ func TestRestoreKeepsTheNarrowerGroup(t *testing.T) {
 	require.NoError(t, s.restore("/run/file", ""))
 	require.False(t, s.mayRead("bob", secret))
 	require.True(t, s.mayRead("carol", secret))
-}
-
-func TestTakerOfAPrivatePathSeesNoSavedName(t *testing.T) {
-	s := startSession(t)
-	s.saveFileWithMode("/run/first", 0o644)
-	s.mustSetMode("/run", 0o700, "")
-	require.NoError(t, s.moveTree("/run", "/old"))
-	s.switchUser("bob").saveFileWithMode("/run/notes", 0o644)
-	s.saveFileWithMode("/run/second", 0o644)
-	isVisible, err := s.GetView().NewAccess(&pb.Caller{Name: "bob"}).MaySeePath("/run/second", "/")
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, !isVisible, "the taker of a private path sees the names that are saved directly in it")
 }
 
 func TestNewNamesInATemporaryDirectoryGetTheGroupAtTheRename(t *testing.T) {

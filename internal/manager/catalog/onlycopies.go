@@ -17,21 +17,48 @@ import (
 
 // An only copy is a saved file or symlink whose source has been removed. A receipt makes it one. A command that
 // would replace it moves it to .NAME.~VERSION~ atomically, so no race between clients can lose it.
+// A copy of an only copy records its original, and is an only copy itself while that is gone.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
 const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
 
-func (s *state) isOnlyCopy(entry *Entry) bool {
-	return entry != nil && (entry.Size > 0 || entry.isSymlink() && !s.predatesFormat(4)) && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
+func (t *transaction) isOnlyCopy(entry *Entry) bool {
+	if entry == nil || entry.Size == 0 && (!entry.isSymlink() || t.predatesFormat(4)) {
+		return false
+	}
+	return fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint()) || t.hasLostOriginals(*entry)
+}
+
+// hasLostOriginals reports whether a file is the recorded copy of an only copy, and none of its originals is left.
+func (t *transaction) hasLostOriginals(file Entry) bool {
+	originals := fingerprint.ListOriginals(file.Attributes.GetSourceFingerprint())
+	return !t.predatesFormat(5) && len(originals) > 0 && !slices.ContainsFunc(originals, func(id uint64) bool {
+		content, isLive, err := t.GetContent(exnode.ContentID(id))
+		if isLive {
+			_, isLive, err = t.GetContentPath(content)
+		}
+		t.writeErr = cmp.Or(t.writeErr, err)
+		return isLive
+	})
+}
+
+// inheritCopyRecord returns commit with the originals of predecessor, whose bytes the committed file contains, unless it has a fingerprint.
+func (t *transaction) inheritCopyRecord(commit *pb.FileCommit, predecessor Entry) *pb.FileCommit {
+	record := predecessor.Attributes.GetSourceFingerprint()
+	if !t.predatesFormat(5) && len(fingerprint.ListOriginals(record)) > 0 && len(commit.GetAttributes().GetSourceFingerprint()) == 0 {
+		commit = proto.CloneOf(commit)
+		commit.Attributes.SourceFingerprint = record
+	}
+	return commit
 }
 
 // mayBeOnlyCopy also holds for an entry with a local source from before the last restore or recovery, which may have lost its receipt.
-func (s *state) mayBeOnlyCopy(entry *Entry) bool {
-	if entry == nil || s.predatesFormat(4) || uint64(entry.Revision) >= consensus.GetEpochStart(uint64(s.revision)) {
-		return s.isOnlyCopy(entry)
+func (t *transaction) mayBeOnlyCopy(entry *Entry) bool {
+	if entry == nil || t.predatesFormat(4) || uint64(entry.Revision) >= consensus.GetEpochStart(uint64(t.revision)) {
+		return t.isOnlyCopy(entry)
 	}
 	_, hasSource := fingerprint.GetIdentity(entry.Attributes.GetSourceFingerprint())
-	return hasSource && (entry.Size > 0 || entry.isSymlink())
+	return hasSource && (entry.Size > 0 || entry.isSymlink()) || t.hasLostOriginals(*entry)
 }
 
 func (e Entry) isSymlink() bool { return e.Attributes.GetType() == pb.FileType_FILE_TYPE_SYMLINK }
@@ -205,16 +232,16 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 	return s.moveToTrash(entry, true)
 }
 
-func (r *reader) mayHoldOnlyCopy(root Entry) (bool, error) {
+func (t *transaction) mayHoldOnlyCopy(root Entry) (bool, error) {
 	if !root.IsDirectory() {
-		return r.mayBeOnlyCopy(&root), nil
+		return t.mayBeOnlyCopy(&root), nil
 	}
 	entryCount, limit := 0, maxSearchedEntries
-	if r.predatesFormat(4) {
+	if t.predatesFormat(4) {
 		limit = maxFormat3SearchedEntries
 	}
-	for entry, err := range r.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
-		if entryCount++; err != nil || entryCount > limit || r.mayBeOnlyCopy(&entry) {
+	for entry, err := range t.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
+		if entryCount++; err != nil || entryCount > limit || t.mayBeOnlyCopy(&entry) {
 			return true, err
 		}
 	}

@@ -42,7 +42,10 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		parent.hasProvisionalGroup = ancestor.hasProvisionalGroup && group == ancestor.Group
 		parents, start = append(parents, parent), end+1
 	}
-	return parents, nil
+	if t.reservations.isDeferred {
+		return parents, nil
+	}
+	return parents, t.checkTargetNotReserved(target{path: path, ancestor: ancestor, missingParents: parents}, t.caller.GetName())
 }
 
 // restrictMissingParents is called before a save. It keeps a user who has taken a private path from listing the names below it.

@@ -1,16 +1,11 @@
 package catalog
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -94,6 +89,7 @@ func (t *transaction) takeOverPrefix(content *Content, prefix []Extent, existing
 		return err
 	}
 	t.moveExtents(prefix, content)
+	t.inheritTailOrigin(content, replaced, prefix[len(prefix)-1].End())
 	replaced.ExtentCount -= int64(len(prefix) + len(tail))
 	t.removeRow(existing)
 	t.discardContent(replaced)
@@ -112,30 +108,4 @@ func (t *transaction) moveExtents(extents []Extent, content *Content) {
 		t.updateUnsettled(content, extent)
 		t.insertedBytes -= extent.Length // these bytes use none of the upload's reservation
 	}
-}
-
-const tailMarker = ".~from-"
-
-func formatTailSuffix(offset int64) string { return fmt.Sprintf("%s%d~", tailMarker, offset) }
-
-// isTailOf reports whether the item has the form that moveTailToTrash gives to a tail of the file at path.
-func (i TrashItem) isTailOf(path string) bool {
-	offset, err := strconv.ParseInt(strings.TrimSuffix(strings.TrimPrefix(i.Entry.Path, path+tailMarker), "~"), 10, 64)
-	return err == nil && i.Overwritten && i.Entry.Path == path+formatTailSuffix(offset)
-}
-
-// moveTailToTrash keeps tail as the overwritten file NAME.~from-OFFSET~. The new version
-// has the same bytes in other allocations, but a backup of the catalog lists only these.
-func (t *transaction) moveTailToTrash(tail []Extent, entry Entry, replaced Content) error {
-	content := Content{ID: t.allocateContentID(), Owner: replaced.Owner, Policy: replaced.Policy, Additions: replaced.Additions, ExpiresAt: replaced.ExpiresAt}
-	t.moveExtents(tail, &content)
-	if content.ExpiresAt != 0 {
-		t.setRow(encodeExpiryKey(content), nil)
-	}
-	entry.Content, entry.Size, entry.Attributes = content.ID, content.Size, proto.CloneOf(entry.Attributes)
-	entry.Attributes.SourceFingerprint, entry.Attributes.Metadata = nil, nil
-	t.insertRow(entry)
-	t.linkContent(&content, entry)
-	entry.Path = fingerprint.AppendNameSuffix(entry.Path, formatTailSuffix(tail[0].Offset))
-	return t.moveToTrash(entry, true)
 }

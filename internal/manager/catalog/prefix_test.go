@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // newAppend returns an update that keeps the first keptCount extents of saved, and adds the one with newIndex.
@@ -95,7 +95,7 @@ func TestReplacedTailExpiresWithItsFile(t *testing.T) {
 func TestEmptyingTheTrashOfAFilePurgesOnlyItsTails(t *testing.T) {
 	s := startSession(t)
 	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
-	otherPaths := []string{"/log.~from-1~.old", "/log.~from-2~/file", "/log.~from-x~"}
+	otherPaths := []string{"/log.~from-1~", "/log.~from-1~.old", "/log.~from-2~/file", "/log.~from-x~"}
 	for _, path := range otherPaths {
 		s.mustSaveFile(catalogtest.NewFile(path, 0))
 		s.mustSaveFile(catalogtest.NewFile(path, 0))
@@ -109,24 +109,71 @@ func TestEmptyingTheTrashOfAFilePurgesOnlyItsTails(t *testing.T) {
 
 func TestEmptyingTheTrashOfAFileWithALongNamePurgesItsTails(t *testing.T) {
 	s, path := startSession(t), "/"+strings.Repeat("n", 255)
-	update := newAppend(s.mustSaveFile(catalogtest.NewFile(path, 3)), 1, 1)
-	update.Path = []byte(path)
-	s.mustSaveFile(update)
-	require.Len(t, s.listTrash(), 1)
+	for _, path := range []string{path, path[:len(path)-1]} {
+		update := newAppend(s.mustSaveFile(catalogtest.NewFile(path, 3)), 1, 1)
+		update.Path = []byte(path)
+		s.mustSaveFile(update)
+	}
+	require.Len(t, s.listTrash(), 2)
 
 	require.NoError(t, s.emptyTrash(path))
 
-	knownbug.ExpectFailure(t, len(s.listTrash()) == 0, "the shortened name of a tail does not identify its file")
+	require.Len(t, s.listTrash(), 1, "the tail of the other file")
 }
 
-func TestMergedTailOutlivesItsTrashItem(t *testing.T) {
+func (s session) recordBackup() {
+	snapshot, lastContent := s.Store.OpenBackup()
+	require.NoError(s.t, snapshot.Close())
+	request := &pb.RecordBackupRequest{LastContentId: uint64(lastContent)}
+	s.MustPropose(s.t.Context(), &pb.Command{Operation: &pb.Command_RecordBackup{RecordBackup: request}})
+}
+
+// expireTrash returns the paths of the items that are left.
+func (s session) expireTrash() []string {
+	s.AdvanceTime(7 * catalog.DefaultSettings.RepairWindow)
+	_, err := s.PurgeTrash(s.t.Context(), 0)
+	require.NoError(s.t, err)
+	collectAllGarbage(s.t, s.Fixture)
+	return s.listTrash()
+}
+
+func TestMergedTailStaysWhileTheLatestBackupListsIt(t *testing.T) {
 	s := startSession(t)
+	saved := s.mustSaveFile(catalogtest.NewFile("/log", 3))
+	backedUp := s.listExtents(saved)
+	s.recordBackup()
+	saved = s.mustSaveFile(newAppend(s.mustSaveFile(newAppend(saved, 3, 3)), 1, 1))
+	s.mustSaveFile(newAppend(s.mustSaveFile(newAppend(saved, 2, 2)), 2, 2)) // this tail began after the backup
+	require.Len(t, s.listTrash(), 2)
+
+	for range 3 {
+		require.Equal(t, []string{"/log.~from-100~"}, s.expireTrash())
+	}
+	for _, extent := range backedUp {
+		require.NotContains(t, listQueuedFrees(t, s.GetView()), extent.Replicas[0].Key)
+	}
+	require.Len(t, collectAll(t, s.GetView().ScanTrash("/log", "")), 1)
+
+	s.recordBackup()
+	require.Empty(t, s.expireTrash())
+}
+
+func TestTailOfAFileThatIsNewerThanTheBackupExpires(t *testing.T) {
+	s := startSession(t)
+	s.mustSaveFile(catalogtest.NewFile("/earlier", 1))
+	s.recordBackup()
 	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
-	require.EqualValues(t, 4, s.GetView().Counters().Extents)
+	require.Empty(t, s.expireTrash())
+}
 
-	_, err := s.PurgeTrash(t.Context(), 1)
-	require.NoError(t, err)
-	collectAllGarbage(t, s.Fixture)
-
-	knownbug.ExpectFailure(t, len(listQueuedFrees(t, s.GetView())) == 0, "an earlier backup of a growing file needs the extents of a purged tail")
+func TestTailThatTheBackupListsGivesUpItsSpaceLast(t *testing.T) {
+	s := startSession(t)
+	saved := s.mustSaveFile(catalogtest.NewFile("/log", 3))
+	s.recordBackup()
+	s.mustSaveFile(newAppend(saved, 1, 1))
+	s.mustSaveFile(catalogtest.NewFile("/removed", 1))
+	require.NoError(t, s.removeTree("/removed"))
+	items := collectAll(t, s.GetView().ScanTrashSpace())
+	require.Len(t, items, 2)
+	require.Greater(t, items[0].ID, items[1].ID)
 }

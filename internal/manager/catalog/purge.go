@@ -108,16 +108,22 @@ type TrashSpace struct {
 	BytesByDepot map[DepotNumber]int64
 }
 
-// ScanTrashSpace iterates over all items in order of age. It reads every extent of each item that it yields.
+// ScanTrashSpace iterates over all items in order of age, except that the tails which the latest backup lists come last.
+// It reads every extent of each item that it yields.
 func (r *reader) ScanTrashSpace() Scan[TrashSpace] {
 	return func(yield func(TrashSpace, error) bool) {
-		for item, err := range r.scanOldestTrash() {
-			var space TrashSpace
-			if err == nil {
-				space, err = r.measureTrashItem(item)
-			}
-			if !yield(space, err) || err != nil {
-				return
+		for _, selectsListed := range []bool{false, true} {
+			for item, err := range r.scanOldestTrash() {
+				isListed, listErr := r.isListedByBackup(item)
+				var space TrashSpace
+				if err = cmp.Or(err, listErr); err == nil && isListed != selectsListed {
+					continue
+				} else if err == nil {
+					space, err = r.measureTrashItem(item)
+				}
+				if !yield(space, err) || err != nil {
+					return
+				}
 			}
 		}
 	}
@@ -187,16 +193,27 @@ func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashR
 			result.More = true
 			break
 		}
-		totals, err := t.countTree(item.Entry)
-		if err == nil {
-			err = t.purgeTrashItem(item)
-		}
+		byteCount, err := t.purgeOrRenewItem(item)
 		if err != nil {
 			return nil, err
 		}
-		result.Bytes, trash.firstSortName = result.GetBytes()+totals.Bytes, item.ID.getName()
+		result.Bytes, trash.firstSortName = result.GetBytes()+byteCount, item.ID.getName()
 	}
 	return result, nil
+}
+
+// purgeOrRenewItem returns the bytes that it has purged. A tail that the latest backup lists is purged only for its space.
+func (t *transaction) purgeOrRenewItem(item TrashItem) (int64, error) {
+	if isListed, err := t.isListedByBackup(item); err != nil {
+		return 0, err
+	} else if isListed && item.GetExpiryTime(t.settings) <= t.time {
+		return 0, t.renewTail(item)
+	}
+	totals, err := t.countTree(item.Entry)
+	if err != nil {
+		return 0, err
+	}
+	return totals.Bytes, t.purgeTrashItem(item)
 }
 
 // HasPurgedEntries reports whether a CollectEntries command would delete anything.

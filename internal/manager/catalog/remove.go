@@ -29,6 +29,9 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 		return nil, err
 	}
 	t.writeTombstone(root)
+	if request.GetIfRecreatable() {
+		t.holdPath(root)
+	}
 	if request.GetPurge() {
 		err = t.purgeEntry(root)
 	} else {

@@ -62,9 +62,10 @@ func (t *transaction) restrictPendingMode(path string, mode uint32) (uint32, err
 
 // checkSymlinkPath rejects a symlink at the former path of a directory that excluded the caller, unless it is in a
 // directory of the caller. It would block what is still saved there; see RedirectsPrivatePath.
+// Every arrival passes here, so it also rejects a tree with a descendant that would take a reserved path.
 func (t *transaction) checkSymlinkPath(entry Entry, path string) error {
 	if entry.IsFile() || entry.IsDirectory() || t.predatesFormat(4) {
-		return nil
+		return t.checkTreeNotReserved(entry, path)
 	}
 	parent, err := t.access.getParent(Entry{Path: path})
 	if parentPath, _ := splitPath(path); err != nil || parent.Path != parentPath || parent.Owner == t.caller.GetName() {

@@ -110,8 +110,9 @@ func (t *transaction) protectsPath(entry Entry, directory *Directory) bool {
 
 // writeTombstone is called for an entry that is about to leave its path.
 func (t *transaction) writeTombstone(entry Entry) {
-	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), t.writeErr)
-	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), entry, t.revision)
+	recreated, err := t.reservePaths(entry)
+	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), err, t.writeErr)
+	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), recreated, t.revision)
 	t.keepFormerPathsThrough(entry)
 }
 

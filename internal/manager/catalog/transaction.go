@@ -37,6 +37,7 @@ type transaction struct {
 	markEdits        markEdits
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool
+	reservations        reservationCheck
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +42,11 @@ type TrashItem struct {
 
 	fileMarks        []*pb.FileMark
 	restoreUploadIDs []uint64
+
+	// These are as in [pb.TrashRecord].
+	recordsProvenance bool
+	tailOf            string
+	firstContent      exnode.ContentID
 }
 
 func (s Settings) getTrashRetention() time.Duration {
@@ -64,8 +70,14 @@ func (t *transaction) moveToTrash(entry Entry, isOverwritten bool, takenMarks ..
 	if fileMarks = append(fileMarks, takenMarks...); err != nil {
 		return err
 	}
+	return t.addTrashItem(entry, &pb.TrashRecord{Overwritten: isOverwritten, FileMarks: fileMarks})
+}
+
+// addTrashItem completes record.
+func (t *transaction) addTrashItem(entry Entry, record *pb.TrashRecord) error {
 	id := t.allocateTrashID()
-	record := &pb.TrashRecord{Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten, FileMarks: fileMarks}
+	record.Id, record.Path, record.RemovalTime = uint64(id), []byte(entry.Path), int64(t.time)
+	record.RemovedBy, record.RecordsProvenance = cmp.Or(record.GetRemovedBy(), t.caller.GetName()), !t.predatesFormat(5)
 	if t.predatesFormat(3) {
 		record.PrivateAncestor = []byte(findFormat2PrivateAncestor(entry))
 	} else {
@@ -74,7 +86,7 @@ func (t *transaction) moveToTrash(entry Entry, isOverwritten bool, takenMarks ..
 	}
 	t.setMessage(encodeTrashKey(id.getName()), record)
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
-	_, err = t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
+	_, err := t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
 	return err
 }
 
@@ -120,6 +132,8 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 	return TrashItem{
 		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
 		SavedRevision: Revision(record.GetSavedRevision()), restoreUploadIDs: record.GetRestoreUploadIds(), fileMarks: record.GetFileMarks(),
+		recordsProvenance: record.GetRecordsProvenance(), tailOf: string(record.GetTailOf()),
+		firstContent: exnode.ContentID(record.GetFirstContentId()),
 	}, err
 }
 
@@ -139,8 +153,9 @@ func (r *reader) scanTrashKeys(keys rowstore.Range) Scan[TrashItem] {
 // order of path and then of age, starting after a cursor, which may be empty.
 func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
 	return func(yield func(TrashItem, error) bool) {
-		for _, prefix := range []string{path + "\x00", path + tailMarker, exnode.DirectoryPrefix(path)} {
-			selectsTails := prefix == path+tailMarker
+		tailPrefix := r.getTailPrefix(path)
+		for _, prefix := range slices.Sorted(slices.Values([]string{path + "\x00", tailPrefix, exnode.DirectoryPrefix(path)})) {
+			selectsTails := prefix == tailPrefix
 			if selectsTails && (path == rootPath || r.predatesFormat(4)) {
 				continue
 			}
@@ -220,6 +235,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err != nil {
 		return nil, err
 	}
+	t.reservations.isDeferred = true // until the owners of the new entries are known
 	destination, err := t.findTarget(destinationPath)
 	if err == nil && destination.existing != nil {
 		err = reject(connect.CodeAlreadyExists, "%q exists; move it away, or restore to another path", destinationPath)
@@ -250,10 +266,16 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err := cmp.Or(err, t.checkSymlinkPath(entry, destinationPath), t.reviveParents(destination, item.Entry, int(request.GetDepth()))); err != nil {
 		return nil, err
 	}
+	if err := t.checkTargetNotReserved(destination, entry.Owner); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(t.attachEntry(entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(t.restoreOpenName(item, destinationPath), t.markRestoredPart(UploadID(request.GetUploadId()), destinationPath), t.recordRestoreUpload(request)); err != nil {
+	uploadID := UploadID(request.GetUploadId())
+	if err := cmp.Or(t.restoreOpenName(item, destinationPath), t.markRestoredPart(uploadID, destinationPath)); err != nil {
+		return nil, err
+	} else if err := t.recordRestoredPart(request, item, isIncomplete); err != nil {
 		return nil, err
 	}
 	// Uploads may have been granted the space that the trash occupies.

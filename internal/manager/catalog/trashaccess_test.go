@@ -17,6 +17,7 @@ func TestSavingAtATakenPrivatePathStaysPrivate(t *testing.T) {
 	s.saveFileWithMode("/run/first", 0o644)
 	s.mustSetMode("/run", 0o700, "")
 	require.NoError(t, s.moveTree("/run", "/old"))
+	s.mustReleasePaths("/")
 	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/link"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_SYMLINK, LinkTarget: []byte("/bob")}}})
 	requireErrorCode(t, connect.CodePermissionDenied, bob.moveTree("/link", "/run"))
 	bob.saveFileWithMode("/run/notes", 0o644)

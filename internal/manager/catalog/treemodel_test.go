@@ -371,6 +371,7 @@ func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
 		isExpected, err = m.changeAccess(first, mode, group), s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(first), ModeChanges: newModeAssignment(mode), Group: &group})
 	}
 	require.Equal(s.t, isExpected, err == nil, "%s: %s %q %q: %v", m.user, kind, first, second, err)
+	s.asAdmin().mustReleasePaths("/") // the model covers what still protects a path after its release
 	if !isExpected {
 		return "refused"
 	}

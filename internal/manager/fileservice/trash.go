@@ -20,10 +20,16 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	defer page.view.Close()
 	page.isBrief = true
 	response := &pb.ListTrashResponse{LastOmittedRemovals: map[string]uint64{}}
+	var restores catalog.RestoreRecords
+	if request.GetIncludePurged() {
+		if restores, err = page.view.ListRestores(path); err != nil {
+			return nil, err
+		}
+	}
 	if cursor == "" {
 		for item, err := range page.access.ScanNestedTrash(path) {
 			if err == nil {
-				err = page.addTrashItem(response, item)
+				err = page.addTrashItem(response, item, nil)
 			}
 			if err != nil {
 				return nil, err
@@ -33,7 +39,7 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	scannedCount := 0
 	for item, err := range page.view.ScanTrash(path, cursor) {
 		if err == nil {
-			err = page.addOrOmitTrashItem(response, item)
+			err = page.addOrOmitTrashItem(response, item, restores)
 		}
 		if err != nil {
 			return nil, err
@@ -45,15 +51,16 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 		}
 	}
 	if request.GetIncludePurged() { // on the last page, so that it covers a purge during the listing
+		response.OpenRestores = page.access.ListOpenRestores(restores)
 		err = page.access.AddPurgedRemovals(response.GetLastOmittedRemovals(), path)
 	}
 	return response, err
 }
 
-func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {
+func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {
 	mayRestore, err := p.access.MayRestore(item)
 	if mayRestore {
-		return p.addTrashItem(response, item)
+		return p.addTrashItem(response, item, restores)
 	}
 	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.access.MayKnowOfRemoval(item) {
 		omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
@@ -61,7 +68,7 @@ func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.T
 	return err
 }
 
-func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {
+func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {
 	expiry := item.GetExpiryTime(p.view.Settings())
 	if item.Entry.IsFile() {
 		content, err := p.view.RequireContent(item.Entry.Content)
@@ -71,14 +78,10 @@ func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashIt
 			expiry = min(expiry, content.ExpiresAt)
 		}
 	}
-	uploadIDs, err := p.view.ListUnfinishedRestores(item)
-	if err != nil {
-		return err
-	}
 	file, err := p.addEntry(item.Entry, false)
 	response.Items = append(response.Items, &pb.TrashItem{
 		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,
-		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision), RestoreUploadIds: uploadIDs,
+		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision), BegunRemoval: restores.FindInterval(item),
 		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, expiry.Sub(p.view.Time()))),
 	})
 	return err
@@ -101,4 +104,18 @@ func (s *Service) RestoreTrash(ctx context.Context, request *pb.RestoreTrashRequ
 func (s *Service) EmptyTrash(ctx context.Context, request *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_EmptyTrash{EmptyTrash: request}})
 	return result.GetEmptyTrash(), err
+}
+
+// FinishRestore checks one batch of the parts of a restore.
+func (s *Service) FinishRestore(ctx context.Context, request *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error) {
+	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_FinishRestore{FinishRestore: request}}
+	result, err := s.Catalog.Propose(ctx, command)
+	return result.GetFinishRestore(), err
+}
+
+// ReleasePaths ends one batch of the caller's reservations.
+func (s *Service) ReleasePaths(ctx context.Context, request *pb.ReleasePathsRequest) (*pb.ReleasePathsResponse, error) {
+	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ReleasePaths{ReleasePaths: request}}
+	result, err := s.Catalog.Propose(ctx, command)
+	return result.GetReleasePaths(), err
 }

@@ -20,6 +20,8 @@ import (
 type Backup struct {
 	Revision uint64 `json:"revision"`
 	Bytes    int64  `json:"bytes"`
+
+	lastContentID uint64
 }
 
 // BackUpCatalog writes a snapshot of the cluster's catalog to path, readable only by its
@@ -33,7 +35,23 @@ func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path strin
 		backup, err = c.writeBackup(ctx, cluster, file)
 		return err
 	})
+	if err == nil && backup.lastContentID != 0 {
+		if err = c.recordBackup(ctx, backup); err != nil {
+			err = fmt.Errorf("%q is complete, but the managers have not recorded it; repeat the command: %w", path, err)
+		}
+	}
 	return backup, err
+}
+
+func (c Client) recordBackup(ctx context.Context, backup Backup) error {
+	leader, err := c.WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	_, err = c.newService(leader.Address).RecordBackup(ctx, &pb.RecordBackupRequest{LastContentId: backup.lastContentID})
+	return err
 }
 
 func (c Client) writeBackup(ctx context.Context, cluster ClusterID, file *os.File) (Backup, error) {
@@ -75,7 +93,8 @@ func (c Client) downloadSnapshot(ctx context.Context, leader survey.Reply, desti
 		if err != nil {
 			return backup, err
 		}
-		backup = Backup{Revision: stream.Msg().GetRevision(), Bytes: backup.Bytes + int64(count)}
+		backup.Revision, backup.lastContentID = stream.Msg().GetRevision(), stream.Msg().GetLastContentId()
+		backup.Bytes += int64(count)
 	}
 	return backup, cmp.Or(context.Cause(ctx), stream.Err())
 }

@@ -66,23 +66,30 @@ func (s Service) BackUpCatalog(ctx context.Context, _ *pb.BackUpCatalogRequest, 
 	if err := s.checkAdminLogin(ctx); err != nil {
 		return err
 	}
-	snapshot, err := s.Store.Snapshot()
-	if err != nil {
-		return err
-	}
+	snapshot, lastContent := s.Store.OpenBackup()
 	defer snapshot.Close()
-	_, err = snapshot.WriteTo(backupWriter{stream: stream, revision: snapshot.AppliedIndex()})
+	_, err := snapshot.WriteTo(backupWriter{stream: stream, revision: snapshot.AppliedIndex(), lastContentID: uint64(lastContent)})
 	return err
 }
 
+// RecordBackup makes the trash keep the merged appends that a stored backup lists.
+func (s Service) RecordBackup(ctx context.Context, request *pb.RecordBackupRequest) (*pb.RecordBackupResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	_, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RecordBackup{RecordBackup: request}})
+	return &pb.RecordBackupResponse{}, err
+}
+
 type backupWriter struct {
-	stream   *connect.ServerStream[pb.BackUpCatalogResponse]
-	revision uint64
+	stream        *connect.ServerStream[pb.BackUpCatalogResponse]
+	revision      uint64
+	lastContentID uint64
 }
 
 func (w backupWriter) Write(data []byte) (count int, err error) {
 	for chunk := range slices.Chunk(data, backupChunkBytes) {
-		if err := w.stream.Send(&pb.BackUpCatalogResponse{Data: chunk, Revision: w.revision}); err != nil {
+		if err := w.stream.Send(&pb.BackUpCatalogResponse{Data: chunk, Revision: w.revision, LastContentId: w.lastContentID}); err != nil {
 			return count, err
 		}
 		count += len(chunk)

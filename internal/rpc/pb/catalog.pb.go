@@ -70,6 +70,9 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_ChangeUserGroup
 	//	*Command_ReleaseHold
+	//	*Command_RecordBackup
+	//	*Command_FinishRestore
+	//	*Command_ReleasePaths
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -489,6 +492,33 @@ func (x *Command) GetReleaseHold() *ReleaseHoldRequest {
 	return nil
 }
 
+func (x *Command) GetRecordBackup() *RecordBackupRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishRestore() *FinishRestoreRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReleasePaths() *ReleasePathsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReleasePaths); ok {
+			return x.ReleasePaths
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -645,6 +675,18 @@ type Command_ReleaseHold struct {
 	ReleaseHold *ReleaseHoldRequest `protobuf:"bytes,80,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
 
+type Command_RecordBackup struct {
+	RecordBackup *RecordBackupRequest `protobuf:"bytes,170,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
+type Command_FinishRestore struct {
+	FinishRestore *FinishRestoreRequest `protobuf:"bytes,171,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
+type Command_ReleasePaths struct {
+	ReleasePaths *ReleasePathsRequest `protobuf:"bytes,172,opt,name=release_paths,json=releasePaths,proto3,oneof"`
+}
+
 func (*Command_Configure) isCommand_Operation() {}
 
 func (*Command_AdvanceTime) isCommand_Operation() {}
@@ -721,6 +763,12 @@ func (*Command_ChangeUserGroup) isCommand_Operation() {}
 
 func (*Command_ReleaseHold) isCommand_Operation() {}
 
+func (*Command_RecordBackup) isCommand_Operation() {}
+
+func (*Command_FinishRestore) isCommand_Operation() {}
+
+func (*Command_ReleasePaths) isCommand_Operation() {}
+
 // CommandResult is stored under the request ID, so that a retry gets the same answer.
 type CommandResult struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -739,6 +787,8 @@ type CommandResult struct {
 	//	*CommandResult_SetChecksums
 	//	*CommandResult_RestoreTrash
 	//	*CommandResult_EmptyTrash
+	//	*CommandResult_FinishRestore
+	//	*CommandResult_ReleasePaths
 	//	*CommandResult_OpenUpload
 	//	*CommandResult_SaveFiles
 	//	*CommandResult_Concatenate
@@ -897,6 +947,24 @@ func (x *CommandResult) GetEmptyTrash() *EmptyTrashResponse {
 	return nil
 }
 
+func (x *CommandResult) GetFinishRestore() *FinishRestoreResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
+func (x *CommandResult) GetReleasePaths() *ReleasePathsResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_ReleasePaths); ok {
+			return x.ReleasePaths
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetOpenUpload() *OpenUploadResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_OpenUpload); ok {
@@ -1000,6 +1068,14 @@ type CommandResult_EmptyTrash struct {
 	EmptyTrash *EmptyTrashResponse `protobuf:"bytes,26,opt,name=empty_trash,json=emptyTrash,proto3,oneof"`
 }
 
+type CommandResult_FinishRestore struct {
+	FinishRestore *FinishRestoreResponse `protobuf:"bytes,171,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
+type CommandResult_ReleasePaths struct {
+	ReleasePaths *ReleasePathsResponse `protobuf:"bytes,172,opt,name=release_paths,json=releasePaths,proto3,oneof"`
+}
+
 type CommandResult_OpenUpload struct {
 	OpenUpload *OpenUploadResponse `protobuf:"bytes,30,opt,name=open_upload,json=openUpload,proto3,oneof"`
 }
@@ -1045,6 +1121,10 @@ func (*CommandResult_SetChecksums) isCommandResult_Value() {}
 func (*CommandResult_RestoreTrash) isCommandResult_Value() {}
 
 func (*CommandResult_EmptyTrash) isCommandResult_Value() {}
+
+func (*CommandResult_FinishRestore) isCommandResult_Value() {}
+
+func (*CommandResult_ReleasePaths) isCommandResult_Value() {}
 
 func (*CommandResult_OpenUpload) isCommandResult_Value() {}
 
@@ -3046,19 +3126,22 @@ func (x *MarkRecord) GetIsFromAttempt() bool {
 }
 
 type TrashRecord struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path             []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	RemovedBy        string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	RemovalTime      int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
-	Overwritten      bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	PrivateAncestor  []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
-	Ancestors        []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
-	SavedRevision    uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
-	FileMarks        []*FileMark            `protobuf:"bytes,9,rep,name=file_marks,json=fileMarks,proto3" json:"file_marks,omitempty"`
-	RestoreUploadIds []uint64               `protobuf:"varint,10,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"` // as in TrashItem, but their trees may have been finished since
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path              []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	RemovedBy         string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	RemovalTime       int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
+	Overwritten       bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	PrivateAncestor   []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
+	Ancestors         []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
+	SavedRevision     uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
+	FileMarks         []*FileMark            `protobuf:"bytes,9,rep,name=file_marks,json=fileMarks,proto3" json:"file_marks,omitempty"`
+	RestoreUploadIds  []uint64               `protobuf:"varint,10,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"` // as in TrashItem, but their trees may have been finished since
+	TailOf            []byte                 `protobuf:"bytes,170,opt,name=tail_of,json=tailOf,proto3" json:"tail_of,omitempty"`                                        // from format 5 on, the path of the file whose merged appends the item is
+	FirstContentId    uint64                 `protobuf:"varint,171,opt,name=first_content_id,json=firstContentId,proto3" json:"first_content_id,omitempty"`             // with tail_of: no content with a lower ID had one of the item's extents
+	RecordsProvenance bool                   `protobuf:"varint,172,opt,name=records_provenance,json=recordsProvenance,proto3" json:"records_provenance,omitempty"`      // unset before format 5, when only its name shows that an item is a tail
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TrashRecord) Reset() {
@@ -3159,6 +3242,27 @@ func (x *TrashRecord) GetRestoreUploadIds() []uint64 {
 		return x.RestoreUploadIds
 	}
 	return nil
+}
+
+func (x *TrashRecord) GetTailOf() []byte {
+	if x != nil {
+		return x.TailOf
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetFirstContentId() uint64 {
+	if x != nil {
+		return x.FirstContentId
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetRecordsProvenance() bool {
+	if x != nil {
+		return x.RecordsProvenance
+	}
+	return false
 }
 
 // FileMark is the mark of an upload that has declared that a file may be half written.
@@ -3376,6 +3480,9 @@ type ContentRecord struct {
 	PendingMode   uint32                 `protobuf:"varint,12,opt,name=pending_mode,json=pendingMode,proto3" json:"pending_mode,omitempty"`
 	Checksums     *Checksums             `protobuf:"bytes,13,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
+	// No content with an ID below tail_content_id had an extent from tail_offset on. Zero stands for the content's own ID.
+	TailOffset    int64  `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailContentId uint64 `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3506,6 +3613,20 @@ func (x *ContentRecord) GetAdditions() []*ReplicaAddition {
 		return x.Additions
 	}
 	return nil
+}
+
+func (x *ContentRecord) GetTailOffset() int64 {
+	if x != nil {
+		return x.TailOffset
+	}
+	return 0
+}
+
+func (x *ContentRecord) GetTailContentId() uint64 {
+	if x != nil {
+		return x.TailContentId
+	}
+	return 0
 }
 
 type UploadRecord struct {
@@ -3704,6 +3825,152 @@ func (x *UploadRecord) GetRun() *UploadRun {
 	return nil
 }
 
+// RestoreRecord describes the restore of a tree that was removed file by file.
+type RestoreRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Restore       *TreeRestore           `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	Destination   []byte                 `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	DirectoryId   uint64                 `protobuf:"varint,5,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"` // of the directory at destination, which may have been moved since
+	IsFinished    bool                   `protobuf:"varint,6,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecord) Reset() {
+	*x = RestoreRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecord) ProtoMessage() {}
+
+func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
+func (*RestoreRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RestoreRecord) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *RestoreRecord) GetRestore() *TreeRestore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetDestination() []byte {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *RestoreRecord) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+// RestoredPartRecord stands for an item that a restore has taken out of the trash.
+type RestoredPartRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RemovedRevision uint64                 `protobuf:"varint,1,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
+	DirectoryId     uint64                 `protobuf:"varint,2,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`    // set if the item is a directory with entries
+	IsIncomplete    bool                   `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"` // as in RestoreTrashResponse
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RestoredPartRecord) Reset() {
+	*x = RestoredPartRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredPartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredPartRecord) ProtoMessage() {}
+
+func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredPartRecord.ProtoReflect.Descriptor instead.
+func (*RestoredPartRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RestoredPartRecord) GetRemovedRevision() uint64 {
+	if x != nil {
+		return x.RemovedRevision
+	}
+	return 0
+}
+
+func (x *RestoredPartRecord) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *RestoredPartRecord) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type SetAuditBacklogsCommand_Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumber   uint32                 `protobuf:"varint,1,opt,name=depot_number,json=depotNumber,proto3" json:"depot_number,omitempty"`
@@ -3714,7 +3981,7 @@ type SetAuditBacklogsCommand_Backlog struct {
 
 func (x *SetAuditBacklogsCommand_Backlog) Reset() {
 	*x = SetAuditBacklogsCommand_Backlog{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3993,7 @@ func (x *SetAuditBacklogsCommand_Backlog) String() string {
 func (*SetAuditBacklogsCommand_Backlog) ProtoMessage() {}
 
 func (x *SetAuditBacklogsCommand_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +4033,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4045,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +4096,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4108,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4199,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4211,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4266,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4278,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4330,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4342,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4417,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4429,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4464,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa9\x16\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x87\x18\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4250,8 +4517,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x10revoke_principal\x18? \x01(\v2\".depotfs.v1.RevokePrincipalRequestH\x00R\x0frevokePrincipal\x12:\n" +
 	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12P\n" +
 	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12C\n" +
-	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHoldB\v\n" +
-	"\toperation\"\xbd\t\n" +
+	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12G\n" +
+	"\rrecord_backup\x18\xaa\x01 \x01(\v2\x1f.depotfs.v1.RecordBackupRequestH\x00R\frecordBackup\x12J\n" +
+	"\x0efinish_restore\x18\xab\x01 \x01(\v2 .depotfs.v1.FinishRestoreRequestH\x00R\rfinishRestore\x12G\n" +
+	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePathsB\v\n" +
+	"\toperation\"\xd4\n" +
+	"\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -4268,7 +4539,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rset_checksums\x18\x18 \x01(\v2 .depotfs.v1.SetChecksumsResponseH\x00R\fsetChecksums\x12G\n" +
 	"\rrestore_trash\x18\x19 \x01(\v2 .depotfs.v1.RestoreTrashResponseH\x00R\frestoreTrash\x12A\n" +
 	"\vempty_trash\x18\x1a \x01(\v2\x1e.depotfs.v1.EmptyTrashResponseH\x00R\n" +
-	"emptyTrash\x12A\n" +
+	"emptyTrash\x12K\n" +
+	"\x0efinish_restore\x18\xab\x01 \x01(\v2!.depotfs.v1.FinishRestoreResponseH\x00R\rfinishRestore\x12H\n" +
+	"\rrelease_paths\x18\xac\x01 \x01(\v2 .depotfs.v1.ReleasePathsResponseH\x00R\freleasePaths\x12A\n" +
 	"\vopen_upload\x18\x1e \x01(\v2\x1e.depotfs.v1.OpenUploadResponseH\x00R\n" +
 	"openUpload\x12>\n" +
 	"\n" +
@@ -4491,7 +4764,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"isFromMove\x12,\n" +
 	"\x12running_upload_ids\x18\v \x03(\x04R\x10runningUploadIds\x12\x15\n" +
 	"\x06run_id\x18d \x01(\x04R\x05runId\x12&\n" +
-	"\x0fis_from_attempt\x18e \x01(\bR\risFromAttempt\"\xfe\x02\n" +
+	"\x0fis_from_attempt\x18e \x01(\bR\risFromAttempt\"\xf3\x03\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -4505,7 +4778,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"file_marks\x18\t \x03(\v2\x14.depotfs.v1.FileMarkR\tfileMarks\x12,\n" +
 	"\x12restore_upload_ids\x18\n" +
-	" \x03(\x04R\x10restoreUploadIds\"W\n" +
+	" \x03(\x04R\x10restoreUploadIds\x12\x18\n" +
+	"\atail_of\x18\xaa\x01 \x01(\fR\x06tailOf\x12)\n" +
+	"\x10first_content_id\x18\xab\x01 \x01(\x04R\x0efirstContentId\x12.\n" +
+	"\x12records_provenance\x18\xac\x01 \x01(\bR\x11recordsProvenance\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
 	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xd6\x01\n" +
@@ -4520,7 +4796,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xe5\x03\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xb0\x04\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4537,7 +4813,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\x81\x06\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\x12 \n" +
+	"\vtail_offset\x18\xaa\x01 \x01(\x03R\n" +
+	"tailOffset\x12'\n" +
+	"\x0ftail_content_id\x18\xab\x01 \x01(\x04R\rtailContentId\"\x81\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4561,7 +4840,19 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x122\n" +
 	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12'\n" +
 	"\x03run\x18d \x01(\v2\x15.depotfs.v1.UploadRunR\x03runJ\x04\b\n" +
-	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x10\v\"\xdb\x01\n" +
+	"\rRestoreRecord\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x121\n" +
+	"\arestore\x18\x03 \x01(\v2\x17.depotfs.v1.TreeRestoreR\arestore\x12 \n" +
+	"\vdestination\x18\x04 \x01(\fR\vdestination\x12!\n" +
+	"\fdirectory_id\x18\x05 \x01(\x04R\vdirectoryId\x12\x1f\n" +
+	"\vis_finished\x18\x06 \x01(\bR\n" +
+	"isFinished\"\x87\x01\n" +
+	"\x12RestoredPartRecord\x12)\n" +
+	"\x10removed_revision\x18\x01 \x01(\x04R\x0fremovedRevision\x12!\n" +
+	"\fdirectory_id\x18\x02 \x01(\x04R\vdirectoryId\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncompleteB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_catalog_proto_rawDescOnce sync.Once
@@ -4575,7 +4866,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                         // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                   // 1: depotfs.v1.CommandResult
@@ -4613,172 +4904,186 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Ancestor)(nil),                        // 33: depotfs.v1.Ancestor
 	(*ContentRecord)(nil),                   // 34: depotfs.v1.ContentRecord
 	(*UploadRecord)(nil),                    // 35: depotfs.v1.UploadRecord
-	(*SetAuditBacklogsCommand_Backlog)(nil), // 36: depotfs.v1.SetAuditBacklogsCommand.Backlog
-	(*DequeueFreesCommand_Batch)(nil),       // 37: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),               // 38: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),               // 39: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),              // 40: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),                    // 41: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),                   // 42: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                        // 43: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),            // 44: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                     // 45: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                   // 46: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),             // 47: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),             // 48: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),             // 49: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),               // 50: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),               // 51: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),              // 52: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),             // 53: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                // 54: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),             // 55: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),              // 56: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),           // 57: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),             // 58: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),          // 59: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),              // 60: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                       // 61: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),              // 62: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                   // 63: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),          // 64: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                 // 65: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),          // 66: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),              // 67: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),           // 68: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                    // 69: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                  // 70: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),            // 71: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),            // 72: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),            // 73: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),              // 74: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),              // 75: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),               // 76: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),             // 77: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),            // 78: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),               // 79: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),            // 80: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),               // 81: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),             // 82: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                     // 83: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 84: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),                // 85: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 86: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 87: depotfs.v1.Demand
-	(*Depot)(nil),                           // 88: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 89: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                    // 90: depotfs.v1.OutputRecord
-	(*Policy)(nil),                          // 91: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 92: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 93: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 94: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 95: depotfs.v1.UploadRun
+	(*RestoreRecord)(nil),                   // 36: depotfs.v1.RestoreRecord
+	(*RestoredPartRecord)(nil),              // 37: depotfs.v1.RestoredPartRecord
+	(*SetAuditBacklogsCommand_Backlog)(nil), // 38: depotfs.v1.SetAuditBacklogsCommand.Backlog
+	(*DequeueFreesCommand_Batch)(nil),       // 39: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),               // 40: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),               // 41: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),              // 42: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),                    // 43: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                   // 44: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                        // 45: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),            // 46: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                     // 47: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                   // 48: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),             // 49: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),             // 50: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),             // 51: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),               // 52: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),               // 53: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),              // 54: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),             // 55: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                // 56: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),             // 57: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),              // 58: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),           // 59: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),             // 60: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),          // 61: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),              // 62: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                       // 63: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),              // 64: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                   // 65: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),          // 66: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                 // 67: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),          // 68: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),              // 69: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),             // 70: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),            // 71: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),             // 72: depotfs.v1.ReleasePathsRequest
+	(*MakeDirectoryResponse)(nil),           // 73: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                    // 74: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                  // 75: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),            // 76: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),            // 77: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),            // 78: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),              // 79: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),           // 80: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),            // 81: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),              // 82: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),               // 83: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),             // 84: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),            // 85: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),               // 86: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),            // 87: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),               // 88: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),             // 89: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                     // 90: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 91: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),                // 92: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 93: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 94: depotfs.v1.Demand
+	(*Depot)(nil),                           // 95: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 96: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                    // 97: depotfs.v1.OutputRecord
+	(*Policy)(nil),                          // 98: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 99: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 100: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 101: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 102: depotfs.v1.UploadRun
+	(*TreeRestore)(nil),                     // 103: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
-	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	14, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	43, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
-	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
-	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
-	7,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	13, // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
-	9,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	10, // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
-	12, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	44, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	45, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	46, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	47, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	48, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	49, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	50, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	51, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
-	16, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	17, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	19, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	52, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	20, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	53, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	54, // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
-	55, // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	56, // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	57, // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	58, // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	59, // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	60, // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	5,  // 31: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	6,  // 32: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	61, // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	62, // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	63, // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	64, // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	65, // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	66, // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	67, // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	8,  // 40: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11, // 41: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	68, // 42: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	69, // 43: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	70, // 44: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	71, // 45: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	72, // 46: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	73, // 47: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	74, // 48: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	75, // 49: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	76, // 50: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	77, // 51: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	78, // 52: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	79, // 53: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	80, // 54: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	61, // 55: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24, // 56: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	36, // 57: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	37, // 58: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	37, // 59: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	38, // 60: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	39, // 61: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	81, // 62: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15, // 63: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	82, // 64: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15, // 65: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	40, // 66: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	83, // 67: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	84, // 68: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	18, // 69: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	85, // 70: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	86, // 71: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	18, // 72: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	43, // 73: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22, // 74: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	87, // 75: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	87, // 76: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	88, // 77: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	89, // 78: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	90, // 79: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28, // 80: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27, // 81: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	41, // 82: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	87, // 83: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	42, // 84: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33, // 85: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31, // 86: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29, // 87: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25, // 88: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30, // 89: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	91, // 90: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	92, // 91: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23, // 92: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	83, // 93: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	91, // 94: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	93, // 95: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	94, // 96: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 97: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	95, // 98: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
+	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
+	45,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
+	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
+	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
+	13,  // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
+	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
+	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
+	46,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	47,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	48,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	49,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	50,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	51,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	52,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	53,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	54,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	55,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	56,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	57,  // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	58,  // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	59,  // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	60,  // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	61,  // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	62,  // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,   // 31: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	6,   // 32: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
+	63,  // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	64,  // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	65,  // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	66,  // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	67,  // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	68,  // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	69,  // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	70,  // 40: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	71,  // 41: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	72,  // 42: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	8,   // 43: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 44: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	73,  // 45: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	74,  // 46: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	75,  // 47: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	76,  // 48: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	77,  // 49: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	78,  // 50: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	79,  // 51: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	80,  // 52: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	81,  // 53: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	82,  // 54: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	83,  // 55: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	84,  // 56: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	85,  // 57: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	86,  // 58: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	87,  // 59: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	63,  // 60: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 61: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 62: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 63: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 64: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 65: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 66: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	88,  // 67: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 68: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	89,  // 69: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 70: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 71: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	90,  // 72: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	91,  // 73: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	18,  // 74: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	92,  // 75: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	93,  // 76: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	18,  // 77: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	45,  // 78: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 79: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	94,  // 80: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	94,  // 81: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	95,  // 82: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	96,  // 83: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	97,  // 84: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 85: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 86: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 87: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	94,  // 88: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 89: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33,  // 90: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 91: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 92: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 93: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 94: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	98,  // 95: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	99,  // 96: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 97: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	90,  // 98: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	98,  // 99: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	100, // 100: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	101, // 101: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 102: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	102, // 103: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	103, // 104: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4834,6 +5139,9 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_ChangeUserGroup)(nil),
 		(*Command_ReleaseHold)(nil),
+		(*Command_RecordBackup)(nil),
+		(*Command_FinishRestore)(nil),
+		(*Command_ReleasePaths)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),
@@ -4845,6 +5153,8 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_SetChecksums)(nil),
 		(*CommandResult_RestoreTrash)(nil),
 		(*CommandResult_EmptyTrash)(nil),
+		(*CommandResult_FinishRestore)(nil),
+		(*CommandResult_ReleasePaths)(nil),
 		(*CommandResult_OpenUpload)(nil),
 		(*CommandResult_SaveFiles)(nil),
 		(*CommandResult_Concatenate)(nil),
@@ -4854,14 +5164,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[39].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2111,17 +2111,17 @@ func (x *SetChecksumsResponse) GetStoredItems() int64 {
 // visible to its owner and to the user who removed it, if they may
 // search the directories that were above it, and to admins.
 type TrashItem struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	File            *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // brief, with the path that it had
-	RemovedBy       string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	Overwritten     bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	AgeNanos        int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	RemainingNanos  int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
-	SavedRevision   uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // the entry's link_revision before its removal; zero if unknown
-	RemovedRevision uint64                 `protobuf:"varint,8,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
-	// The uploads that have restored other items of its removal, and whose trees are still unfinished.
-	RestoreUploadIds []uint64 `protobuf:"varint,9,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	File             *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // brief, with the path that it had
+	RemovedBy        string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	Overwritten      bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	AgeNanos         int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	RemainingNanos   int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
+	SavedRevision    uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // the entry's link_revision before its removal; zero if unknown
+	RemovedRevision  uint64                 `protobuf:"varint,8,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
+	RestoreUploadIds []uint64               `protobuf:"varint,9,rep,packed,name=restore_upload_ids,json=restoreUploadIds,proto3" json:"restore_upload_ids,omitempty"` // unused
+	BegunRemoval     *RemovalInterval       `protobuf:"bytes,170,opt,name=begun_removal,json=begunRemoval,proto3" json:"begun_removal,omitempty"`                     // that of the unfinished restores which have selected the item, if any
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2219,6 +2219,13 @@ func (x *TrashItem) GetRestoreUploadIds() []uint64 {
 	return nil
 }
 
+func (x *TrashItem) GetBegunRemoval() *RemovalInterval {
+	if x != nil {
+		return x.BegunRemoval
+	}
+	return nil
+}
+
 // ListTrashRequest lists the items that were at or below path, in order of path and then of age,
 // oldest first. Before them come the entries that were at path inside a removed tree.
 type ListTrashRequest struct {
@@ -2287,8 +2294,10 @@ type ListTrashResponse struct {
 	NextCursor []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
 	// By removed_by, the last removed_revision of the items that the caller removed or could reach, but which the caller cannot restore.
 	LastOmittedRemovals map[string]uint64 `protobuf:"bytes,3,rep,name=last_omitted_removals,json=lastOmittedRemovals,proto3" json:"last_omitted_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With include_purged, on the last page: the unfinished restores at, above or below path that the caller may finish.
+	OpenRestores  []*OpenRestore `protobuf:"bytes,170,rep,name=open_restores,json=openRestores,proto3" json:"open_restores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTrashResponse) Reset() {
@@ -2342,6 +2351,13 @@ func (x *ListTrashResponse) GetLastOmittedRemovals() map[string]uint64 {
 	return nil
 }
 
+func (x *ListTrashResponse) GetOpenRestores() []*OpenRestore {
+	if x != nil {
+		return x.OpenRestores
+	}
+	return nil
+}
+
 // RestoreTrashRequest brings back the latest entry that was at path, also from inside a removed
 // tree. It creates missing parents, and fails with already_exists instead of overwriting.
 type RestoreTrashRequest struct {
@@ -2355,8 +2371,9 @@ type RestoreTrashRequest struct {
 	Depth uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	// If set, the caller's tree upload whose root contains destination. The parents stay unfinished until it completes.
 	UploadId uint64 `protobuf:"varint,40,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// The item that the upload restores last, if any. It gets upload_id in its restore_upload_ids.
-	LastId        uint64 `protobuf:"varint,41,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// Only in log entries of catalog format 4: the item that the upload restores last.
+	LastId        uint64       `protobuf:"varint,41,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Tree          *TreeRestore `protobuf:"bytes,170,opt,name=tree,proto3" json:"tree,omitempty"` // with upload_id, the restore that the item is a part of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2440,6 +2457,419 @@ func (x *RestoreTrashRequest) GetLastId() uint64 {
 	return 0
 }
 
+func (x *RestoreTrashRequest) GetTree() *TreeRestore {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+// RemovalInterval selects the items with after_revision < removed_revision <= last_revision that were not overwritten.
+type RemovalInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterRevision uint64                 `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	LastRevision  uint64                 `protobuf:"varint,2,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalInterval) Reset() {
+	*x = RemovalInterval{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalInterval) ProtoMessage() {}
+
+func (x *RemovalInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalInterval.ProtoReflect.Descriptor instead.
+func (*RemovalInterval) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RemovalInterval) GetAfterRevision() uint64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+func (x *RemovalInterval) GetLastRevision() uint64 {
+	if x != nil {
+		return x.LastRevision
+	}
+	return 0
+}
+
+// TreeRestore is the set of items that a restore brings back: those of the interval that were at or below source.
+type TreeRestore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Interval      *RemovalInterval       `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeRestore) Reset() {
+	*x = TreeRestore{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeRestore) ProtoMessage() {}
+
+func (x *TreeRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeRestore.ProtoReflect.Descriptor instead.
+func (*TreeRestore) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *TreeRestore) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *TreeRestore) GetInterval() *RemovalInterval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+type OpenRestore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Destination   []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenRestore) Reset() {
+	*x = OpenRestore{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenRestore) ProtoMessage() {}
+
+func (x *OpenRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenRestore.ProtoReflect.Descriptor instead.
+func (*OpenRestore) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *OpenRestore) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *OpenRestore) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *OpenRestore) GetDestination() []byte {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+type FinishRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	UploadId      uint64                 `protobuf:"varint,2,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Source        []byte                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreRequest) Reset() {
+	*x = FinishRestoreRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreRequest) ProtoMessage() {}
+
+func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
+func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FinishRestoreRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *FinishRestoreRequest) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *FinishRestoreRequest) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *FinishRestoreRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type FinishRestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NextCursor    []byte                 `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`             // empty after the last batch
+	IsMissingPart bool                   `protobuf:"varint,2,opt,name=is_missing_part,json=isMissingPart,proto3" json:"is_missing_part,omitempty"` // the destination stays unfinished
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreResponse) Reset() {
+	*x = FinishRestoreResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreResponse) ProtoMessage() {}
+
+func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
+func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FinishRestoreResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *FinishRestoreResponse) GetIsMissingPart() bool {
+	if x != nil {
+		return x.IsMissingPart
+	}
+	return false
+}
+
+type ReleasePathsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasePathsRequest) Reset() {
+	*x = ReleasePathsRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasePathsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasePathsRequest) ProtoMessage() {}
+
+func (x *ReleasePathsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasePathsRequest.ProtoReflect.Descriptor instead.
+func (*ReleasePathsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReleasePathsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ReleasePathsRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ReleasePathsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ReleasePathsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReleasedCount int64                  `protobuf:"varint,1,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
+	IsRefused     bool                   `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`   // path itself stays reserved for other users
+	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty after the last batch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasePathsResponse) Reset() {
+	*x = ReleasePathsResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasePathsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasePathsResponse) ProtoMessage() {}
+
+func (x *ReleasePathsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasePathsResponse.ProtoReflect.Descriptor instead.
+func (*ReleasePathsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ReleasePathsResponse) GetReleasedCount() int64 {
+	if x != nil {
+		return x.ReleasedCount
+	}
+	return 0
+}
+
+func (x *ReleasePathsResponse) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *ReleasePathsResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 type RestoreTrashResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Entries           int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -2452,7 +2882,7 @@ type RestoreTrashResponse struct {
 
 func (x *RestoreTrashResponse) Reset() {
 	*x = RestoreTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2894,7 @@ func (x *RestoreTrashResponse) String() string {
 func (*RestoreTrashResponse) ProtoMessage() {}
 
 func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2907,7 @@ func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestoreTrashResponse) GetEntries() int64 {
@@ -2520,7 +2950,7 @@ type EmptyTrashRequest struct {
 
 func (x *EmptyTrashRequest) Reset() {
 	*x = EmptyTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2962,7 @@ func (x *EmptyTrashRequest) String() string {
 func (*EmptyTrashRequest) ProtoMessage() {}
 
 func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2975,7 @@ func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
 func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EmptyTrashRequest) GetRequestId() []byte {
@@ -2581,7 +3011,7 @@ type EmptyTrashResponse struct {
 
 func (x *EmptyTrashResponse) Reset() {
 	*x = EmptyTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +3023,7 @@ func (x *EmptyTrashResponse) String() string {
 func (*EmptyTrashResponse) ProtoMessage() {}
 
 func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +3036,7 @@ func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
 func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EmptyTrashResponse) GetEntries() int64 {
@@ -2647,7 +3077,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +3089,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +3129,7 @@ type SetChecksumsRequest_Item struct {
 
 func (x *SetChecksumsRequest_Item) Reset() {
 	*x = SetChecksumsRequest_Item{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +3141,7 @@ func (x *SetChecksumsRequest_Item) String() string {
 func (*SetChecksumsRequest_Item) ProtoMessage() {}
 
 func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3373,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x123\n" +
 	"\tchecksums\x18\x02 \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"9\n" +
 	"\x14SetChecksumsResponse\x12!\n" +
-	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\xc8\x02\n" +
+	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\x8b\x03\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12\x1d\n" +
@@ -2954,19 +3384,21 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\x12%\n" +
 	"\x0esaved_revision\x18\a \x01(\x04R\rsavedRevision\x12)\n" +
 	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\x12,\n" +
-	"\x12restore_upload_ids\x18\t \x03(\x04R\x10restoreUploadIds\"e\n" +
+	"\x12restore_upload_ids\x18\t \x03(\x04R\x10restoreUploadIds\x12A\n" +
+	"\rbegun_removal\x18\xaa\x01 \x01(\v2\x1b.depotfs.v1.RemovalIntervalR\fbegunRemoval\"e\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12%\n" +
-	"\x0einclude_purged\x18\x03 \x01(\bR\rincludePurged\"\x95\x02\n" +
+	"\x0einclude_purged\x18\x03 \x01(\bR\rincludePurged\"\xd4\x02\n" +
 	"\x11ListTrashResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.depotfs.v1.TrashItemR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12j\n" +
-	"\x15last_omitted_removals\x18\x03 \x03(\v26.depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntryR\x13lastOmittedRemovals\x1aF\n" +
+	"\x15last_omitted_removals\x18\x03 \x03(\v26.depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntryR\x13lastOmittedRemovals\x12=\n" +
+	"\ropen_restores\x18\xaa\x01 \x03(\v2\x17.depotfs.v1.OpenRestoreR\fopenRestores\x1aF\n" +
 	"\x18LastOmittedRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x01\n" +
 	"\x13RestoreTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2975,7 +3407,39 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x1b\n" +
 	"\tupload_id\x18( \x01(\x04R\buploadId\x12\x17\n" +
-	"\alast_id\x18) \x01(\x04R\x06lastId\"\x9a\x01\n" +
+	"\alast_id\x18) \x01(\x04R\x06lastId\x12,\n" +
+	"\x04tree\x18\xaa\x01 \x01(\v2\x17.depotfs.v1.TreeRestoreR\x04tree\"]\n" +
+	"\x0fRemovalInterval\x12%\n" +
+	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12#\n" +
+	"\rlast_revision\x18\x02 \x01(\x04R\flastRevision\"^\n" +
+	"\vTreeRestore\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\fR\x06source\x127\n" +
+	"\binterval\x18\x02 \x01(\v2\x1b.depotfs.v1.RemovalIntervalR\binterval\"d\n" +
+	"\vOpenRestore\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12 \n" +
+	"\vdestination\x18\x03 \x01(\fR\vdestination\"\x82\x01\n" +
+	"\x14FinishRestoreRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1b\n" +
+	"\tupload_id\x18\x02 \x01(\x04R\buploadId\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"`\n" +
+	"\x15FinishRestoreResponse\x12\x1f\n" +
+	"\vnext_cursor\x18\x01 \x01(\fR\n" +
+	"nextCursor\x12&\n" +
+	"\x0fis_missing_part\x18\x02 \x01(\bR\risMissingPart\"`\n" +
+	"\x13ReleasePathsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"}\n" +
+	"\x14ReleasePathsResponse\x12%\n" +
+	"\x0ereleased_count\x18\x01 \x01(\x03R\rreleasedCount\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\fR\n" +
+	"nextCursor\"\x9a\x01\n" +
 	"\x14RestoreTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12-\n" +
@@ -2992,7 +3456,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
 	"nextCursor\x12\x1d\n" +
 	"\n" +
-	"kept_items\x18\x04 \x01(\x03R\tkeptItems2\xaf\t\n" +
+	"kept_items\x18\x04 \x01(\x03R\tkeptItems2\xd8\n" +
+	"\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
@@ -3010,7 +3475,9 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\fChangeAccess\x12\x1f.depotfs.v1.ChangeAccessRequest\x1a .depotfs.v1.ChangeAccessResponse\x12Q\n" +
 	"\fSetChecksums\x12\x1f.depotfs.v1.SetChecksumsRequest\x1a .depotfs.v1.SetChecksumsResponse\x12H\n" +
 	"\tListTrash\x12\x1c.depotfs.v1.ListTrashRequest\x1a\x1d.depotfs.v1.ListTrashResponse\x12Q\n" +
-	"\fRestoreTrash\x12\x1f.depotfs.v1.RestoreTrashRequest\x1a .depotfs.v1.RestoreTrashResponse\x12K\n" +
+	"\fRestoreTrash\x12\x1f.depotfs.v1.RestoreTrashRequest\x1a .depotfs.v1.RestoreTrashResponse\x12T\n" +
+	"\rFinishRestore\x12 .depotfs.v1.FinishRestoreRequest\x1a!.depotfs.v1.FinishRestoreResponse\x12Q\n" +
+	"\fReleasePaths\x12\x1f.depotfs.v1.ReleasePathsRequest\x1a .depotfs.v1.ReleasePathsResponse\x12K\n" +
 	"\n" +
 	"EmptyTrash\x12\x1d.depotfs.v1.EmptyTrashRequest\x1a\x1e.depotfs.v1.EmptyTrashResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
@@ -3026,7 +3493,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -3059,85 +3526,100 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*ListTrashRequest)(nil),           // 28: depotfs.v1.ListTrashRequest
 	(*ListTrashResponse)(nil),          // 29: depotfs.v1.ListTrashResponse
 	(*RestoreTrashRequest)(nil),        // 30: depotfs.v1.RestoreTrashRequest
-	(*RestoreTrashResponse)(nil),       // 31: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashRequest)(nil),          // 32: depotfs.v1.EmptyTrashRequest
-	(*EmptyTrashResponse)(nil),         // 33: depotfs.v1.EmptyTrashResponse
-	(*StatBatchRequest_ByteRange)(nil), // 34: depotfs.v1.StatBatchRequest.ByteRange
-	(*SetChecksumsRequest_Item)(nil),   // 35: depotfs.v1.SetChecksumsRequest.Item
-	nil,                                // 36: depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
-	(*File)(nil),                       // 37: depotfs.v1.File
-	(*Depot)(nil),                      // 38: depotfs.v1.Depot
-	(*Extent)(nil),                     // 39: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 40: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 41: depotfs.v1.Attributes
-	(FileType)(0),                      // 42: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 43: depotfs.v1.Checksums
+	(*RemovalInterval)(nil),            // 31: depotfs.v1.RemovalInterval
+	(*TreeRestore)(nil),                // 32: depotfs.v1.TreeRestore
+	(*OpenRestore)(nil),                // 33: depotfs.v1.OpenRestore
+	(*FinishRestoreRequest)(nil),       // 34: depotfs.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),      // 35: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsRequest)(nil),        // 36: depotfs.v1.ReleasePathsRequest
+	(*ReleasePathsResponse)(nil),       // 37: depotfs.v1.ReleasePathsResponse
+	(*RestoreTrashResponse)(nil),       // 38: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 39: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 40: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 41: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 42: depotfs.v1.SetChecksumsRequest.Item
+	nil,                                // 43: depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	(*File)(nil),                       // 44: depotfs.v1.File
+	(*Depot)(nil),                      // 45: depotfs.v1.Depot
+	(*Extent)(nil),                     // 46: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 47: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 48: depotfs.v1.Attributes
+	(FileType)(0),                      // 49: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 50: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	37, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	38, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	37, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	38, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	37, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	38, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 8: depotfs.v1.ListResponse.unfinished_ancestors:type_name -> depotfs.v1.File
-	39, // 9: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	38, // 10: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 11: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	38, // 12: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 13: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
-	38, // 14: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
-	40, // 15: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	44, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	45, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	41, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	44, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	45, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	44, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	45, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 8: depotfs.v1.ListResponse.unfinished_ancestors:type_name -> depotfs.v1.File
+	46, // 9: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	45, // 10: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 11: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	45, // 12: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 13: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
+	45, // 14: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
+	47, // 15: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
 	12, // 16: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
 	13, // 17: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
 	13, // 18: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	41, // 19: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	42, // 20: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	48, // 19: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	49, // 20: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
 	23, // 21: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	35, // 22: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	37, // 23: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	27, // 24: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	36, // 25: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
-	43, // 26: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
-	0,  // 27: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 28: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 29: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 30: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
-	6,  // 31: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 32: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 33: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
-	14, // 34: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	16, // 35: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	18, // 36: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	20, // 37: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	22, // 38: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	25, // 39: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	28, // 40: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	30, // 41: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	32, // 42: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 43: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 44: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 45: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 46: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 47: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 48: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 49: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
-	15, // 50: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	17, // 51: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	19, // 52: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	21, // 53: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	24, // 54: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	26, // 55: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	29, // 56: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	31, // 57: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	33, // 58: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	43, // [43:59] is the sub-list for method output_type
-	27, // [27:43] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	42, // 22: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	44, // 23: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	31, // 24: depotfs.v1.TrashItem.begun_removal:type_name -> depotfs.v1.RemovalInterval
+	27, // 25: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	43, // 26: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	33, // 27: depotfs.v1.ListTrashResponse.open_restores:type_name -> depotfs.v1.OpenRestore
+	32, // 28: depotfs.v1.RestoreTrashRequest.tree:type_name -> depotfs.v1.TreeRestore
+	31, // 29: depotfs.v1.TreeRestore.interval:type_name -> depotfs.v1.RemovalInterval
+	50, // 30: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 31: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 32: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 33: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 34: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 35: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 36: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 37: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
+	14, // 38: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	16, // 39: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	18, // 40: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	20, // 41: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	22, // 42: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	25, // 43: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	28, // 44: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	30, // 45: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	34, // 46: depotfs.v1.FileService.FinishRestore:input_type -> depotfs.v1.FinishRestoreRequest
+	36, // 47: depotfs.v1.FileService.ReleasePaths:input_type -> depotfs.v1.ReleasePathsRequest
+	39, // 48: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 49: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 50: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 51: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 52: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 53: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 54: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 55: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
+	15, // 56: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	17, // 57: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	19, // 58: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	21, // 59: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	24, // 60: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	26, // 61: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	29, // 62: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	38, // 63: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	35, // 64: depotfs.v1.FileService.FinishRestore:output_type -> depotfs.v1.FinishRestoreResponse
+	37, // 65: depotfs.v1.FileService.ReleasePaths:output_type -> depotfs.v1.ReleasePathsResponse
+	40, // 66: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -3153,7 +3635,7 @@ func file_depotfs_v1_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

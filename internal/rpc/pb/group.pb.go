@@ -472,6 +472,7 @@ type BackUpCatalogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastContentId uint64                 `protobuf:"varint,170,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +521,93 @@ func (x *BackUpCatalogResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *BackUpCatalogResponse) GetLastContentId() uint64 {
+	if x != nil {
+		return x.LastContentId
+	}
+	return 0
+}
+
+type RecordBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastContentId uint64                 `protobuf:"varint,1,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"` // as in BackUpCatalogResponse
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupRequest) Reset() {
+	*x = RecordBackupRequest{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupRequest) ProtoMessage() {}
+
+func (x *RecordBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupRequest.ProtoReflect.Descriptor instead.
+func (*RecordBackupRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecordBackupRequest) GetLastContentId() uint64 {
+	if x != nil {
+		return x.LastContentId
+	}
+	return 0
+}
+
+type RecordBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupResponse) Reset() {
+	*x = RecordBackupResponse{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupResponse) ProtoMessage() {}
+
+func (x *RecordBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupResponse.ProtoReflect.Descriptor instead.
+func (*RecordBackupResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
+}
+
 type TakeInventoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -528,7 +616,7 @@ type TakeInventoryRequest struct {
 
 func (x *TakeInventoryRequest) Reset() {
 	*x = TakeInventoryRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +628,7 @@ func (x *TakeInventoryRequest) String() string {
 func (*TakeInventoryRequest) ProtoMessage() {}
 
 func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +641,7 @@ func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryRequest.ProtoReflect.Descriptor instead.
 func (*TakeInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 type TakeInventoryResponse struct {
@@ -569,7 +657,7 @@ type TakeInventoryResponse struct {
 
 func (x *TakeInventoryResponse) Reset() {
 	*x = TakeInventoryResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +669,7 @@ func (x *TakeInventoryResponse) String() string {
 func (*TakeInventoryResponse) ProtoMessage() {}
 
 func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +682,7 @@ func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryResponse.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TakeInventoryResponse) GetRevision() uint64 {
@@ -634,7 +722,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +734,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +747,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseHoldRequest) GetRevision() uint64 {
@@ -677,7 +765,7 @@ type ReleaseHoldResponse struct {
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[11]
+	mi := &file_depotfs_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +777,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[11]
+	mi := &file_depotfs_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +790,7 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 type TakeInventoryResponse_DepotInventory struct {
@@ -720,7 +808,7 @@ type TakeInventoryResponse_DepotInventory struct {
 
 func (x *TakeInventoryResponse_DepotInventory) Reset() {
 	*x = TakeInventoryResponse_DepotInventory{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[12]
+	mi := &file_depotfs_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +820,7 @@ func (x *TakeInventoryResponse_DepotInventory) String() string {
 func (*TakeInventoryResponse_DepotInventory) ProtoMessage() {}
 
 func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[12]
+	mi := &file_depotfs_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +833,7 @@ func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use TakeInventoryResponse_DepotInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse_DepotInventory) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9, 0}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *TakeInventoryResponse_DepotInventory) GetDepot() *Depot {
@@ -837,10 +925,14 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
 	"\x15RemoveManagerResponse\"\x16\n" +
-	"\x14BackUpCatalogRequest\"G\n" +
+	"\x14BackUpCatalogRequest\"p\n" +
 	"\x15BackUpCatalogResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x16\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12'\n" +
+	"\x0flast_content_id\x18\xaa\x01 \x01(\x04R\rlastContentId\"=\n" +
+	"\x13RecordBackupRequest\x12&\n" +
+	"\x0flast_content_id\x18\x01 \x01(\x04R\rlastContentId\"\x16\n" +
+	"\x14RecordBackupResponse\"\x16\n" +
 	"\x14TakeInventoryRequest\"\xbf\x03\n" +
 	"\x15TakeInventoryResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
@@ -857,11 +949,12 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\"0\n" +
 	"\x12ReleaseHoldRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x15\n" +
-	"\x13ReleaseHoldResponse2\xbb\x03\n" +
+	"\x13ReleaseHoldResponse2\x8e\x04\n" +
 	"\fGroupService\x12W\n" +
 	"\x0eGetGroupStatus\x12!.depotfs.v1.GetGroupStatusRequest\x1a\".depotfs.v1.GetGroupStatusResponse\x12T\n" +
 	"\rRemoveManager\x12 .depotfs.v1.RemoveManagerRequest\x1a!.depotfs.v1.RemoveManagerResponse\x12V\n" +
-	"\rBackUpCatalog\x12 .depotfs.v1.BackUpCatalogRequest\x1a!.depotfs.v1.BackUpCatalogResponse0\x01\x12T\n" +
+	"\rBackUpCatalog\x12 .depotfs.v1.BackUpCatalogRequest\x1a!.depotfs.v1.BackUpCatalogResponse0\x01\x12Q\n" +
+	"\fRecordBackup\x12\x1f.depotfs.v1.RecordBackupRequest\x1a .depotfs.v1.RecordBackupResponse\x12T\n" +
 	"\rTakeInventory\x12 .depotfs.v1.TakeInventoryRequest\x1a!.depotfs.v1.TakeInventoryResponse\x12N\n" +
 	"\vReleaseHold\x12\x1e.depotfs.v1.ReleaseHoldRequest\x1a\x1f.depotfs.v1.ReleaseHoldResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
@@ -877,7 +970,7 @@ func file_depotfs_v1_group_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_group_proto_rawDescData
 }
 
-var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_depotfs_v1_group_proto_goTypes = []any{
 	(*GetGroupStatusRequest)(nil),                // 0: depotfs.v1.GetGroupStatusRequest
 	(*GetGroupStatusResponse)(nil),               // 1: depotfs.v1.GetGroupStatusResponse
@@ -887,34 +980,38 @@ var file_depotfs_v1_group_proto_goTypes = []any{
 	(*RemoveManagerResponse)(nil),                // 5: depotfs.v1.RemoveManagerResponse
 	(*BackUpCatalogRequest)(nil),                 // 6: depotfs.v1.BackUpCatalogRequest
 	(*BackUpCatalogResponse)(nil),                // 7: depotfs.v1.BackUpCatalogResponse
-	(*TakeInventoryRequest)(nil),                 // 8: depotfs.v1.TakeInventoryRequest
-	(*TakeInventoryResponse)(nil),                // 9: depotfs.v1.TakeInventoryResponse
-	(*ReleaseHoldRequest)(nil),                   // 10: depotfs.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil),                  // 11: depotfs.v1.ReleaseHoldResponse
-	(*TakeInventoryResponse_DepotInventory)(nil), // 12: depotfs.v1.TakeInventoryResponse.DepotInventory
-	(*RaftPosition)(nil),                         // 13: depotfs.v1.RaftPosition
-	(*RaftMember)(nil),                           // 14: depotfs.v1.RaftMember
-	(*Depot)(nil),                                // 15: depotfs.v1.Depot
+	(*RecordBackupRequest)(nil),                  // 8: depotfs.v1.RecordBackupRequest
+	(*RecordBackupResponse)(nil),                 // 9: depotfs.v1.RecordBackupResponse
+	(*TakeInventoryRequest)(nil),                 // 10: depotfs.v1.TakeInventoryRequest
+	(*TakeInventoryResponse)(nil),                // 11: depotfs.v1.TakeInventoryResponse
+	(*ReleaseHoldRequest)(nil),                   // 12: depotfs.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil),                  // 13: depotfs.v1.ReleaseHoldResponse
+	(*TakeInventoryResponse_DepotInventory)(nil), // 14: depotfs.v1.TakeInventoryResponse.DepotInventory
+	(*RaftPosition)(nil),                         // 15: depotfs.v1.RaftPosition
+	(*RaftMember)(nil),                           // 16: depotfs.v1.RaftMember
+	(*Depot)(nil),                                // 17: depotfs.v1.Depot
 }
 var file_depotfs_v1_group_proto_depIdxs = []int32{
-	13, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
-	14, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
+	15, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
+	16, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
 	3,  // 2: depotfs.v1.GetGroupStatusResponse.health:type_name -> depotfs.v1.ManagerHealth
 	2,  // 3: depotfs.v1.GetGroupStatusResponse.checkpoints:type_name -> depotfs.v1.CatalogCheckpoint
-	12, // 4: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
-	15, // 5: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
+	14, // 4: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
+	17, // 5: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
 	0,  // 6: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
 	4,  // 7: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
 	6,  // 8: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
-	8,  // 9: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
-	10, // 10: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
-	1,  // 11: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
-	5,  // 12: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
-	7,  // 13: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
-	9,  // 14: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
-	11, // 15: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	8,  // 9: depotfs.v1.GroupService.RecordBackup:input_type -> depotfs.v1.RecordBackupRequest
+	10, // 10: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
+	12, // 11: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
+	1,  // 12: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
+	5,  // 13: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
+	7,  // 14: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
+	9,  // 15: depotfs.v1.GroupService.RecordBackup:output_type -> depotfs.v1.RecordBackupResponse
+	11, // 16: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
+	13, // 17: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -934,7 +1031,7 @@ func file_depotfs_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_group_proto_rawDesc), len(file_depotfs_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

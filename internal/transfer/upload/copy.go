@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -44,7 +45,7 @@ type resumedCopy struct {
 func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *sourceFile {
 	source := &sourceFile{path: remotePath, attributes: node.Attributes}
 	// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
-	source.attributes.SourceFingerprint = nil
+	source.attributes.SourceFingerprint = fingerprint.RecordCopy(node.SourceFingerprint, uint64(node.Content))
 	if node.Type != exnode.TypeFile {
 		return source
 	}

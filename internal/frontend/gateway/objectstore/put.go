@@ -10,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
 	"github.com/suvela/depotfs/internal/frontend/gateway/payload"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
@@ -101,7 +102,7 @@ func (s Store) saveFile(ctx context.Context, remotePath string, content *payload
 		GetAttributes: func() (exnode.Attributes, error) {
 			saved = describeContent(content, headers)
 			attributes := saved.encodeAttributes()
-			attributes.Mode = mode
+			attributes.Mode, attributes.SourceFingerprint = mode, s.copyRecord
 			return attributes, nil
 		},
 	})
@@ -131,7 +132,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 	}
 	if source.lacksChecksum(algorithm) || source.Size == 0 || destination.isDirectoryMarker() {
 		return s.pipeRange(ctx, source, Range{Length: source.Size}, algorithm, func(content *payload.Reader) (Properties, error) {
-			return s.putObjectWithMode(ctx, destination, content, headers, mode)
+			return s.withOriginal(source).putObjectWithMode(ctx, destination, content, headers, mode)
 		})
 	}
 	saved := newProperties(source.ETag, source.Checksum, headers)
@@ -142,10 +143,17 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 		if entry.Path == destination.getPath() { // only the headers change, so the replicas are kept
 			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, client.ConcatenateOptions{IfVersion: ifVersion})
 		} else {
+			entry.SourceFingerprint = source.entry.SourceFingerprint
 			_, err = s.Client.Copy(ctx, entry, destination.getPath(), s.newObjectOptions(destination.Name, ifVersion, mode))
 		}
 		return err
 	})
+}
+
+// withOriginal returns a store whose writes are recorded as copies of source, so that an only copy stays protected after a move.
+func (s Store) withOriginal(source Object) Store {
+	s.copyRecord = fingerprint.RecordCopy(source.entry.SourceFingerprint, uint64(source.entry.Content))
+	return s
 }
 
 // pipeRange calls save with a range of source as its content.

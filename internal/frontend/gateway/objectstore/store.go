@@ -24,6 +24,8 @@ type Store struct {
 	Replicas int
 	// Partial hides the unfinished markers, so that a copy of an unfinished tree succeeds.
 	Partial bool
+
+	copyRecord []byte // see withOriginal
 }
 
 // Bucket is a top-level directory.

@@ -188,7 +188,7 @@ func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source O
 		headers[sourcePositionHeader] = formatSourcePosition(source, byteRange.Offset)
 	}
 	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
-		return s.savePart(ctx, upload, number, content, headers)
+		return s.withOriginal(source).savePart(ctx, upload, number, content, headers)
 	})
 }
 

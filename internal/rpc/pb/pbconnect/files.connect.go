@@ -67,6 +67,12 @@ const (
 	// FileServiceRestoreTrashProcedure is the fully-qualified name of the FileService's RestoreTrash
 	// RPC.
 	FileServiceRestoreTrashProcedure = "/depotfs.v1.FileService/RestoreTrash"
+	// FileServiceFinishRestoreProcedure is the fully-qualified name of the FileService's FinishRestore
+	// RPC.
+	FileServiceFinishRestoreProcedure = "/depotfs.v1.FileService/FinishRestore"
+	// FileServiceReleasePathsProcedure is the fully-qualified name of the FileService's ReleasePaths
+	// RPC.
+	FileServiceReleasePathsProcedure = "/depotfs.v1.FileService/ReleasePaths"
 	// FileServiceEmptyTrashProcedure is the fully-qualified name of the FileService's EmptyTrash RPC.
 	FileServiceEmptyTrashProcedure = "/depotfs.v1.FileService/EmptyTrash"
 )
@@ -91,6 +97,10 @@ type FileServiceClient interface {
 	SetChecksums(context.Context, *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error)
 	ListTrash(context.Context, *pb.ListTrashRequest) (*pb.ListTrashResponse, error)
 	RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error)
+	// FinishRestore checks one batch of the parts of a tree restore. After the last, it clears the marks if the destination has them all.
+	FinishRestore(context.Context, *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error)
+	// ReleasePaths ends one batch of the reservations of former directories' paths.
+	ReleasePaths(context.Context, *pb.ReleasePathsRequest) (*pb.ReleasePathsResponse, error)
 	EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error)
 }
 
@@ -195,6 +205,18 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(fileServiceMethods.ByName("RestoreTrash")),
 			connect.WithClientOptions(opts...),
 		),
+		finishRestore: connect.NewClient[pb.FinishRestoreRequest, pb.FinishRestoreResponse](
+			httpClient,
+			baseURL+FileServiceFinishRestoreProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("FinishRestore")),
+			connect.WithClientOptions(opts...),
+		),
+		releasePaths: connect.NewClient[pb.ReleasePathsRequest, pb.ReleasePathsResponse](
+			httpClient,
+			baseURL+FileServiceReleasePathsProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("ReleasePaths")),
+			connect.WithClientOptions(opts...),
+		),
 		emptyTrash: connect.NewClient[pb.EmptyTrashRequest, pb.EmptyTrashResponse](
 			httpClient,
 			baseURL+FileServiceEmptyTrashProcedure,
@@ -221,6 +243,8 @@ type fileServiceClient struct {
 	setChecksums  *connect.Client[pb.SetChecksumsRequest, pb.SetChecksumsResponse]
 	listTrash     *connect.Client[pb.ListTrashRequest, pb.ListTrashResponse]
 	restoreTrash  *connect.Client[pb.RestoreTrashRequest, pb.RestoreTrashResponse]
+	finishRestore *connect.Client[pb.FinishRestoreRequest, pb.FinishRestoreResponse]
+	releasePaths  *connect.Client[pb.ReleasePathsRequest, pb.ReleasePathsResponse]
 	emptyTrash    *connect.Client[pb.EmptyTrashRequest, pb.EmptyTrashResponse]
 }
 
@@ -355,6 +379,24 @@ func (c *fileServiceClient) RestoreTrash(ctx context.Context, req *pb.RestoreTra
 	return nil, err
 }
 
+// FinishRestore calls depotfs.v1.FileService.FinishRestore.
+func (c *fileServiceClient) FinishRestore(ctx context.Context, req *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error) {
+	response, err := c.finishRestore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReleasePaths calls depotfs.v1.FileService.ReleasePaths.
+func (c *fileServiceClient) ReleasePaths(ctx context.Context, req *pb.ReleasePathsRequest) (*pb.ReleasePathsResponse, error) {
+	response, err := c.releasePaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // EmptyTrash calls depotfs.v1.FileService.EmptyTrash.
 func (c *fileServiceClient) EmptyTrash(ctx context.Context, req *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
 	response, err := c.emptyTrash.CallUnary(ctx, connect.NewRequest(req))
@@ -384,6 +426,10 @@ type FileServiceHandler interface {
 	SetChecksums(context.Context, *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error)
 	ListTrash(context.Context, *pb.ListTrashRequest) (*pb.ListTrashResponse, error)
 	RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error)
+	// FinishRestore checks one batch of the parts of a tree restore. After the last, it clears the marks if the destination has them all.
+	FinishRestore(context.Context, *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error)
+	// ReleasePaths ends one batch of the reservations of former directories' paths.
+	ReleasePaths(context.Context, *pb.ReleasePathsRequest) (*pb.ReleasePathsResponse, error)
 	EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error)
 }
 
@@ -484,6 +530,18 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(fileServiceMethods.ByName("RestoreTrash")),
 		connect.WithHandlerOptions(opts...),
 	)
+	fileServiceFinishRestoreHandler := connect.NewUnaryHandlerSimple(
+		FileServiceFinishRestoreProcedure,
+		svc.FinishRestore,
+		connect.WithSchema(fileServiceMethods.ByName("FinishRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceReleasePathsHandler := connect.NewUnaryHandlerSimple(
+		FileServiceReleasePathsProcedure,
+		svc.ReleasePaths,
+		connect.WithSchema(fileServiceMethods.ByName("ReleasePaths")),
+		connect.WithHandlerOptions(opts...),
+	)
 	fileServiceEmptyTrashHandler := connect.NewUnaryHandlerSimple(
 		FileServiceEmptyTrashProcedure,
 		svc.EmptyTrash,
@@ -522,6 +580,10 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceListTrashHandler.ServeHTTP(w, r)
 		case FileServiceRestoreTrashProcedure:
 			fileServiceRestoreTrashHandler.ServeHTTP(w, r)
+		case FileServiceFinishRestoreProcedure:
+			fileServiceFinishRestoreHandler.ServeHTTP(w, r)
+		case FileServiceReleasePathsProcedure:
+			fileServiceReleasePathsHandler.ServeHTTP(w, r)
 		case FileServiceEmptyTrashProcedure:
 			fileServiceEmptyTrashHandler.ServeHTTP(w, r)
 		default:
@@ -591,6 +653,14 @@ func (UnimplementedFileServiceHandler) ListTrash(context.Context, *pb.ListTrashR
 
 func (UnimplementedFileServiceHandler) RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.RestoreTrash is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) FinishRestore(context.Context, *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.FinishRestore is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) ReleasePaths(context.Context, *pb.ReleasePathsRequest) (*pb.ReleasePathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ReleasePaths is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {

@@ -42,6 +42,9 @@ const (
 	// GroupServiceBackUpCatalogProcedure is the fully-qualified name of the GroupService's
 	// BackUpCatalog RPC.
 	GroupServiceBackUpCatalogProcedure = "/depotfs.v1.GroupService/BackUpCatalog"
+	// GroupServiceRecordBackupProcedure is the fully-qualified name of the GroupService's RecordBackup
+	// RPC.
+	GroupServiceRecordBackupProcedure = "/depotfs.v1.GroupService/RecordBackup"
 	// GroupServiceTakeInventoryProcedure is the fully-qualified name of the GroupService's
 	// TakeInventory RPC.
 	GroupServiceTakeInventoryProcedure = "/depotfs.v1.GroupService/TakeInventory"
@@ -57,6 +60,8 @@ type GroupServiceClient interface {
 	RemoveManager(context.Context, *pb.RemoveManagerRequest) (*pb.RemoveManagerResponse, error)
 	// BackUpCatalog streams a snapshot that includes every acknowledged change.
 	BackUpCatalog(context.Context, *pb.BackUpCatalogRequest) (*connect.ServerStreamForClient[pb.BackUpCatalogResponse], error)
+	// RecordBackup states that a backup is stored, so that the trash keeps the merged appends that it lists.
+	RecordBackup(context.Context, *pb.RecordBackupRequest) (*pb.RecordBackupResponse, error)
 	// TakeInventory compares the catalog with the depots' contents.
 	TakeInventory(context.Context, *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error)
 	// ReleaseHold ends the hold that began when the catalog was restored or recovered.
@@ -92,6 +97,12 @@ func NewGroupServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(groupServiceMethods.ByName("BackUpCatalog")),
 			connect.WithClientOptions(opts...),
 		),
+		recordBackup: connect.NewClient[pb.RecordBackupRequest, pb.RecordBackupResponse](
+			httpClient,
+			baseURL+GroupServiceRecordBackupProcedure,
+			connect.WithSchema(groupServiceMethods.ByName("RecordBackup")),
+			connect.WithClientOptions(opts...),
+		),
 		takeInventory: connect.NewClient[pb.TakeInventoryRequest, pb.TakeInventoryResponse](
 			httpClient,
 			baseURL+GroupServiceTakeInventoryProcedure,
@@ -112,6 +123,7 @@ type groupServiceClient struct {
 	getGroupStatus *connect.Client[pb.GetGroupStatusRequest, pb.GetGroupStatusResponse]
 	removeManager  *connect.Client[pb.RemoveManagerRequest, pb.RemoveManagerResponse]
 	backUpCatalog  *connect.Client[pb.BackUpCatalogRequest, pb.BackUpCatalogResponse]
+	recordBackup   *connect.Client[pb.RecordBackupRequest, pb.RecordBackupResponse]
 	takeInventory  *connect.Client[pb.TakeInventoryRequest, pb.TakeInventoryResponse]
 	releaseHold    *connect.Client[pb.ReleaseHoldRequest, pb.ReleaseHoldResponse]
 }
@@ -139,6 +151,15 @@ func (c *groupServiceClient) BackUpCatalog(ctx context.Context, req *pb.BackUpCa
 	return c.backUpCatalog.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// RecordBackup calls depotfs.v1.GroupService.RecordBackup.
+func (c *groupServiceClient) RecordBackup(ctx context.Context, req *pb.RecordBackupRequest) (*pb.RecordBackupResponse, error) {
+	response, err := c.recordBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TakeInventory calls depotfs.v1.GroupService.TakeInventory.
 func (c *groupServiceClient) TakeInventory(ctx context.Context, req *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error) {
 	response, err := c.takeInventory.CallUnary(ctx, connect.NewRequest(req))
@@ -164,6 +185,8 @@ type GroupServiceHandler interface {
 	RemoveManager(context.Context, *pb.RemoveManagerRequest) (*pb.RemoveManagerResponse, error)
 	// BackUpCatalog streams a snapshot that includes every acknowledged change.
 	BackUpCatalog(context.Context, *pb.BackUpCatalogRequest, *connect.ServerStream[pb.BackUpCatalogResponse]) error
+	// RecordBackup states that a backup is stored, so that the trash keeps the merged appends that it lists.
+	RecordBackup(context.Context, *pb.RecordBackupRequest) (*pb.RecordBackupResponse, error)
 	// TakeInventory compares the catalog with the depots' contents.
 	TakeInventory(context.Context, *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error)
 	// ReleaseHold ends the hold that began when the catalog was restored or recovered.
@@ -195,6 +218,12 @@ func NewGroupServiceHandler(svc GroupServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(groupServiceMethods.ByName("BackUpCatalog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	groupServiceRecordBackupHandler := connect.NewUnaryHandlerSimple(
+		GroupServiceRecordBackupProcedure,
+		svc.RecordBackup,
+		connect.WithSchema(groupServiceMethods.ByName("RecordBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	groupServiceTakeInventoryHandler := connect.NewUnaryHandlerSimple(
 		GroupServiceTakeInventoryProcedure,
 		svc.TakeInventory,
@@ -215,6 +244,8 @@ func NewGroupServiceHandler(svc GroupServiceHandler, opts ...connect.HandlerOpti
 			groupServiceRemoveManagerHandler.ServeHTTP(w, r)
 		case GroupServiceBackUpCatalogProcedure:
 			groupServiceBackUpCatalogHandler.ServeHTTP(w, r)
+		case GroupServiceRecordBackupProcedure:
+			groupServiceRecordBackupHandler.ServeHTTP(w, r)
 		case GroupServiceTakeInventoryProcedure:
 			groupServiceTakeInventoryHandler.ServeHTTP(w, r)
 		case GroupServiceReleaseHoldProcedure:
@@ -238,6 +269,10 @@ func (UnimplementedGroupServiceHandler) RemoveManager(context.Context, *pb.Remov
 
 func (UnimplementedGroupServiceHandler) BackUpCatalog(context.Context, *pb.BackUpCatalogRequest, *connect.ServerStream[pb.BackUpCatalogResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.GroupService.BackUpCatalog is not implemented"))
+}
+
+func (UnimplementedGroupServiceHandler) RecordBackup(context.Context, *pb.RecordBackupRequest) (*pb.RecordBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.GroupService.RecordBackup is not implemented"))
 }
 
 func (UnimplementedGroupServiceHandler) TakeInventory(context.Context, *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error) {

@@ -7,14 +7,13 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// A tree that was removed file by file is restored under an upload. The item that returns last records
-// that upload, so that a later restore can tell whether the trash has only the rest of the removal.
+// In format 4, only the item that a restore brings back last records its upload. This file replays that.
 
 // maxRestoreUploads bounds the uploads that one item records.
 const maxRestoreUploads = 8
 
-// ListUnfinishedRestores returns the uploads that have restored other items of the removal of item, and still have a mark.
-func (r *reader) ListUnfinishedRestores(item TrashItem) (uploadIDs []uint64, _ error) {
+// listUnfinishedRestores returns the uploads that have restored other items of the removal of item, and still have a mark.
+func (r *reader) listUnfinishedRestores(item TrashItem) (uploadIDs []uint64, _ error) {
 	for _, id := range item.restoreUploadIDs {
 		if mark, err := r.getMark(UploadID(id)); err != nil {
 			return nil, err
@@ -25,8 +24,8 @@ func (r *reader) ListUnfinishedRestores(item TrashItem) (uploadIDs []uint64, _ e
 	return uploadIDs, nil
 }
 
-// recordRestoreUpload does nothing unless the caller may restore the item that last_id names.
-func (t *transaction) recordRestoreUpload(request *pb.RestoreTrashRequest) error {
+// recordFormat4RestoreUpload does nothing unless the caller may restore the item that last_id names.
+func (t *transaction) recordFormat4RestoreUpload(request *pb.RestoreTrashRequest) error {
 	if request.GetLastId() == 0 || request.GetUploadId() == 0 || t.predatesFormat(4) {
 		return nil
 	}
@@ -41,7 +40,7 @@ func (t *transaction) recordRestoreUpload(request *pb.RestoreTrashRequest) error
 	} else if mayRestore, err := t.access.MayRestore(item); !mayRestore {
 		return err
 	}
-	uploadIDs, err := t.ListUnfinishedRestores(item)
+	uploadIDs, err := t.listUnfinishedRestores(item)
 	record.RestoreUploadIds = uploadIDs[:min(len(uploadIDs), maxRestoreUploads-1)]
 	record.RestoreUploadIds = append(record.RestoreUploadIds, request.GetUploadId())
 	t.setMessage(encodeTrashKey(name), record)

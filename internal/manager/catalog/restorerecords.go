@@ -1,0 +1,244 @@
+package catalog
+
+import (
+	"cmp"
+	"path"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A tree that was removed file by file is restored item by item, under an upload that marks its destination as unfinished.
+// The first item stores a record of the whole set, so that any later restore selects the same items. Each item that leaves
+// the trash by any restore leaves a row behind. finishRestore thus knows every part, whichever command took it and wherever it went.
+
+func encodeRestoreKey(source string, upload UploadID) key {
+	return encodeRestorePrefix(source + "\x00").withUint64(uint64(upload))
+}
+
+func encodeRestorePrefix(prefix string) key { return newKey(tableExpiring).withString("r" + prefix) }
+
+// encodeRestoredPartKey takes the cursor of a trash item, or a prefix of such cursors.
+func encodeRestoredPartKey(cursor string) key { return newKey(tableExpiring).withString("p" + cursor) }
+
+// getRestoreDeadline is later than the expiry of every item that is in the trash now.
+func (s *state) getRestoreDeadline() Time {
+	return s.time.Add(s.settings.getTrashRetention()).Add(s.settings.getTrashRetention())
+}
+
+func containsRevision(interval *pb.RemovalInterval, revision uint64) bool {
+	return interval.GetAfterRevision() < revision && revision <= interval.GetLastRevision()
+}
+
+// recordRestoredPart follows the restore of item.
+func (t *transaction) recordRestoredPart(request *pb.RestoreTrashRequest, item TrashItem, isIncomplete bool) error {
+	if t.predatesFormat(5) {
+		return t.recordFormat4RestoreUpload(request)
+	} else if item.Overwritten || item.Entry.parent != trashDirectory {
+		return nil
+	}
+	part, err := t.describePart(item)
+	if err != nil {
+		return err
+	}
+	part.IsIncomplete = isIncomplete
+	t.setExpiringRow(encodeRestoredPartKey(item.GetCursor()), part, t.getRestoreDeadline())
+	if request.GetTree() == nil {
+		return nil
+	}
+	return t.beginRestore(UploadID(request.GetUploadId()), request.GetTree(), item)
+}
+
+func (r *reader) describePart(item TrashItem) (*pb.RestoredPartRecord, error) {
+	part := &pb.RestoredPartRecord{RemovedRevision: uint64(item.Entry.Revision)}
+	totals, err := r.countTree(item.Entry)
+	if totals.CountEntries() > 1 {
+		part.DirectoryId = uint64(item.Entry.Directory)
+	}
+	return part, err
+}
+
+// beginRestore stores the record of a restore unless it has one. markRestoredPart has checked the upload.
+func (t *transaction) beginRestore(id UploadID, restore *pb.TreeRestore, item TrashItem) error {
+	source := string(restore.GetSource())
+	if id == 0 || ValidatePath(source) != nil || !exnode.IsWithin(item.Entry.Path, source) {
+		return reject(connect.CodeInvalidArgument, "tree needs an upload_id, and a source that contains %q", item.Entry.Path)
+	}
+	if _, found, err := rowstore.Get(&t.rows, encodeRestoreKey(source, id), decodeExpiringRow[pb.RestoreRecord]); err != nil || found {
+		return err
+	}
+	upload, _, uploadErr := t.GetUpload(id)
+	root, err := t.RequireEntry(upload.Root)
+	if err == nil && root.IsDirectory() { // the first part may be the empty root, which no parent's mark covers
+		err = t.markRestoredPart(id, joinPath(root.Path, exnode.UnfinishedMarkerName))
+	}
+	record := &pb.RestoreRecord{
+		UploadId: uint64(id), Owner: upload.Owner, Restore: restore, Destination: []byte(upload.Root), DirectoryId: uint64(root.Directory),
+	}
+	t.setExpiringRow(encodeRestoreKey(source, id), record, t.getRestoreDeadline())
+	return cmp.Or(uploadErr, err)
+}
+
+// RestoreRecords are the records of restores by their source.
+type RestoreRecords map[string][]*pb.RestoreRecord
+
+// ListRestores returns the records whose source is at, above or below a canonical path.
+func (r *reader) ListRestores(root string) (RestoreRecords, error) {
+	prefixes := []string{exnode.DirectoryPrefix(root)}
+	for source := root; source != rootPath; source = path.Dir(source) {
+		prefixes = append(prefixes, source+"\x00")
+	}
+	if root != rootPath {
+		prefixes = append(prefixes, rootPath+"\x00")
+	}
+	records := RestoreRecords{}
+	for _, prefix := range prefixes {
+		keys := rowstore.WithPrefix(encodeRestorePrefix(prefix))
+		for record, err := range rowstore.ScanRange(&r.rows, keys, decodeExpiringRow[pb.RestoreRecord]) {
+			if err != nil {
+				return nil, err
+			}
+			source := string(record.GetRestore().GetSource())
+			records[source] = append(records[source], record)
+		}
+	}
+	return records, nil
+}
+
+// FindInterval returns the latest bounds of the restores that have selected item, or nil if none has.
+func (r RestoreRecords) FindInterval(item TrashItem) (latest *pb.RemovalInterval) {
+	for source := item.Entry.Path; len(r) > 0 && !item.Overwritten; source = path.Dir(source) {
+		for _, record := range r[source] {
+			if interval := record.GetRestore().GetInterval(); containsRevision(interval, uint64(item.Entry.Revision)) {
+				latest = &pb.RemovalInterval{
+					AfterRevision: max(latest.GetAfterRevision(), interval.GetAfterRevision()),
+					LastRevision:  max(latest.GetLastRevision(), interval.GetLastRevision()),
+				}
+			}
+		}
+		if source == rootPath {
+			break
+		}
+	}
+	return latest
+}
+
+// ListOpenRestores returns the unfinished ones of records that the caller may finish.
+func (a *Access) ListOpenRestores(records RestoreRecords) (open []*pb.OpenRestore) {
+	for source, ofSource := range records {
+		for _, record := range ofSource {
+			if !record.GetIsFinished() && a.IsOwner(record.GetOwner()) {
+				open = append(open, &pb.OpenRestore{
+					UploadId: record.GetUploadId(), Source: []byte(source), Destination: record.GetDestination(),
+				})
+			}
+		}
+	}
+	return open
+}
+
+// finishRestore checks one batch of the parts of a restore. If its destination has the last one too, the upload and its marks end.
+func (t *transaction) finishRestore(request *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error) {
+	id, source := UploadID(request.GetUploadId()), string(request.GetSource())
+	record, found, err := rowstore.Get(&t.rows, encodeRestoreKey(source, id), decodeExpiringRow[pb.RestoreRecord])
+	if err != nil || !found || !t.access.IsOwner(record.GetOwner()) {
+		return nil, cmp.Or(err, reject(connect.CodeNotFound, "%s has no restore of %q with upload_id %d", t.caller.GetName(), source, id))
+	} else if record.GetIsFinished() {
+		return &pb.FinishRestoreResponse{}, nil
+	}
+	destination, err := t.locateRestoreDestination(record)
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.checkRestoredParts(record.GetRestore(), destination, request.GetCursor())
+	if err != nil || response.GetIsMissingPart() || len(response.GetNextCursor()) > 0 {
+		return response, err
+	}
+	record.IsFinished = true
+	t.setExpiringRow(encodeRestoreKey(source, id), record, t.getRestoreDeadline())
+	t.recordChange(Change{Kind: UploadChanged, Path: destination})
+	upload, isOpen, err := t.GetUpload(id)
+	if err = cmp.Or(err, t.clearMarksWithin(id, destination)); err == nil && isOpen {
+		err = t.dropUpload(upload)
+	}
+	return response, err
+}
+
+// locateRestoreDestination follows the moves of a restore's directory.
+func (t *transaction) locateRestoreDestination(record *pb.RestoreRecord) (string, error) {
+	id := DirectoryID(record.GetDirectoryId())
+	if _, exists, err := t.findDirectoryEntry(id); err != nil || !exists {
+		return string(record.GetDestination()), err
+	}
+	top, currentPath, err := t.getDirectoryPath(id)
+	if top != rootDirectory {
+		currentPath = string(record.GetDestination())
+	}
+	return currentPath, err
+}
+
+// checkRestoredParts visits the items that are still in the trash, and then those that have been restored. The cursor is the key of a row.
+func (t *transaction) checkRestoredParts(restore *pb.TreeRestore, destination string, cursor []byte) (*pb.FinishRestoreResponse, error) {
+	source, interval, rowCount := string(restore.GetSource()), restore.GetInterval(), 0
+	for _, prefix := range []key{newKey(tableTrashPath), encodeRestoredPartKey("")} {
+		keys := rowstore.WithPrefix(slices.Clip(prefix).withString(exnode.DirectoryPrefix(source))).StartAfter(cursor)
+		for row, err := range rowstore.ScanRange(&t.rows, keys, t.newPartDecoder(prefix)) {
+			isPresent := true
+			if err == nil && containsRevision(interval, row.part.GetRemovedRevision()) {
+				isPresent, err = t.hasPartAt(path.Join(destination, strings.TrimPrefix(row.path, source)), row.part)
+			}
+			if rowCount++; err != nil || !isPresent {
+				return &pb.FinishRestoreResponse{IsMissingPart: true}, err
+			} else if rowCount == maxCheckedParts {
+				return &pb.FinishRestoreResponse{NextCursor: row.key}, nil
+			}
+		}
+	}
+	purged := map[string]uint64{}
+	response, err := &pb.FinishRestoreResponse{}, t.access.AddPurgedRemovals(purged, source)
+	for _, revision := range purged {
+		response.IsMissingPart = response.GetIsMissingPart() || revision > interval.GetAfterRevision()
+	}
+	return response, err
+}
+
+// maxCheckedParts bounds the rows that one FinishRestore command visits.
+var maxCheckedParts = 8 * BatchLimit
+
+// partRow is an item of the trash, or one that has been restored. part is nil if the item belongs to no restore of the caller.
+type partRow struct {
+	key  key
+	path string
+	part *pb.RestoredPartRecord
+}
+
+// newPartDecoder returns the decoder of the rows with prefix, which the cursor of a trash item follows.
+func (t *transaction) newPartDecoder(prefix key) rowstore.Decoder[partRow] {
+	return func(suffix, value []byte) (row partRow, err error) {
+		row.key = newKey(prefix[0]).withBytes(suffix)
+		var name string
+		if row.path, name, _ = strings.Cut(string(row.key[len(prefix):]), "\x00"); prefix[0] == tableExpiring {
+			row.part, err = decodeExpiringRow[pb.RestoredPartRecord](suffix, value)
+			return row, err
+		}
+		item, err := t.requireTrashItem(name)
+		if err == nil && !item.Overwritten && t.access.MayKnowOfRemoval(item) {
+			row.part, err = t.describePart(item)
+		}
+		return row, err
+	}
+}
+
+// hasPartAt accepts any entry for a file, since a restore overwrites no newer one. A tree must be the restored one.
+func (t *transaction) hasPartAt(path string, part *pb.RestoredPartRecord) (bool, error) {
+	entry, found, err := t.access.GetEntry(path)
+	if err != nil && ignoreRefusal(err) == nil {
+		return true, nil // the caller cannot read it either
+	}
+	return found && !part.GetIsIncomplete() && (part.GetDirectoryId() == 0 || DirectoryID(part.GetDirectoryId()) == entry.Directory), err
+}

@@ -1,0 +1,34 @@
+# The path of a protected directory stays reserved
+
+## Problem
+
+A user who took the former path of a private directory saw the names that its owner's job saved there. A tombstone could be evicted, and
+the directory then came back public. Refusing the owner's saves had been tried, and let any user fail a job.
+
+## Options
+
+Only the chosen design was built.
+
+| Question | Option | Result |
+|---|---|---|
+| What is a reservation? | A flag on the existing tombstone | Not built: a subdirectory is found through its ancestor's tombstone, so its owner could neither be charged for it nor release it |
+| | A row of its own, by path | Chosen. A move into place checks all paths below it with one range scan |
+| A shared parent leaves with private subdirectories | Reserve the parent | Not built: one `rm -r /runs` would lock everyone else out of `/runs` |
+| | Search the tree, and reserve each protected directory | Chosen. The guarded totals say which directories to enter, so a large public tree costs one row. Past the limits, the root is reserved as private |
+| Who may use it? | The owner and the group | Wrong: a directory of mode 700 inherits its project's group, whose members would see the names |
+| | Those who could list it, and were in its group or could write it | Chosen |
+| What ends it? | `rm` of the absent path, or `rm --purge` | Not built: a repeated `rm` would release it by accident, and a purge is when the tombstone matters most |
+| | `trash release` | Chosen |
+
+A save looks once for each directory whether any path below it is reserved, and only then for each name. `BenchmarkApplySmallFiles`, run alternately
+on a shared machine under load, gave 43,500, 39,700 and 45,700 files a second before, and 40,700, 44,300 and 46,600 after.
+
+The first version kept the reservation of a directory that had been recreated and opened with `chmod`. It came back private once its later
+tombstones were displaced, which `TestPrivateSubdirectoryOutlastsManyLaterParents` showed. `chmod` and `chown` now end it.
+
+## What stays
+
+The tombstones and the rules for a taken path were meant to go. They stay, because log entries of format 4 need them, because paths that were
+vacated before the upgrade have no reservation, and because a release must not open a running job's data.
+
+No summary counts subdirectories with a group of their own, or empty private ones. In a tree of over 4,096 entries they may have only tombstones.
