@@ -30,7 +30,8 @@ type ManagerState string
 // The states. A manager renews leases in all but the last.
 const (
 	ManagerReady        ManagerState = "ready"
-	ManagerRecovering   ManagerState = "recovering" // it has started, and has not caught up or not matched its upgraded copy
+	ManagerRecovering   ManagerState = "recovering" // it has started, and has not caught up, or not verified its copy
+	ManagerStaged       ManagerState = "staged"     // a restore or recovery waits for its activation
 	ManagerLeaderless   ManagerState = "leaderless"
 	ManagerRenewingOnly ManagerState = "renewing-only" // its storage has failed
 	ManagerUnreachable  ManagerState = "unreachable"
@@ -60,6 +61,7 @@ type ManagerStatus struct {
 	Renewal                                   RenewalStatus
 
 	isDigestUnconfirmed bool
+	activationWait      string
 }
 
 // RenewalStatus tells whether leases are being renewed.
@@ -140,6 +142,8 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 	switch {
 	case health.GetStorageFault() != "":
 		m.State = ManagerRenewingOnly
+	case health.GetActivationWait() != "":
+		m.State, m.activationWait = ManagerStaged, health.GetActivationWait()
 	case status.GetRecovering():
 		m.State = ManagerRecovering
 	case status.GetLeader() == "":
@@ -150,7 +154,8 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 	if health == nil {
 		return
 	}
-	if m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed(); m.isDigestUnconfirmed && m.State == ManagerReady {
+	m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed()
+	if (m.isDigestUnconfirmed || health.GetIsVerifying()) && m.State == ManagerReady {
 		m.State = ManagerRecovering
 	}
 	m.Version, m.StorageFault, m.DescriptorLimit = health.GetVersion(), health.GetStorageFault(), int64(health.GetDescriptorLimit())

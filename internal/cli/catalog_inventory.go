@@ -36,6 +36,8 @@ type depotInventoryReport struct {
 type inventoryReport struct {
 	Revision uint64 `json:"revision"`
 	Held     bool   `json:"held"`
+	// HasUnconfirmedModes means that some owner has not run "catalog confirm-modes" since a restore.
+	HasUnconfirmedModes bool `json:"has_unconfirmed_modes"`
 	inventoryCounts
 	Adoptable         int64 `json:"adoptable_allocations"`
 	UnreachableDepots int64 `json:"unreachable_depots"`
@@ -45,6 +47,7 @@ type inventoryReport struct {
 
 func newInventoryReport(response *pb.TakeInventoryResponse) inventoryReport {
 	report := inventoryReport{Revision: response.GetRevision(), Held: response.GetHeld(), Adoptable: response.GetAdoptableCount()}
+	report.HasUnconfirmedModes = response.GetHasUnconfirmedModes()
 	for _, depot := range response.GetDepots() {
 		counts := inventoryCounts{depot.GetMissingCount(), depot.GetUnlistedCount(), depot.GetUnlistedBytes()}
 		if depot.GetError() != "" {
@@ -127,7 +130,9 @@ removed replicas again, and allocations that the catalog does not list expire.`,
 		if _, err := service.ReleaseHold(ctx, &pb.ReleaseHoldRequest{Revision: report.Revision}); err != nil {
 			return err
 		}
-		report.Held = false
+		if report.Held = false; report.HasUnconfirmedModes {
+			a.printProgress(`Some users' entries stay closed to others until "depotfs catalog confirm-modes".`)
+		}
 		return a.printResult(report, "Released the hold. %s (%s) will expire.",
 			terminal.FormatCount(report.Unlisted, "unlisted allocation"), terminal.FormatSize(report.UnlistedBytes))
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -139,32 +138,33 @@ type rebuildFlags struct {
 func addRebuildFlags(command *cobra.Command) *rebuildFlags {
 	flags := &rebuildFlags{}
 	addNodeDirectoryFlag(command.Flags(), identity.RoleManager, &flags.directory)
-	command.Flags().BoolVar(&flags.force, "force", false, "proceed even if that discards a more recent copy of the catalog")
+	command.Flags().BoolVar(&flags.force, "force", false,
+		"proceed even if that discards a more recent copy of the catalog, or the depots of most sites do not answer")
 	command.Flags().StringVar(&flags.address, "address", "", "new `host:port` of this manager, if its directory has moved to another host")
 	return flags
 }
 
 func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
-	adminConfigPath, err := flags.directory.RebuildGroup(ctx, flags.address, manager.RebuildOptions{
-		Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout),
-		OnRevocations: func(names []string) {
-			a.printProgress("Repeated the revocations that the depots have stored: %s", strings.Join(names, ", "))
-		},
-	})
+	options := manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)}
+	adminConfigPath, err := flags.directory.StageRebuild(ctx, flags.address, options)
 	if err != nil {
 		return err
 	}
+	confirmation := ""
+	if backup != nil {
+		confirmation = ` Entries are closed to all but their owners until "depotfs catalog confirm-modes".`
+	}
 	return a.printResult(jsonObject{"dir": flags.directory, "client_config": adminConfigPath},
-		`This manager is now the only voter. Start it, check "depotfs catalog inventory", then run "depotfs catalog release"; no space is freed until then. `+
-			"If it refuses your login, use --config %s", adminConfigPath)
+		`Start this manager. It becomes the only voter once depots at most sites answer it. Then check "depotfs catalog inventory", and run `+
+			`"depotfs catalog release"; no space is freed until then.%s If it refuses your login, use --config %s`, confirmation, adminConfigPath)
 }
 
 func (a *app) newManagerRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the group from this stopped manager after a majority is permanently lost",
-		Long: `Make this stopped manager the only voter. Run it on the survivor with the highest
-log index in "depotfs manager list".
+		Long: `Make this stopped manager the only voter, once it runs and depots at most sites answer it.
+Run it on the survivor with the highest log index in "depotfs manager list".
 
 Every other manager replaces its catalog with this one when it next hears from it.
 Changes that only other managers held are lost.`,

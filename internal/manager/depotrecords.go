@@ -3,7 +3,9 @@ package manager
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,32 +24,54 @@ const (
 	depotRecordTimeout = 5 * time.Second
 	// A depot is not trusted, so its record may add only this many epochs and addresses.
 	maxDepotEpochLead, maxDepotAddressCount = 256, 64
-	// A restore that no depot answers skips between this many epochs and twice as many.
-	minBlindEpochSkip = 16
+	maxNamedSiteCount                       = 5
 )
 
-// depotRecords is what the reachable depots have stored about the managers.
-type depotRecords []*pb.ListKnownManagersResponse
+// depotRecord is what a depot has stored about the managers.
+type depotRecord struct {
+	*pb.ListKnownManagersResponse // nil if err is set
 
-// queryDepotRecords also reports whether a depot has refused the dialer's name as revoked.
-func queryDepotRecords(ctx context.Context, dialer transport.Dialer, depots []catalog.Depot, timeout time.Duration) (_ depotRecords, isRevoked bool) {
-	ctx, cancel := context.WithTimeout(ctx, min(timeout, depotRecordTimeout))
+	depot exnode.Depot
+	err   error
+}
+
+type depotRecords []depotRecord
+
+func queryDepotRecords(
+	ctx context.Context, dialer transport.Dialer, depots []catalog.Depot, timeout time.Duration, request *pb.ListKnownManagersRequest,
+) (records depotRecords) {
+	for _, depot := range depots {
+		records = append(records, depotRecord{depot: depot.Depot})
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return records.repeatQuery(ctx, dialer, request)
+}
+
+// repeatQuery sends request to each depot whose record has no error.
+func (r depotRecords) repeatQuery(ctx context.Context, dialer transport.Dialer, request *pb.ListKnownManagersRequest) depotRecords {
+	ctx, cancel := context.WithTimeout(ctx, depotRecordTimeout)
 	defer cancel()
 	dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
-	client, records := dialer.NewClient(identity.RoleDepot), make(depotRecords, len(depots))
+	client, records := dialer.NewClient(identity.RoleDepot), slices.Clone(r)
 	defer client.CloseIdleConnections()
-	errs := make([]error, len(depots))
 	var requests sync.WaitGroup
-	for index, depot := range depots {
-		requests.Go(func() {
-			records[index], errs[index] = directory.NewManagerListClient(client, depot.Address).ListKnownManagers(ctx, &pb.ListKnownManagersRequest{IncludeRevokedNames: true})
-		})
+	for index := range records {
+		if record := &records[index]; record.err == nil {
+			requests.Go(func() {
+				record.ListKnownManagersResponse, record.err = directory.NewManagerListClient(client, record.depot.Address).ListKnownManagers(ctx, request)
+			})
+		}
 	}
 	requests.Wait()
-	return records, slices.ContainsFunc(errs, isRevocationError)
+	return records
 }
 
 func isRevocationError(err error) bool { return connect.CodeOf(err) == connect.CodeUnauthenticated }
+
+func (r depotRecords) isCallerRevoked() bool {
+	return slices.ContainsFunc(r, func(record depotRecord) bool { return isRevocationError(record.err) })
+}
 
 func (r depotRecords) listManagerAddresses() (addresses []string) {
 	for _, record := range r {
@@ -57,36 +81,80 @@ func (r depotRecords) listManagerAddresses() (addresses []string) {
 	return slices.Compact(addresses)
 }
 
-// findAgreedRevocations returns the names that depots at two sites refuse, or at one if there is no other.
-// So a single lender cannot revoke anybody. depots is the argument of queryDepotRecords.
-func (r depotRecords) findAgreedRevocations(depots []catalog.Depot) map[string]bool {
-	firstSites, agreed := map[string]exnode.Site{}, map[string]bool{}
-	isSingleSite := !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return depot.Site != depots[0].Site })
-	for index, record := range r {
+// groupBySite orders the sites by name, and the depots of each by ID.
+func (r depotRecords) groupBySite() (sites []depotRecords) {
+	bySite := map[exnode.Site]depotRecords{}
+	for _, record := range slices.SortedFunc(slices.Values(r), func(a, b depotRecord) int { return slices.Compare(a.depot.ID[:], b.depot.ID[:]) }) {
+		bySite[record.depot.Site] = append(bySite[record.depot.Site], record)
+	}
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		sites = append(sites, bySite[site])
+	}
+	return sites
+}
+
+// holdsForMajority reports whether condition holds for over half of items, or for half of them including the first.
+// Any two such sets intersect. It is true for no items.
+func holdsForMajority[T any](items []T, condition func(T) bool) bool {
+	count := len(items) - len(slices.DeleteFunc(slices.Clone(items), condition))
+	return len(items) == 0 || 2*count > len(items) || 2*count == len(items) && condition(items[0])
+}
+
+// hasMajority reports whether condition holds for a majority of the depots at each of a majority of the sites.
+func (r depotRecords) hasMajority(condition func(depotRecord) bool) bool {
+	return holdsForMajority(r.groupBySite(), func(site depotRecords) bool { return holdsForMajority(site, condition) })
+}
+
+// describeShortage names what hasMajority lacks, if hasPromised is its condition.
+func (r depotRecords) describeShortage(hasPromised func(depotRecord) bool) string {
+	sites, cause := r.groupBySite(), errors.New("a depot may need an upgrade")
+	var missing []exnode.Site
+	for _, site := range sites {
+		if !holdsForMajority(site, func(record depotRecord) bool { return hasPromised(record) || record.GetPromise() != nil }) {
+			missing = append(missing, site[0].depot.Site)
+		}
+	}
+	for _, record := range r {
+		cause = cmp.Or(record.err, cause)
+	}
+	if r.isCallerRevoked() {
+		cause = errors.New("depots refuse this manager's name as revoked; repeat the command, which then gives it a new one")
+	}
+	return fmt.Sprintf("the depots of a majority of the %d sites: %d are missing, such as %v (%v)",
+		len(sites), len(missing), missing[:min(len(missing), maxNamedSiteCount)], cause)
+}
+
+// isAgreed reports whether condition holds for depots at two sites, or at one if there is no other. So no single lender decides.
+func (r depotRecords) isAgreed(condition func(depotRecord) bool) bool {
+	sites := r.groupBySite()
+	requiredCount := min(2, len(sites))
+	sites = slices.DeleteFunc(sites, func(site depotRecords) bool { return !slices.ContainsFunc(site, condition) })
+	return requiredCount > 0 && len(sites) >= requiredCount
+}
+
+// listAgreedRevocations returns, in order, the names that depots refuse by the rule of isAgreed.
+func (r depotRecords) listAgreedRevocations() []string {
+	firstSites, agreed, isSingleSite := map[string]exnode.Site{}, map[string]bool{}, len(r.groupBySite()) == 1
+	for _, record := range r {
 		for _, name := range record.GetRevokedNames() {
-			site := depots[index].Site
-			if firstSites[name] = cmp.Or(firstSites[name], site); isSingleSite || firstSites[name] != site {
+			if firstSites[name] = cmp.Or(firstSites[name], record.depot.Site); isSingleSite || firstSites[name] != record.depot.Site {
 				agreed[name] = true
 			}
 		}
 	}
-	return agreed
+	return slices.Sorted(maps.Keys(agreed))
 }
 
-// findHighestEpoch ignores the records that are too far past knownEpoch.
-func (r depotRecords) findHighestEpoch(knownEpoch uint64) (highest uint64) {
+// findHighestEpoch ignores the promises to activationID, and the epochs that are too far past knownEpoch.
+func (r depotRecords) findHighestEpoch(knownEpoch uint64, activationID string) (highest uint64) {
 	for _, record := range r {
-		if record.GetEpoch() <= knownEpoch+maxDepotEpochLead {
-			highest = max(highest, record.GetEpoch())
+		epoch := record.GetEpoch()
+		if record.GetPromise().GetActivationId() != activationID {
+			epoch = max(epoch, record.GetPromise().GetEpoch())
+		}
+		if epoch <= knownEpoch+maxDepotEpochLead {
+			highest = max(highest, epoch)
 		}
 	}
 	return highest
-}
-
-// chooseEpochSkip returns zero if a depot has answered. Otherwise nothing shows which epochs earlier restores have used.
-func (r depotRecords) chooseEpochSkip() uint64 {
-	if cmp.Or(r...) != nil {
-		return 0
-	}
-	return minBlindEpochSkip + rand.Uint64N(minBlindEpochSkip)
 }

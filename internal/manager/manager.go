@@ -51,6 +51,8 @@ type Config struct {
 	DataDirectory string
 	// MembershipPath is a file outside DataDirectory; see [consensus.Config].
 	MembershipPath string
+	// SaveAdminLogin receives an admin whom the catalog knows, whenever a restore or recovery may have ended the operator's logins.
+	SaveAdminLogin func(admin identity.Identity) error
 
 	fault  failstop.Fault
 	files  *failstop.Monitor // nil for a stopped manager
@@ -75,11 +77,14 @@ type manager struct {
 	// surveyManagers asks every manager, this one included, for its own view.
 	surveyManagers func(context.Context) []survey.Reply
 	depotsEpoch    atomic.Uint64 // see runEpochCheck
+	// activationWait says what the staged restore or recovery waits for.
+	activationWait atomic.Pointer[string]
 	// requests is read-locked by each request that may use the catalog.
 	requests sync.RWMutex
 }
 
 // Run serves until ctx ends or a component fails. If the storage fails, it replaces the program; see storagefault.go.
+// It returns [ErrActivated] if it must be called again.
 func Run(ctx context.Context, config Config) error {
 	config.fault = failstop.GetFault()
 	registry := prometheus.NewRegistry()
@@ -95,6 +100,12 @@ func Run(ctx context.Context, config Config) error {
 	err = m.runComponents(ctx, config)
 	config.handleFault(err)
 	m.requests.Lock() // never unlocked: no request may open a view from here on
+	if activated, isActivated := errors.AsType[*activation](err); isActivated {
+		if err := errors.Join(activated.startEpoch(config, m.store), m.store.Close()); err != nil {
+			return err
+		}
+		return ErrActivated
+	}
 	return errors.Join(err, m.store.Close())
 }
 
@@ -141,7 +152,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.referrer = &reachability.Referrer{ListBlockedSites: m.watcher.ListBlockedSites, SurveyManagers: m.surveyManagers, GetGroupStatus: m.node.Status}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
-		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) }, QueryRevokedDevices: m.queryRevokedDevices,
+		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) },
 	}
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
@@ -180,10 +191,13 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error {
 		m.access.LoadRevocations()
-		handler := validity.GuardRequests(m.announceGroup(m.newHandler(ctx.Done())))
+		handler := validity.GuardRequests(m.announceGroup(m.newHandler(config, ctx.Done())))
 		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: handler}
 		return server.Serve(serverCtx, config.Listener)
 	})
+	if m.staged != nil && config.fault.Kind == "" {
+		group.Go(func() error { return m.waitForActivation(ctx, config) })
+	}
 	for _, runLoop := range []func(context.Context){
 		m.access.Run,
 		m.access.RunMemberEnrollment,
@@ -207,6 +221,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		func(ctx context.Context) { m.runDigestComparison(ctx, config) },
 		func(ctx context.Context) { m.runFileCheck(ctx, config) },
+		func(ctx context.Context) { m.runRevocationCheck(ctx, config) },
 		m.runEpochCheck,
 		m.runRowVerification,
 		m.recoverer.Run,

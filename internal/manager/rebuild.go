@@ -17,137 +17,125 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
-// RebuildOptions control RebuildGroup.
+// RebuildOptions control StageRebuild.
 type RebuildOptions struct {
 	// Backup, if set, replaces the manager's own copy of the catalog.
 	Backup io.ReadSeeker
-	// Force rebuilds the group even if a better copy of the catalog exists, or this one does not match its digest.
+	// Force proceeds even if a better copy of the catalog exists, this one does not match its digest, or too few depots answer.
 	Force bool
-	// Timeout limits the wait for each other manager's status.
+	// Timeout limits the wait for each other node.
 	Timeout time.Duration
 	// FormerName is set if the manager takes a new name, which cannot be revoked, whatever a depot claims.
 	FormerName string
-	// OnRevocations, if set, receives the users and devices whose revocation only the depots had kept.
-	OnRevocations func(names []string)
 }
 
-// ErrNameRevoked means that RebuildGroup has changed nothing, because other nodes would refuse this manager.
+// ErrNameRevoked means that StageRebuild has changed nothing, because other nodes would refuse this manager.
 var ErrNameRevoked = errors.New("this manager's name is revoked")
 
-// RebuildGroup makes a stopped manager the only voter, and its catalog the one
-// that replaces every other manager's. It returns an admin's login that this catalog knows.
-func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) (admin identity.Identity, err error) {
+// StageRebuild prepares a stopped manager to replace every other manager's catalog with its own. That takes
+// effect when it runs; see activation.go. It returns an admin's login that this catalog knows.
+func StageRebuild(ctx context.Context, config Config, options RebuildOptions) (admin identity.Identity, err error) {
 	err = withStoppedManager(config, options.Force, func(node consensus.Config, store *catalog.Store) error {
-		node.FormerName = options.FormerName
-		if err := options.startEpoch(ctx, config, node, store); err != nil {
+		var backup backupSummary
+		if options.Backup != nil {
+			if backup, err = readBackupSummary(options.Backup, groupclient.DeriveClusterID(config.Dialer.Credentials.Authority)); err != nil {
+				return err
+			}
+		}
+		staged, err := options.planRebuild(ctx, config, node, store, backup)
+		if err == nil && options.Backup != nil {
+			staged.IsLoading = true
+			if err = config.saveStagedRebuild(staged); err == nil {
+				staged.IsLoading, err = false, consensus.LoadBackup(node, backup.snapshot)
+			}
+		}
+		if err == nil {
+			admin, err = store.AcceptRows()
+		}
+		if err != nil {
 			return err
 		}
-		view := store.OpenView()
-		defer view.Close()
-		admin, err = view.FindAdminLogin()
-		return err
+		return config.saveStagedRebuild(staged)
 	})
 	return admin, err
 }
 
-// startEpoch does not rely on this manager's member list or epoch, because its node directory may be an old copy.
-func (o RebuildOptions) startEpoch(ctx context.Context, config Config, node consensus.Config, store *catalog.Store) error {
-	own, err := consensus.ReadStatus(node)
-	if err != nil {
-		return err
+// planRebuild changes nothing. It does not rely on this manager's member list or epoch, because its node directory may be an old copy.
+func (o RebuildOptions) planRebuild(
+	ctx context.Context, config Config, node consensus.Config, store *catalog.Store, backup backupSummary,
+) (*stagedRebuild, error) {
+	previous, previousErr := config.readStagedRebuild()
+	if !o.Force && previous != nil && (previous.Refusal != "" || o.Backup == nil) {
+		previousErr = previous.checkStartable(config)
 	}
-	var backup backupSummary
+	own, err := consensus.ReadStoredState(node)
+	if err := cmp.Or(previousErr, err); err != nil {
+		return nil, err
+	}
+	staged := &stagedRebuild{Version: stagedRebuildVersion, IsForced: o.Force, LastTerm: own.Last.GetTerm(), LastIndex: own.Last.GetIndex()}
+	staged.Membership = consensus.SelectNewestMembership(own.Membership, backup.Membership, &pb.RaftMembership{})
+	if staged.IsReversible = previous == nil || previous.IsReversible; previous != nil {
+		staged.Membership = consensus.SelectNewestMembership(staged.Membership, previous.Membership)
+		staged.LastTerm, staged.LastIndex, staged.FormerNames = previous.LastTerm, previous.LastIndex, previous.FormerNames
+		staged.Managers = previous.Managers
+	}
+	if o.FormerName != "" {
+		staged.FormerNames = append(staged.FormerNames, o.FormerName)
+	}
 	if o.Backup != nil {
-		if backup, err = readBackupSummary(o.Backup, groupclient.DeriveClusterID(config.Dialer.Credentials.Authority)); err != nil {
-			return err
-		}
+		staged.LastTerm, staged.LastIndex = 0, backup.Membership.GetIndex()
+	} else if store.AppliedIndex() == 0 {
+		return nil, fmt.Errorf("manager %q has an empty catalog, so a group cannot be rebuilt from it", node.Self.Name)
 	}
+
 	view := store.OpenView()
 	ownDepots := view.Depots()
 	view.Close()
 	depots := slices.Concat(backup.depots, ownDepots.List())
-	records, isRevoked := queryDepotRecords(ctx, config.Dialer, depots, o.Timeout)
-	peers := groupclient.Client{HTTP: node.Client, Timeout: o.Timeout, Addresses: records.listManagerAddresses()}
-	for _, member := range slices.Concat(own.GetMembers(), backup.Membership.GetMembers()) {
-		peers.Addresses = append(peers.Addresses, member.GetAddress())
+	records := queryDepotRecords(ctx, config.Dialer, depots, o.Timeout, &pb.ListKnownManagersRequest{})
+	for _, member := range slices.Concat(own.Membership.GetMembers(), backup.Membership.GetMembers()) {
+		staged.Managers = append(staged.Managers, member.GetAddress())
 	}
-	replies := peers.SurveyManagers(ctx)
-	isRevoked = isRevoked || slices.Contains(backup.revokedNames, own.GetName()) || slices.ContainsFunc(replies, func(reply survey.Reply) bool { return isRevocationError(reply.Err) })
+	replies := staged.surveyManagers(ctx, config, records, o.Timeout)
+	isRevoked := records.isCallerRevoked() || slices.Contains(backup.revokedNames, node.Self.Name) ||
+		slices.ContainsFunc(replies, func(reply survey.Reply) bool { return isRevocationError(reply.Err) })
 	if isRevoked && o.FormerName == "" {
-		return ErrNameRevoked
-	}
-	if err := cmp.Or(ctx.Err(), o.checkNoBetterCopy(own, replies)); err != nil {
-		return err
-	}
-	last, err := o.findLastPosition(config, own, backup, replies)
-	if err != nil {
-		return err
+		return nil, ErrNameRevoked
 	}
 	best := groupclient.FindMostAdvanced(replies)
-	catalogIndex := max(best.GetLast().GetIndex(), own.GetAppliedIndex())
-	depotEpoch := records.findHighestEpoch(max(catalogIndex, backup.Membership.GetIndex()) / consensus.EpochLength)
-	highestIndex := max(best.GetLast().GetIndex(), depotEpoch*consensus.EpochLength)
-	if o.Backup != nil && catalogIndex > 0 {
-		if err := backup.checkSharesDepot(ownDepots); err != nil {
-			return err
-		}
+	staged.Epoch = max(own.Epoch, max(best.GetLast().GetIndex(), backup.Membership.GetIndex())/consensus.EpochLength)
+	staged.Epoch = max(staged.Epoch, records.findHighestEpoch(staged.Epoch, ""))
+	if err := staged.checkNoBetterCopy(replies); err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed. Use that catalog, or pass --force to replace it", err)
 	}
-	if o.Backup == nil {
-		err = consensus.ForceNewGroup(node, highestIndex)
-	} else {
-		err = consensus.RestoreGroup(node, backup.snapshot, max(highestIndex, backup.Membership.GetIndex()), records.chooseEpochSkip(),
-			backup.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
+	holder := best.GetName()
+	if best.GetAppliedIndex() == 0 {
+		holder = ""
+	}
+	if store.AppliedIndex() > 0 && !previous.isRestore() {
+		holder = node.Self.Name
 	}
 	switch {
-	case err != nil:
-	case o.Force:
-		err = config.removePendingRebuild()
+	case o.Backup == nil || holder == "":
+		return staged, ctx.Err()
+	case !o.Force:
+		return nil, fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it with the backup`, holder)
 	default:
-		err = config.savePendingRebuild(store.AppliedIndex()/consensus.EpochLength, last, replies)
-	}
-	if err != nil {
-		return err
-	}
-	revokedNames, err := store.RepeatRevocations(records.findAgreedRevocations(depots), config.Dialer.Credentials.Identity.Site)
-	if len(revokedNames) > 0 && o.OnRevocations != nil {
-		o.OnRevocations(revokedNames)
-	}
-	return err
-}
-
-// findLastPosition returns the position that the first start compares with. A prepared rebuild has moved own.Last to a new epoch,
-// so a recovery that follows it keeps the stored position, and fails if one of the replies is beyond it.
-func (o RebuildOptions) findLastPosition(config Config, own *pb.GetGroupStatusResponse, backup backupSummary, replies []survey.Reply) (*pb.RaftPosition, error) {
-	if o.Force {
-		return nil, nil
-	}
-	pending, err := config.readPendingRebuild()
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%w; nothing was changed, because --force was not given", err)
-	case o.Backup != nil:
-		return &pb.RaftPosition{Index: backup.Membership.GetIndex()}, nil
-	case pending != nil:
-		return pending.getLastPosition(), pending.checkNoBetterCopy(replies)
-	default:
-		return own.GetLast(), nil
+		return staged, cmp.Or(ctx.Err(), backup.checkSharesDepot(ownDepots))
 	}
 }
 
-func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {
-	leader, hasLeader := groupclient.FindLeader(replies)
-	best := groupclient.FindMostAdvanced(append([]survey.Reply{{Status: own}}, replies...))
-	switch {
-	case o.Force:
-		return nil
-	case hasLeader:
-		return fmt.Errorf("the catalog is working, with %s as its leader; --force would replace it", leader.Status.GetName())
-	case o.Backup != nil && max(best.GetAppliedIndex(), own.GetAppliedIndex()) > 0:
-		return fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it with the backup`, best.GetName())
-	case o.Backup == nil && best != own:
-		return fmt.Errorf("%s has a more recent log (index %d, against %d here); recover there, or pass --force to discard its changes",
-			best.GetName(), best.GetLast().GetIndex(), own.GetLast().GetIndex())
-	default:
-		return nil
+// surveyManagers asks every other manager that the rebuild or a depot knows of, and records their addresses and members.
+func (r *stagedRebuild) surveyManagers(ctx context.Context, config Config, records depotRecords, timeout time.Duration) []survey.Reply {
+	peers := groupclient.Client{HTTP: config.Dialer.NewClient(identity.RoleManager), Timeout: timeout}
+	defer peers.HTTP.CloseIdleConnections()
+	peers.Addresses, r.Managers = slices.Concat(r.Managers, records.listManagerAddresses()), nil
+	replies := slices.DeleteFunc(peers.SurveyManagers(ctx), func(reply survey.Reply) bool {
+		return reply.Address == config.Address || reply.Status.GetName() == config.Dialer.Credentials.Identity.Name
+	})
+	for _, reply := range replies {
+		r.Managers = append(r.Managers, reply.Address)
 	}
+	r.adoptNewerMembers(replies)
+	return replies
 }

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,7 +30,7 @@ const (
 )
 
 // newHandler lists every endpoint of a manager with the roles that may call it.
-func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
+func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handler {
 	mux := http.NewServeMux()
 	mountForAnyone := func(pattern string, handler http.Handler) { mux.Handle(pattern, m.trackRequests(handler)) }
 	mountFor := func(roles ...identity.Role) func(string, http.Handler) {
@@ -74,6 +75,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountFor(identity.AllRoles...)(guardCatalog(pbconnect.NewAccessServiceHandler(m.access, small)))
 	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(guardCatalog(pbconnect.NewGroupServiceHandler(groupservice.Service{
 		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.recoverer, DescribeHealth: m.describeHealth,
+		RepeatRevocations: func(ctx context.Context) error { return m.repeatRevocations(ctx, config) },
 	}, small)))
 
 	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
@@ -100,7 +102,7 @@ func (m *manager) trackRequests(handler http.Handler) http.Handler {
 
 // serveReadiness answers 200 if this manager can serve a linearizable read.
 func (m *manager) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := cmp.Or(m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed(), m.checkNotSuperseded()); err != nil {
+	if err := cmp.Or(m.checkNotSuperseded(), m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed()); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

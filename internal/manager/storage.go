@@ -36,6 +36,7 @@ type storage struct {
 	catalog *catalog.Catalog
 	leases  *lease.Table
 	disk    *diskspace.Monitor
+	staged  *stagedRebuild // nil unless a restore or recovery waits for its activation
 	fault   failstop.Fault
 	files   *failstop.Monitor
 
@@ -44,6 +45,10 @@ type storage struct {
 
 // openStorage loads the data directory. The caller must run the node and then close the store.
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
+	staged, err := config.readStagedRebuild()
+	if err := cmp.Or(err, staged.checkStartable(config)); err != nil {
+		return nil, err
+	}
 	leases := lease.NewTable()
 	config.files = &failstop.Monitor{FS: failstop.WaitForDescriptors(vfs.Default)}
 	config.protectDataDirectory()
@@ -60,11 +65,13 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	disk, nodeConfig := diskspace.NewMonitor(config.DataDirectory, registerer), config.buildConsensusConfig(store, registerer)
 	nodeConfig.GetDiskState = func() pb.DiskState { return disk.GetUsage().GetState() }
 	nodeConfig.HasStalledRead = func() bool { return config.files.CheckReads() != nil }
+	nodeConfig.StagedMembership = staged.describeGroup(nodeConfig.Self)
 	node, err := consensus.Open(nodeConfig)
 	if err != nil {
 		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
-	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, fault: config.fault, files: config.files}
+	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, staged: staged}
+	stored.fault, stored.files = config.fault, config.files
 	stored.catalog.GuardDiskSpace(func() error { return cmp.Or(stored.checkNoDeletion(), node.CheckDiskSpace()) })
 	return stored, nil
 }

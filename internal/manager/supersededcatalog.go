@@ -40,7 +40,7 @@ func (m *manager) getEpoch() uint64 {
 
 // runEpochCheck records the epoch of the managers that the depots hear from, until ctx ends.
 func (m *manager) runEpochCheck(ctx context.Context) {
-	for wait.Sleep(ctx, epochCheckInterval) == nil {
+	for m.staged == nil && wait.Sleep(ctx, epochCheckInterval) == nil {
 		depots := sampleSites(m.prober.ListDepots(), epochCheckSiteCount)
 		if epoch, isKnown := findAgreedEpoch(m.queryLiveEpochs(ctx, depots), len(depots)); isKnown && m.depotsEpoch.Swap(epoch) != epoch {
 			if err := m.checkNotSuperseded(); err != nil {
@@ -97,6 +97,8 @@ func findAgreedEpoch(epochs []uint64, siteCount int) (epoch uint64, isKnown bool
 
 func (m *manager) checkNotSuperseded() error {
 	switch other := m.depotsEpoch.Load(); {
+	case m.staged != nil:
+		return fmt.Errorf("a restore or recovery is staged at this manager, and waits for %s", m.describeActivationWait())
 	case other == revokedEpoch:
 		return errors.New("the depots refuse this manager as revoked; stop it")
 	case other > 0 && m.getEpoch() < other:

@@ -31,6 +31,7 @@ const (
 	membershipFile  = "membership"    // managers only
 	adminConfigFile = "admin.json"    // managers only, after a restore or recovery
 	peersFile       = "peers.json"    // depots only
+	promiseFile     = "promise.json"  // depots only
 	epochFile       = "epoch.json"    // depots only
 )
 

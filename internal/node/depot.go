@@ -67,7 +67,9 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 		n.logger.Warn("cannot record which disk the depot uses", "error", err) // a depot must start on a full disk
 	}
 	server.Handle("GET /metrics", transport.RequireRole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), identity.AllRoles...))
-	managerList := managerListService{directory: n.directory, announcements: make(chan []string), fence: server.GetEpochFence()}
+	managerList := &managerListService{
+		directory: n.directory, dialer: n.dialer, announcements: make(chan []string), fence: server.GetEpochFence(),
+	}
 	pattern, handler := pbconnect.NewManagerListServiceHandler(managerList, transport.NewHandlerOptions(directory.MaxManagerListBytes))
 	server.Handle(pattern, transport.RequireRole(handler, identity.RoleManager))
 

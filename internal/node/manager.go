@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -25,6 +26,13 @@ func (n *runningNode) runManager(ctx context.Context) error {
 	}
 	config := n.directory.buildManagerConfig(n.config, n.dialer)
 	config.Listener, config.Authority = n.listener, authority
+	if err := manager.Run(ctx, config); !errors.Is(err, manager.ErrActivated) {
+		return err
+	}
+	if config.Listener, err = listenOn(n.config.getListenAddress()); err != nil {
+		return err
+	}
+	defer config.Listener.Close()
 	return manager.Run(ctx, config)
 }
 
@@ -66,5 +74,8 @@ func (d Directory) runOffline(config Config, operation func(manager.Config) erro
 }
 
 func (d Directory) buildManagerConfig(config Config, dialer transport.Dialer) manager.Config {
-	return manager.Config{Address: config.Address, Dialer: dialer, DataDirectory: d.resolveDataDirectory(config), MembershipPath: d.resolvePath(membershipFile)}
+	return manager.Config{
+		Address: config.Address, Dialer: dialer, DataDirectory: d.resolveDataDirectory(config), MembershipPath: d.resolvePath(membershipFile),
+		SaveAdminLogin: d.saveAdminLogin,
+	}
 }

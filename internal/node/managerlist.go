@@ -4,25 +4,38 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// epochRecord is the highest catalog epoch that a depot has heard of. It outlasts the loss of every manager's disk.
+// readinessTimeout is below the time for which an activation waits for a depot.
+const readinessTimeout = 2 * time.Second
+
+// epochRecord is the highest catalog epoch that a depot has heard of, or has promised. It outlasts the loss of every manager's disk.
 type epochRecord struct {
-	Version int    `json:"version"`
-	Epoch   uint64 `json:"epoch"`
+	Version      int    `json:"version"`
+	Epoch        uint64 `json:"epoch"`
+	ActivationID string `json:"activation_id,omitempty"`
+}
+
+func (d Directory) loadEpochRecord(fileName string) (record epochRecord, err error) {
+	if err = jsonfile.ReadVersioned(d.resolvePath(fileName), formatVersion, &record); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return record, err
 }
 
 func (d Directory) loadEpoch() (uint64, error) {
-	var record epochRecord
-	err := jsonfile.ReadVersioned(d.resolvePath(epochFile), formatVersion, &record)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
+	record, err := d.loadEpochRecord(epochFile)
 	return record.Epoch, err
 }
 
@@ -38,9 +51,11 @@ type managerListService struct {
 	directory     Directory
 	announcements chan []string
 	fence         *depot.EpochFence
+	dialer        transport.Dialer
+	promiseMutex  sync.Mutex
 }
 
-func (s managerListService) AnnounceManagers(ctx context.Context, request *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
+func (s *managerListService) AnnounceManagers(ctx context.Context, request *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
 	select {
 	case s.announcements <- request.GetAddresses():
 		return &pb.AnnounceManagersResponse{}, nil
@@ -49,17 +64,50 @@ func (s managerListService) AnnounceManagers(ctx context.Context, request *pb.An
 	}
 }
 
-func (s managerListService) ListKnownManagers(_ context.Context, request *pb.ListKnownManagersRequest) (*pb.ListKnownManagersResponse, error) {
+func (s *managerListService) ListKnownManagers(
+	ctx context.Context, request *pb.ListKnownManagersRequest,
+) (*pb.ListKnownManagersResponse, error) {
 	known, err := s.directory.loadPeers()
 	epoch, epochErr := s.directory.loadEpoch()
+	if err := errors.Join(err, epochErr); err != nil {
+		return nil, err
+	}
 	response := &pb.ListKnownManagersResponse{Addresses: known.Managers, Epoch: epoch, LiveEpoch: s.fence.GetLiveEpoch()}
 	if request.GetIncludeRevokedNames() {
 		response.RevokedNames = known.Revoked
 	}
-	for _, name := range known.Revoked {
-		if device, isOfUser := strings.CutPrefix(name, request.GetUserName()+"/"); isOfUser {
-			response.RevokedDevices = append(response.RevokedDevices, device)
-		}
+	if request.GetCheckReadiness() {
+		response.HasReadyManager = s.hasReadyManager(ctx, known.Managers)
 	}
-	return response, errors.Join(err, epochErr)
+	response.Promise, err = s.updatePromise(request.GetPromise(), epoch)
+	return response, err
+}
+
+// updatePromise stores requested if its epoch is above every earlier one, and returns the promise that is stored.
+func (s *managerListService) updatePromise(requested *pb.EpochPromise, heardEpoch uint64) (*pb.EpochPromise, error) {
+	s.promiseMutex.Lock()
+	defer s.promiseMutex.Unlock()
+	stored, err := s.directory.loadEpochRecord(promiseFile)
+	if err == nil && requested.GetEpoch() > max(stored.Epoch, heardEpoch) {
+		stored = epochRecord{Version: formatVersion, Epoch: requested.GetEpoch(), ActivationID: requested.GetActivationId()}
+		err = jsonfile.Write(s.directory.resolvePath(promiseFile), stored)
+	}
+	if err == nil && requested != nil { // also for a repeated request, whose first sync may have failed
+		err = platform.SyncDirectory(string(s.directory))
+	}
+	return &pb.EpochPromise{Epoch: stored.Epoch, ActivationId: stored.ActivationID}, err
+}
+
+func (s *managerListService) hasReadyManager(ctx context.Context, addresses []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	client := s.dialer.NewClient(identity.RoleManager)
+	defer client.CloseIdleConnections()
+	var isReady atomic.Bool
+	var probes sync.WaitGroup
+	for _, address := range addresses {
+		probes.Go(func() { isReady.CompareAndSwap(false, survey.IsReady(ctx, client, address)) })
+	}
+	probes.Wait()
+	return isReady.Load()
 }

@@ -18,7 +18,7 @@ func TestRootDoesNotRebuildInTheDirectoryOfAnotherAccount(t *testing.T) {
 	if err := os.Chown(directory.resolvePath(configFile), 4242, -1); err != nil || os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
-	_, err := directory.RebuildGroup(t.Context(), "", manager.RebuildOptions{})
+	_, err := directory.StageRebuild(t.Context(), "", manager.RebuildOptions{})
 	require.ErrorContains(t, err, "belongs to user ID 4242")
 	entries, err := os.ReadDir(string(directory))
 	require.NoError(t, err)

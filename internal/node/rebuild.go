@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,12 +15,11 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
-// RebuildGroup runs [manager.RebuildGroup] on the stopped manager in d. The resulting catalog may know none of
+// StageRebuild runs [manager.StageRebuild] on the stopped manager in d. The resulting catalog may know none of
 // the operator's logins, so it also writes the client configuration of an admin that it does know.
 // newAddress, unless empty, becomes the manager's address, which can change only here.
-func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options manager.RebuildOptions) (adminConfigPath string, _ error) {
-	adminConfigPath = d.resolvePath(adminConfigFile)
-	return adminConfigPath, d.WithStoppedManager(func(config manager.Config) error {
+func (d Directory) StageRebuild(ctx context.Context, newAddress string, options manager.RebuildOptions) (adminConfigPath string, _ error) {
+	return d.resolvePath(adminConfigFile), d.WithStoppedManager(func(config manager.Config) error {
 		isMoved := newAddress != "" && newAddress != config.Address
 		if isMoved {
 			if _, err := identity.ParseHost(newAddress); err != nil {
@@ -31,13 +31,10 @@ func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options 
 		if err := d.reissueCertificate(config.Dialer.Credentials, config.Address); err != nil {
 			return err
 		}
-		authority, err := d.LoadAuthority()
-		if err != nil {
-			return err
-		}
+		var err error
 		var admin identity.Identity
 		if !isMoved {
-			admin, err = manager.RebuildGroup(ctx, config, options)
+			admin, err = manager.StageRebuild(ctx, config, options)
 		}
 		// The former host may return with its credentials, and two managers with one name would cast one vote twice.
 		if isMoved || errors.Is(err, manager.ErrNameRevoked) {
@@ -49,15 +46,24 @@ func (d Directory) RebuildGroup(ctx context.Context, newAddress string, options 
 		if err != nil {
 			return err
 		}
-		login := access.Membership{Managers: []managerclient.Manager{{Address: config.Address, Site: config.Dialer.Credentials.Identity.Site}}}
-		if login.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err == nil {
-			err = login.SaveClientConfig(adminConfigPath)
-		}
-		if err != nil {
-			return fmt.Errorf("the group is rebuilt, but %s could not be written: %w", adminConfigPath, err)
-		}
-		return nil
+		return d.saveAdminLogin(admin)
 	})
+}
+
+func (d Directory) saveAdminLogin(admin identity.Identity) error {
+	config, configErr := d.LoadConfig()
+	dialer, dialerErr := d.loadDialer(config)
+	authority, err := d.LoadAuthority()
+	if err = cmp.Or(configErr, dialerErr, err); err == nil {
+		login := access.Membership{Managers: []managerclient.Manager{{Address: config.Address, Site: dialer.Credentials.Identity.Site}}}
+		if login.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err == nil {
+			err = login.SaveClientConfig(d.resolvePath(adminConfigFile))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write the admin's login to %s: %w", d.resolvePath(adminConfigFile), err)
+	}
+	return nil
 }
 
 // saveNewAddress also issues a certificate for the address, and drops the settings that belonged to the former host.
@@ -78,7 +84,7 @@ func (d Directory) saveNewAddress(address string) error {
 	return errors.Join(d.writeSecret(credentialsFile, renewed.Bundle), d.SaveConfig(config))
 }
 
-// rebuildUnderNewName replaces the manager's credentials only if the group is rebuilt.
+// rebuildUnderNewName replaces the manager's credentials only if the rebuild is staged.
 func (d Directory) rebuildUnderNewName(ctx context.Context, config manager.Config, options manager.RebuildOptions) (admin identity.Identity, _ error) {
 	self := config.Dialer.Credentials.Identity
 	options.FormerName, self.Name = self.Name, "restored-"+strings.ToLower(rand.Text()[:8])
@@ -87,7 +93,7 @@ func (d Directory) rebuildUnderNewName(ctx context.Context, config manager.Confi
 		return admin, err
 	}
 	config.Dialer.Credentials = renamed.Credentials
-	if admin, err = manager.RebuildGroup(ctx, config, options); err != nil {
+	if admin, err = manager.StageRebuild(ctx, config, options); err != nil {
 		return admin, err
 	}
 	return admin, d.writeSecret(credentialsFile, renamed.Bundle)

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -44,23 +43,11 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	if config.Role == identity.RoleManager {
-		if err := manager.CheckFirstStart(ctx, d.buildManagerConfig(config, dialer)); ctx.Err() != nil {
-			return nil //nolint:nilerr // An interrupt is the normal way to stop.
-		} else if err != nil {
-			return err
-		}
-	}
 	listener, err := listenOn(config.getListenAddress())
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	if config.Role == identity.RoleManager {
-		if err := manager.CompleteFirstStart(d.buildManagerConfig(config, dialer)); err != nil {
-			return err
-		}
-	}
 
 	self := dialer.Credentials.Identity
 	logger.Info("node starting", "role", self.Role, "name", self.Name, "site", self.Site, "address", config.Address)

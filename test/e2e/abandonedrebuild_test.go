@@ -18,7 +18,7 @@ import (
 
 func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"restore with a higher epoch", "recovery with the same epoch", "forced restore", "forced recovery"} {
+	for _, name := range []string{"restore", "recovery", "forced restore", "forced recovery"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
@@ -42,7 +42,7 @@ func TestAbandonedRebuildOfAMemberStopsAndReplacesNothing(t *testing.T) {
 			waitForVoters(t, c, working)
 			putMarkerFile(c, "/later")
 
-			requireManagerExpelled(t, c, abandoned)
+			requireManagerExit(t, c, abandoned, "was staged here, but")
 
 			harness.WaitUntil(t, "the working catalog serves", func() bool { return c.Run("cat", "/later").ExitCode == 0 })
 		})
@@ -61,7 +61,7 @@ func TestUnstartedRecoveryReplacesNoCatalogThatWorksAgain(t *testing.T) {
 	c.Resume(working...)
 	harness.WaitUntil(t, "the group has a leader", func() bool { return c.Run("stat", "/file").ExitCode == 0 })
 
-	requireManagerExpelled(t, c, abandoned)
+	requireManagerExit(t, c, abandoned, "the catalog is working")
 
 	require.Len(t, c.MustRun("cat", "/file").Stdout, markerFileSize)
 }
@@ -73,7 +73,10 @@ func TestDepotsThatHeardOfAnAbandonedRestoreFreeForTheWorkingGroup(t *testing.T)
 	working, abandoned, backupPath := c.Managers()[:2], c.Managers()[2], writeBackup(t, c)
 	c.Wipe(c.Managers()...)
 	c.Kill(c.Depots()...)
-	c.MustRun("catalog", "restore", backupPath, "--dir", string(abandoned.Directory))
+	c.MustRun("catalog", "restore", "--force", backupPath, "--dir", string(abandoned.Directory))
+	c.Start(abandoned)
+	c.MustRun("ls", "/") // it has a higher epoch than the next restore, which no depot can know
+	c.Stop(abandoned)
 	c.Start(c.Depots()...)
 	c.MustRun("catalog", "restore", backupPath, "--dir", string(working[0].Directory))
 	c.Start(working...)

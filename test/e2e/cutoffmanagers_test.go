@@ -17,9 +17,11 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *testing.T) {
-	t.Parallel()
-	topology, hosts := &localcluster.Topology{}, []netip.Addr{}
+// startFilteredCluster has three managers, at hosts. blockHosts makes targets refuse the connections from blocked, and accept all others.
+func startFilteredCluster(t *testing.T) (
+	_ *harness.Cluster, hosts []netip.Addr, blockHosts func(targets []localcluster.Node, blocked ...netip.Addr),
+) {
+	topology := &localcluster.Topology{}
 	for index := range 3 {
 		hosts = append(hosts, netip.AddrFrom4([4]byte{127, 83, 9, byte(1 + index)}))
 		topology.Sites = append(topology.Sites,
@@ -32,7 +34,7 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 	for _, node := range nodes {
 		filters[node.Name] = startInboundFilter(t, node.Address, moveListener(t, node, allocateAddress))
 	}
-	blockHosts := func(targets []localcluster.Node, blocked ...netip.Addr) {
+	blockHosts = func(targets []localcluster.Node, blocked ...netip.Addr) {
 		for _, node := range targets {
 			filters[node.Name].blockSources(func(source netip.Addr) bool { return slices.Contains(blocked, source) })
 		}
@@ -40,6 +42,26 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 	c.Start(nodes...)
 	c.WaitUntilReady()
 	putMarkerFile(c, "/file")
+	return c, hosts, blockHosts
+}
+
+func TestRecoveryThatReachesOnlyDepotsReplacesNoWorkingCatalog(t *testing.T) {
+	t.Parallel()
+	c, hosts, blockHosts := startFilteredCluster(t)
+	isolated, working := c.Managers()[0], c.Managers()[1:]
+	c.Stop(isolated)
+	blockHosts(working, hosts[0])
+	putMarkerFile(c, "/later")
+	c.MustRun("manager", "recover", "--dir", string(isolated.Directory))
+
+	requireManagerExit(t, c, isolated, "the depots reach managers whose catalog is working")
+
+	c.AdminAt("site-1").MustRun("cat", "/later")
+}
+
+func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *testing.T) {
+	t.Parallel()
+	c, hosts, blockHosts := startFilteredCluster(t)
 	survivor, cutOff, admin := c.Managers()[0], c.Managers()[1:], c.AdminAt("site-1")
 	c.Stop(survivor)
 	blockHosts(append(c.Depots(), survivor), hosts[1:]...)
@@ -47,7 +69,7 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 	admin.MustRun("rm", "/file")
 	admin.MustRun("trash", "empty", "/file") // its frees are retried until the depots answer
 
-	c.MustRun("manager", "recover", "--dir", string(survivor.Directory))
+	c.MustRun("manager", "recover", "--force", "--dir", string(survivor.Directory)) // the depots can still connect to the others
 	c.Start(survivor)
 	for _, depot := range c.Depots() {
 		harness.WaitUntil(t, "the depot has heard of the new epoch", func() bool {

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
-func waitForStoredRevocation(t *testing.T, c *harness.Cluster, name string) {
-	for _, depot := range c.Depots() {
+func waitForStoredRevocation(t *testing.T, c *harness.Cluster, name string, depots ...localcluster.Node) {
+	if depots == nil {
+		depots = c.Depots()
+	}
+	for _, depot := range depots {
 		harness.WaitUntil(t, "the depot has stored the revocation", func() bool {
 			data, _ := os.ReadFile(filepath.Join(string(depot.Directory), "peers.json"))
 			return strings.Contains(string(data), `"`+name+`"`)
@@ -42,15 +44,16 @@ func TestUserStaysRevokedAfterARestore(t *testing.T) {
 		c.Wipe(node)
 	}
 
-	restore := c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
+	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
 	c.Start(c.Managers()...)
 	waitForManagers(t, c, 2)
 	c.WaitUntilReady()
 
 	require.Contains(t, mira.Run("ls", "/").RequireExitCode(1).Stderr, "revoked")
 	require.Contains(t, lostLaptop.Run("ls", "/").RequireExitCode(1).Stderr, "revoked")
+	c.MustRun("catalog", "confirm-modes")
 	require.Len(t, desktop.MustRun("cat", "/file").Stdout, markerFileSize)
-	require.Contains(t, restore.Stderr, "mira, noor/"+deviceName)
+	require.Contains(t, c.ReadLog(manager), `["mira","noor/`+deviceName+`"]`)
 }
 
 func TestRestoreAddsAnAdminIfThoseOfTheBackupAreRevoked(t *testing.T) {
@@ -89,5 +92,30 @@ func TestUserStaysRevokedAfterARestoreThatNoDepotAnswers(t *testing.T) {
 	c.Start(c.Depots()...)
 	c.WaitUntilReady()
 
-	knownbug.ExpectFailure(t, mira.Run("ls", "/").ExitCode != 0, "a restore learns of later revocations only from running depots")
+	require.Contains(t, mira.Run("ls", "/").RequireExitCode(1).Stderr, "revoked")
+}
+
+func TestRevocationsOfDepotsThatAnswerAfterTheActivationAreRepeated(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Managers: 1, Replicas: 1})
+	mira, manager, revokedDepot := c.LogInNewUser("mira"), c.Managers()[0], c.Depots()[0]
+	backupPath := writeBackup(t, c)
+	c.LogInNewUser("noor")
+	c.MustRun("user", "revoke", "mira")
+	c.MustRun("user", "revoke", "noor")
+	waitForStoredRevocation(t, c, "noor")
+	c.Kill(revokedDepot)
+	c.MustRun("node", "revoke", revokedDepot.Name)
+	waitForStoredRevocation(t, c, revokedDepot.Name, c.Depots()[1:]...)
+	c.Kill(c.Depots()...)
+	c.Wipe(manager)
+	c.MustRun("catalog", "restore", "--force", "--dir", string(manager.Directory), backupPath)
+	c.Start(manager)
+	mira.MustRun("ls", "/")
+
+	c.Start(c.Depots()[1:]...)
+
+	harness.WaitUntil(t, "the user is refused", func() bool { return strings.Contains(mira.Run("ls", "/").Stderr, "revoked") })
+	require.Contains(t, c.Run("user", "add", "noor", "--site", "site-01").RequireExitCode(1).Stderr, "revoked")
+	require.Regexp(t, revokedDepot.Name+`.*revoked`, c.MustRun("node", "list").Stdout)
 }

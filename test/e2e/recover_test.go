@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,10 +13,14 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-func requireManagerExpelled(t *testing.T, c *harness.Cluster, manager localcluster.Node) {
+func requireManagerExit(t *testing.T, c *harness.Cluster, manager localcluster.Node, expectedReason string) {
 	command := c.Command("manager", "run", "--dir", string(manager.Directory)).Start()
 	defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
-	require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "removed from the group")
+	require.Contains(t, command.Wait().RequireExitCode(1).Stderr, expectedReason)
+}
+
+func requireManagerExpelled(t *testing.T, c *harness.Cluster, manager localcluster.Node) {
+	requireManagerExit(t, c, manager, "removed from the group")
 }
 
 // startWithoutQuorum returns when each of the managers answers.
@@ -82,16 +87,17 @@ func testAbandonedRecovery(t *testing.T, isStarted bool) {
 		c.Kill(c.Depots()...) // they would tell the last recovery of the others
 	}
 	for range 2 {
-		c.MustRun("manager", "recover", "--dir", string(abandoned.Directory))
+		c.MustRun("manager", "recover", "--dir", string(abandoned.Directory), fmt.Sprint("--force=", isStarted))
 		if isStarted {
 			c.Start(abandoned)
 			c.MustRun("ls", "/")
 			c.Kill(abandoned)
 		}
 	}
+	c.Start(c.Depots()...)
 	recoverMostAdvanced(t, c, survivors[0], survivors[1])
 	c.Start(survivors...)
 	c.MustRun("manager", "remove", abandoned.Name)
 	waitForManagers(t, c, 2)
-	requireManagerExpelled(t, c, abandoned)
+	requireManagerExit(t, c, abandoned, map[bool]string{true: "removed from the group", false: "the catalog is working"}[isStarted])
 }

@@ -5,12 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -41,9 +39,7 @@ func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 			requireRefusals := func() {
 				result := c.Run("manager", "recover", "--dir", string(abandoned.Directory))
 				require.Contains(t, result.RequireExitCode(1).Stderr, "more recent log")
-				command := c.Command("manager", "run", "--dir", string(abandoned.Directory)).Start()
-				defer time.AfterFunc(harness.Timeout, func() { _ = command.Process.Kill() }).Stop()
-				require.Contains(t, command.Wait().RequireExitCode(1).Stderr, "more recent log")
+				requireManagerExit(t, c, abandoned, "more recent log")
 			}
 
 			requireRefusals()
@@ -57,7 +53,12 @@ func TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority(t *testing.T) {
 				c.Run("stat", "/file").RequireExitCode(3)
 				return
 			}
-			recoverMostAdvanced(t, c, working[0], working[1])
+			if name == "recovery" || name == "restore" { // as the refusal advises
+				require.NoError(t, os.Remove(filepath.Join(string(abandoned.Directory), "rebuild.json")))
+				working = c.Managers()
+			} else {
+				recoverMostAdvanced(t, c, working[0], working[1])
+			}
 			c.Start(working...)
 			waitForVoters(t, c, working)
 			harness.WaitUntil(t, "the recovered catalog has the file", func() bool { return c.Run("cat", "/file").ExitCode == 0 })
@@ -103,6 +104,5 @@ func TestStartWithoutTheAuthorityKeepsTheCheckOfARecovery(t *testing.T) {
 
 	c.Run("manager", "run", "--dir", directory).RequireExitCode(1)
 
-	_, err := os.Stat(filepath.Join(directory, "rebuild.json"))
-	knownbug.ExpectFailure(t, err == nil, "a start that fails after it listens ends the check of a recovery")
+	require.FileExists(t, filepath.Join(directory, "rebuild.json"))
 }

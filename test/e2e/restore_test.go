@@ -73,6 +73,7 @@ func TestLoginAfterARestoreAvoidsTheNameOfALostRevocation(t *testing.T) {
 	c.Start(manager)
 	c.WaitUntilReady()
 
+	c.MustRun("catalog", "confirm-modes")
 	mira := c.LogInNewUser("mira")
 
 	require.Len(t, mira.MustRun("cat", "/file").Stdout, markerFileSize)

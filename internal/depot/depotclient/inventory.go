@@ -100,9 +100,3 @@ func (c *Client) GetLiveEpoch(ctx context.Context, depot exnode.Depot) (uint64, 
 	response, err := callUnary[pb.ListKnownManagersResponse](ctx, c, depot, pbconnect.ManagerListServiceListKnownManagersProcedure, &pb.ListKnownManagersRequest{})
 	return response.GetLiveEpoch(), err
 }
-
-// ListRevokedDevices returns the devices of userName that the depot refuses.
-func (c *Client) ListRevokedDevices(ctx context.Context, depot exnode.Depot, userName string) ([]string, error) {
-	response, err := callUnary[pb.ListKnownManagersResponse](ctx, c, depot, pbconnect.ManagerListServiceListKnownManagersProcedure, &pb.ListKnownManagersRequest{UserName: userName})
-	return response.GetRevokedDevices(), err
-}

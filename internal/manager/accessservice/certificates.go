@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -60,8 +61,10 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 		return identity.Identity{}, err
 	}
 	command := &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: now}
-	if grant := token.GetGrant(); s.QueryRevokedDevices != nil && !identity.Role(grant.GetRole()).IsNode() {
-		command.RevokedDevices = s.QueryRevokedDevices(ctx, grant.GetName())
+	for _, name := range s.Revocations.List() { // a restore may have lost the user, but not the revocations of those devices
+		if device, isOfUser := strings.CutPrefix(name, token.GetGrant().GetName()+"/"); isOfUser {
+			command.RevokedDevices = append(command.RevokedDevices, device)
+		}
 	}
 	// Anonymous callers share one space of request IDs, so a result is replayed only for the same token and key.
 	requestID := sha256.Sum256(slices.Concat(secretHash, request.GetCertificate().GetPublicKey(), request.GetRequestId()))

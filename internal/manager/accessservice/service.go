@@ -32,8 +32,6 @@ type Service struct {
 	Logger      *slog.Logger
 	// ChooseRelays returns a few depots of each site.
 	ChooseRelays func() []*pb.Depot
-	// QueryRevokedDevices, if set, returns devices of userName that depots refuse, whether or not the catalog knows them.
-	QueryRevokedDevices func(ctx context.Context, userName string) []string
 }
 
 // Run copies the catalog's revoked names to s.Revocations until ctx ends.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -54,7 +55,11 @@ type Access struct {
 
 	groups    []string
 	hasGroups bool  // groups has been read
-	groupsErr error // of that read, which the next refusal reports instead
+	groupsErr error // of that read or one in restoredmodes.go, which the next refusal reports instead
+
+	// ignoresRestore applies restored modes before their confirmation, to tell whom they will admit.
+	ignoresRestore    bool
+	unconfirmedOwners map[string]bool // caches isUnconfirmed
 
 	directories map[string]Entry // by path; those that a lookup has passed through
 	// formerDirectories caches listFormerDirectories.
@@ -138,7 +143,7 @@ func (a *Access) IsOwner(owner string) bool { return a.isAdmin || a.user == owne
 func (a *Access) isMember(group string) bool {
 	if !a.hasGroups {
 		principal, _, err := a.reader.GetPrincipal(a.user)
-		a.groups, a.groupsErr, a.hasGroups = principal.GetGroups(), err, true
+		a.groups, a.groupsErr, a.hasGroups = principal.GetGroups(), cmp.Or(a.groupsErr, err), true
 	}
 	return slices.Contains(a.groups, group)
 }
@@ -151,7 +156,7 @@ func (a *Access) hasPermission(entry *Entry, required permission) bool {
 	if entry.Group != "" && a.isMember(entry.Group) {
 		granted >>= 3
 	}
-	return granted&required == required && a.groupsErr == nil
+	return granted&required == required && !a.awaitsConfirmation(entry, required) && a.groupsErr == nil
 }
 
 // findUnsearchableAncestor returns the outermost directory above an entry that the caller may not search, or nil.
@@ -171,6 +176,11 @@ func (a *Access) refuse(entry Entry, action string) error {
 	if a.groupsErr != nil {
 		return a.groupsErr
 	}
+	if a.isUnconfirmed(entry.Owner) {
+		return reject(connect.CodePermissionDenied, `%s may not %s %q: the catalog was restored from a backup, so it is closed to others `+
+			`until its owner %s runs "depotfs catalog confirm-modes", or an admin runs "depotfs catalog confirm-modes %[4]s"`,
+			a.user, action, entry.Path, entry.Owner)
+	}
 	owner := entry.Owner
 	if entry.Group != "" {
 		owner += ":" + entry.Group
@@ -185,9 +195,13 @@ func (a *Access) checkNotShared(entry Entry, action string) error {
 		return nil
 	}
 	directory, err := a.reader.getDirectory(entry.Directory)
-	isReserved := slices.Contains(format1MultipartPaths, entry.Path) && !a.reader.predatesFormat(4) // shared even while empty
-	if err != nil || !isReserved && !directory.summary.hasOtherOwner(entry.Owner) {
+	if err != nil || !a.isReserved(entry) && !directory.summary.hasOtherOwner(entry.Owner) {
 		return err
 	}
 	return reject(connect.CodePermissionDenied, "%s may not %s %q: it has mode %04o and is shared with other users, so only an admin can", a.user, action, entry.Path, sharedDirectoryMode)
+}
+
+// isReserved reports whether a directory is shared even while it is empty.
+func (a *Access) isReserved(directory Entry) bool {
+	return slices.Contains(format1MultipartPaths, directory.Path) && !a.reader.predatesFormat(4)
 }

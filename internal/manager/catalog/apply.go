@@ -125,6 +125,10 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
 	case *pb.Command_ReleaseHold:
 		return &pb.CommandResult{}, t.releaseHold(operation.ReleaseHold)
+	case *pb.Command_ConfirmModes:
+		return &pb.CommandResult{}, t.confirmModes(operation.ConfirmModes)
+	case *pb.Command_RepeatRevocations:
+		return &pb.CommandResult{}, t.repeatRevocations(operation.RepeatRevocations)
 	default:
 		return nil, errUnknownCommand
 	}

@@ -76,7 +76,7 @@ func (a *Access) getAccessOf(user string) (*Access, error) {
 	}
 	principal, _, err := a.reader.GetPrincipal(user)
 	access := a.reader.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
-	access.groups, access.hasGroups = principal.GetGroups(), true
+	access.groups, access.hasGroups, access.ignoresRestore = principal.GetGroups(), true, true
 	return access, err
 }
 

@@ -202,6 +202,9 @@ func (a *Access) SumListableTotals(tree Tree) (Totals, error) {
 	if a.isAdmin || tree.Totals == tree.directory.summary.users[a.user].totals {
 		return tree.Totals, nil
 	}
+	if a.hasUnconfirmedOwner(tree.directory.summary) { // the guards describe modes that do not apply yet
+		return tree.directory.summary.users[a.user].totals, a.groupsErr
+	}
 	guarded, err := a.reader.readGuardedTotals(tree.id, tree.directory)
 	if err != nil {
 		return Totals{}, err

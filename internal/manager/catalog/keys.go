@@ -39,6 +39,7 @@ const (
 	tableFreeQueue    = 'f' // depot, revision -> manage keys
 	tableGarbage      = 'g' // content -> offset up to which its extents are deleted
 	tableDepotIndex   = 'i' // depot, content, offset, manage key
+	tableUnconfirmed  = 'j' // owner whose restored modes do not apply yet
 	tableRegistration = 'k' // upload epoch, path, offset, digest -> key prefixes
 	tableState        = 'm' // -> StateRecord
 	tablePending      = 'n' // upload, path -> content

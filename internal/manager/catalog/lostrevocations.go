@@ -1,64 +1,49 @@
 package catalog
 
 import (
-	"cmp"
-	"crypto/rand"
 	"errors"
 	"strings"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// RepeatRevocations revokes the users and devices in names, and returns those that were still valid.
-// If that leaves no admin login, it adds a new admin at adminSite.
-//
-// It is not in the log. Call it only on a stopped manager that has just started an epoch, whose rows every other manager will copy.
-func (s *Store) RepeatRevocations(names map[string]bool, adminSite exnode.Site) ([]string, error) {
-	view := s.OpenView()
-	defer view.Close()
-	t := s.beginTransaction(s.state.revision, nil)
-	defer t.close()
-	var revokedNames []string
-	for principal, err := range view.ScanPrincipals() {
-		if err != nil {
-			return nil, err
-		}
-		if !identity.Role(principal.GetRole()).IsNode() && !principal.GetRevoked() {
-			revokedNames = append(revokedNames, t.repeatUserRevocations(principal, names)...)
+// repeatRevocations also revokes the names that the catalog does not know, so that every depot refuses them and nobody is given one.
+func (t *transaction) repeatRevocations(command *pb.RepeatRevocationsCommand) error {
+	for _, name := range command.GetNames() {
+		if err := t.repeatRevocation(name); err != nil {
+			return err
 		}
 	}
-	if len(revokedNames) == 0 {
-		return nil, nil
-	}
-	if _, err := t.FindAdminLogin(); errors.Is(err, errNoAdminLogin) {
+	_, err := t.FindAdminLogin()
+	if errors.Is(err, errNoAdminLogin) {
 		t.writePrincipal(&pb.Principal{
-			Name: "admin-" + strings.ToLower(rand.Text()[:8]), Role: string(identity.RoleAdmin), Site: string(adminSite), Enrolled: true,
+			Name: command.GetAdminName(), Role: string(identity.RoleAdmin), Site: command.GetAdminSite(), Enrolled: true,
 			Devices: []*pb.Device{{Name: identity.InitialDevice, LoginEpoch: t.getEpoch()}},
 		})
-	} else if err != nil {
-		return nil, err
+		return nil
 	}
-	if err := cmp.Or(s.commitTransaction(t), s.Sync()); err != nil {
-		return nil, err
-	}
-	s.publishView()
-	return revokedNames, nil
+	return err
 }
 
-func (t *transaction) repeatUserRevocations(user *pb.Principal, names map[string]bool) (revokedNames []string) {
-	if names[user.GetName()] {
-		user.Revoked = true
-		t.writePrincipal(user)
-		return []string{user.GetName()}
-	}
-	user.Devices = ListDevices(user)
-	for _, device := range user.GetDevices() {
-		if name := (identity.Identity{Name: user.GetName(), Device: device.GetName()}).QualifyDevice(); names[name] && !device.GetRevoked() {
-			t.writeDeviceRevocation(user, device)
-			revokedNames = append(revokedNames, name)
+func (t *transaction) repeatRevocation(qualifiedName string) error {
+	name, deviceName, isDevice := strings.Cut(qualifiedName, "/")
+	principal, found, err := t.GetPrincipal(name)
+	switch {
+	case err != nil:
+		return err
+	case !found && isDevice:
+		t.setRow(newKey(tableRevoked).withString(qualifiedName), nil)
+	case !found:
+		t.writePrincipal(&pb.Principal{Name: name, Revoked: true})
+	case !isDevice:
+		principal.Revoked = true
+		t.writePrincipal(principal)
+	default:
+		if principal.Devices = ListDevices(principal); findDevice(principal, deviceName) == nil {
+			principal.Devices = append(principal.Devices, &pb.Device{Name: deviceName})
 		}
+		t.writeDeviceRevocation(principal, findDevice(principal, deviceName))
 	}
-	return revokedNames
+	return nil
 }

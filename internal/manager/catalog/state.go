@@ -83,6 +83,7 @@ type state struct {
 	digest *rowstore.Digest
 	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
 	isDigestUnconfirmed bool
+	hasUnconfirmedModes bool // see restoredmodes.go
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
@@ -117,6 +118,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 	return &pb.StateRecord{
 		RowDigest:           s.digest.Encode(),
 		IsDigestUnconfirmed: s.isDigestUnconfirmed,
+		HasUnconfirmedModes: s.hasUnconfirmedModes,
 		FormatVersion:       s.format,
 		CommandFormat:       s.commandFormat,
 		IsMigrating:         s.isMigrating,
@@ -152,7 +154,7 @@ func (r *reader) loadState() error {
 	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
 	r.lastGuarded = DirectoryID(record.GetLastGuardedDirectoryId())
 	r.revision, r.firstFormat5Revision = Revision(record.GetRevision()), Revision(record.GetFirstFormat5Revision())
-	r.time = Time(record.GetTime())
+	r.time, r.hasUnconfirmedModes = Time(record.GetTime()), record.GetHasUnconfirmedModes()
 	r.settings = decodeSettings(record.GetSettings())
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
 	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}

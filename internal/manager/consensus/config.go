@@ -53,8 +53,6 @@ type Policy struct {
 type Config struct {
 	// Self is this manager. Its Voter field is ignored.
 	Self Member
-	// FormerName, if set, is the name that Self had before. A rebuild of the group removes that member.
-	FormerName string
 	// Directory holds the log and snapshots in transit.
 	Directory string
 	// MembershipPath names a file, outside the data directory, in which the node
@@ -70,6 +68,9 @@ type Config struct {
 	// StorageFault, if set, says why the node must not write. It then takes no part in
 	// the group and refuses every request, but still reports its members and its log.
 	StorageFault string
+	// StagedMembership is set while a rebuild of the group waits for its activation. The node then behaves as with
+	// a StorageFault, and reports these members.
+	StagedMembership *pb.RaftMembership
 	// OnCorruption is optional; see [raftlog.Options].
 	OnCorruption func(error)
 	// Client connects to the other managers. It must have no overall timeout.
@@ -91,6 +92,14 @@ func (c Config) applyDefaults() Config {
 	c.LogFileSystem = cmp.Or(c.LogFileSystem, vfs.Default)
 	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)
 	return c
+}
+
+// describeInactivity says why the node takes no part in the group. It is empty if the node does.
+func (c Config) describeInactivity() string {
+	if c.StagedMembership != nil {
+		return cmp.Or(c.StorageFault, "its restore or recovery is not active yet")
+	}
+	return c.StorageFault
 }
 
 func (c Config) getSpoolDirectory() string { return filepath.Join(c.Directory, "snapshots") }

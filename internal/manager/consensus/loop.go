@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -115,7 +116,7 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 		return nil, err
 	}
 	loop.election = electionTimer{term: loop.raft.BasicStatus().GetTerm(), leaderTerm: loop.synced.GetTerm()}
-	node.members.store(decodeMembers(loop.newestMembership))
+	node.members.store(decodeMembers(cmp.Or(node.config.StagedMembership, loop.newestMembership)))
 	loop.setApplied(applied.GetPosition())
 	loop.publishStatus()
 	return loop, nil

@@ -83,7 +83,7 @@ func Open(config Config) (*Node, error) {
 	}
 	node.loop, err = newEventLoop(node, applied)
 	spoolErr := errors.Join(os.RemoveAll(config.getSpoolDirectory()), os.MkdirAll(config.getSpoolDirectory(), 0o700))
-	if config.StorageFault != "" {
+	if config.describeInactivity() != "" {
 		spoolErr = nil
 		node.leadership.store(leadership{isUnavailable: true})
 	}
@@ -103,7 +103,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.applyTasks.processBatches(workerCtx, n.processApplyTasks) })
 	group.Go(func() error {
 		defer close(n.stopped)
-		if n.config.StorageFault != "" {
+		if n.config.describeInactivity() != "" {
 			<-ctx.Done()
 			return errStopped
 		}
@@ -124,8 +124,8 @@ func (n *Node) Handler() (string, http.Handler) {
 	mux := http.NewServeMux()
 	for path, consume := range map[string]func(io.Reader) error{envelopesPath: n.receiveEnvelopes, snapshotPath: n.receiveSnapshot} {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
-			if n.config.StorageFault != "" {
-				http.Error(writer, n.config.StorageFault, http.StatusServiceUnavailable)
+			if reason := n.config.describeInactivity(); reason != "" {
+				http.Error(writer, reason, http.StatusServiceUnavailable)
 			} else if err := peerstream.Receive(writer, request, n.stopped, consume); err != nil {
 				n.config.Logger.Debug("stream from manager ended", "path", path, "error", err)
 			}

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/suvela/depotfs/internal/manager/consensus/raftlog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -44,17 +46,26 @@ func Bootstrap(config Config) error {
 		if node.membership != nil || config.StateMachine.AppliedIndex() > 0 {
 			return fmt.Errorf("%w: see %s and %s", ErrAlreadyMember, config.Directory, config.MembershipPath)
 		}
-		return node.startEpoch(0, 0)
+		return node.startEpoch(Rebuild{})
 	})
 }
 
-// ForceNewGroup makes a stopped manager the only voter of a new epoch, with its
+// Rebuild describes the group that StartEpoch creates.
+type Rebuild struct {
+	// Epoch must exceed that of every earlier group. ReplacedEpoch is the highest that other nodes are known to have.
+	Epoch, ReplacedEpoch uint64
+	// Membership replaces the manager's own if it is newer.
+	Membership *pb.RaftMembership
+	// RemovedNames do not become members.
+	RemovedNames []string
+}
+
+// StartEpoch makes a stopped manager the only voter of a new epoch, with its
 // state machine and its whole log: any entry there may have been acknowledged.
 //
 // The other members become standbys. Once they hear of the new epoch they
 // replace their state with this one, so whatever only they hold is lost.
-// highestPeerIndex is the highest log index that any of them is known to have.
-func ForceNewGroup(config Config, highestPeerIndex uint64) error {
+func StartEpoch(config Config, rebuild Rebuild) error {
 	return withStoppedNode(config, func(node stoppedNode) error {
 		if config.StateMachine.AppliedIndex() == 0 {
 			return fmt.Errorf("manager %q has an empty catalog, so a group cannot be rebuilt from it", config.Self.Name)
@@ -62,39 +73,42 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 		if err := node.applyWholeLog(); err != nil {
 			return err
 		}
-		return node.startNextEpoch(highestPeerIndex, 0)
+		node.membership = SelectNewestMembership(node.membership, rebuild.Membership)
+		return node.startEpoch(rebuild)
 	})
 }
 
-// RestoreGroup is like ForceNewGroup, but first replaces the manager's state
-// with backup, the output of Snapshot.WriteTo, and discards its log.
-// The members are those of the newest among its own membership and otherMemberships.
-func RestoreGroup(config Config, backup io.Reader, highestPeerIndex, skippedEpochCount uint64, otherMemberships ...*pb.RaftMembership) error {
+// SelectNewestMembership returns the first of memberships with the highest index.
+func SelectNewestMembership(memberships ...*pb.RaftMembership) *pb.RaftMembership {
+	return slices.MaxFunc(memberships, func(a, b *pb.RaftMembership) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+}
+
+// LoadBackup discards the log of a stopped manager, and replaces its state with backup, the output of Snapshot.WriteTo.
+func LoadBackup(config Config, backup io.Reader) error {
 	return withStoppedNode(config, func(node stoppedNode) error {
-		if err := config.StateMachine.Restore(backup); err != nil {
+		if err := node.log.Reset(&pb.RaftCheckpoint{}); err != nil {
 			return err
 		}
-		for _, membership := range otherMemberships {
-			if membership.GetIndex() > node.membership.GetIndex() {
-				node.membership = membership
-			}
-		}
-		return node.startNextEpoch(highestPeerIndex, skippedEpochCount)
+		return config.StateMachine.Restore(backup)
 	})
 }
 
-// ReadStatus returns what EncodeStatus can tell from the disk of a stopped manager.
-func ReadStatus(config Config) (*pb.GetGroupStatusResponse, error) {
-	status := &pb.GetGroupStatusResponse{Name: config.Self.Name, AppliedIndex: config.StateMachine.AppliedIndex()}
-	return status, withStoppedNode(config, func(node stoppedNode) error {
-		status.Last, status.Members = node.log.LastPosition(), node.membership.GetMembers()
+// StoredState is what the disk of a stopped manager says about its group.
+type StoredState struct {
+	Last       *pb.RaftPosition // the end of the log
+	Membership *pb.RaftMembership
+	// Epoch is the highest that the manager has had, or has seen abandoned.
+	Epoch uint64
+}
+
+// ReadStoredState reads the state of a stopped manager.
+func ReadStoredState(config Config) (state StoredState, _ error) {
+	err := withStoppedNode(config, func(node stoppedNode) error {
+		epoch := max(getEpoch(node.membership.GetIndex()), getEpoch(config.StateMachine.AppliedIndex()), node.abandonedEpoch)
+		state = StoredState{Last: node.log.LastPosition(), Membership: node.membership, Epoch: epoch}
 		return nil
 	})
-}
-
-func (n stoppedNode) startNextEpoch(highestPeerIndex, skippedEpochCount uint64) error {
-	ownEpoch, peerEpoch := getEpoch(max(n.membership.GetIndex(), n.config.StateMachine.AppliedIndex())), getEpoch(highestPeerIndex)
-	return n.startEpoch(max(ownEpoch, n.abandonedEpoch, peerEpoch+skippedEpochCount)+1, peerEpoch)
+	return state, err
 }
 
 func (n stoppedNode) applyWholeLog() error {
@@ -115,20 +129,18 @@ func (n stoppedNode) applyWholeLog() error {
 	return nil
 }
 
-func (n stoppedNode) startEpoch(epoch, replacedEpoch uint64) error {
+func (n stoppedNode) startEpoch(rebuild Rebuild) error {
 	self := n.config.Self
 	self.Voter = true
-	position := &pb.RaftPosition{Term: n.log.HardState().GetTerm() + 1, Index: epoch<<epochShift + 1}
+	position := &pb.RaftPosition{Term: n.log.HardState().GetTerm() + 1, Index: rebuild.Epoch<<epochShift + 1}
 	membership := &pb.RaftMembership{GroupId: newNonce(), Index: position.GetIndex(), Members: []*pb.RaftMember{encodeMember(self)}}
-	if epoch > 0 {
-		membership.ReplacedGroupIds, membership.ReplacedEpoch = listReplacedGroupIDs(n.membership), replacedEpoch
+	if rebuild.Epoch > 0 {
+		membership.ReplacedGroupIds, membership.ReplacedEpoch = listReplacedGroupIDs(n.membership), rebuild.ReplacedEpoch
 	}
-	if n.config.FormerName != "" {
-		membership.RemovedNames = []string{n.config.FormerName}
-	}
+	membership.RemovedNames = rebuild.RemovedNames
 	for _, member := range decodeMembers(n.membership) {
 		member.Voter = false
-		if member.Name != self.Name && member.Name != n.config.FormerName {
+		if member.Name != self.Name && !slices.Contains(rebuild.RemovedNames, member.Name) {
 			membership.Members = append(membership.Members, encodeMember(member))
 		}
 	}

@@ -125,14 +125,20 @@ func TestDiskFromSoleVoterPeriodDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
-func TestForceNewGroupAfterLostMajority(t *testing.T) {
+func startNextEpoch(t *testing.T, config Config) {
+	stored, err := ReadStoredState(config)
+	require.NoError(t, err)
+	require.NoError(t, StartEpoch(config, Rebuild{Epoch: stored.Epoch + 1}))
+}
+
+func TestStartEpochAfterLostMajority(t *testing.T) {
 	runGroup(t, 5, 5, func(t *testing.T, group *testGroup) {
 		members := group.members
 		oldIndex := members[3].commitCommand("acknowledged").Index
 		for _, member := range members[:4] {
 			member.cutPower()
 		}
-		require.NoError(t, ForceNewGroup(members[3].getConfig(), 0))
+		startNextEpoch(t, members[3].getConfig())
 		members[3].startProcess()
 		require.Greater(t, getEpoch(members[4].commitCommand("rebuilt").Index), getEpoch(oldIndex))
 		group.waitForVoters(members[3:]...)

@@ -164,7 +164,7 @@ func (s *simulation) recoverFromStandby() {
 	s.recordEvent("the group is rebuilt from %s", best.config.Self.Name)
 	require.NoError(s.t, best.disk.state.Sync())
 	s.stopProcess(best)
-	require.NoError(s.t, ForceNewGroup(best.getConfig(), 0))
+	startNextEpoch(s.t, best.getConfig())
 	s.startProcess(best)
 }
 

@@ -93,8 +93,8 @@ func (s Status) listVoters() (live, silent []string) {
 }
 
 func (n *Node) describeOutage() string {
-	if n.config.StorageFault != "" {
-		return fmt.Sprintf("manager %s only renews leases, because %s", n.config.Self.Name, n.config.StorageFault)
+	if reason := n.config.describeInactivity(); reason != "" {
+		return fmt.Sprintf("manager %s only renews leases, because %s", n.config.Self.Name, reason)
 	}
 	status, state := n.Status(), "has no leader"
 	if status.Recovering {

@@ -25,6 +25,8 @@ type Service struct {
 	Catalog        *catalog.Catalog
 	Inventory      inventory.Recoverer
 	DescribeHealth func() *pb.ManagerHealth
+	// RepeatRevocations commits the revocations that only the depots have kept.
+	RepeatRevocations func(context.Context) error
 }
 
 // GetGroupStatus returns this manager's own view.
@@ -107,9 +109,19 @@ func (s Service) TakeInventory(ctx context.Context, _ *pb.TakeInventoryRequest) 
 
 // ReleaseHold lets managers free allocations again, and lets unlisted ones expire.
 func (s Service) ReleaseHold(ctx context.Context, request *pb.ReleaseHoldRequest) (*pb.ReleaseHoldResponse, error) {
-	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+	if err := s.checkAdminLogin(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.RepeatRevocations(ctx); err != nil {
 		return nil, err
 	}
 	_, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ReleaseHold{ReleaseHold: request}})
 	return &pb.ReleaseHoldResponse{}, err
+}
+
+// ConfirmModes lets others use an owner's entries as their restored modes allow.
+func (s Service) ConfirmModes(ctx context.Context, request *pb.ConfirmModesRequest) (*pb.ConfirmModesResponse, error) {
+	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ConfirmModes{ConfirmModes: request}}
+	_, err := s.Catalog.Propose(ctx, command)
+	return &pb.ConfirmModesResponse{}, err
 }

@@ -76,7 +76,7 @@ func (r Recoverer) surveyDepots(ctx context.Context) (survey, error) {
 	if result.adoptions, err = planAdoptions(view, result.depots); err != nil {
 		return survey{}, err
 	}
-	result.report = &pb.TakeInventoryResponse{Revision: uint64(view.Revision()), Held: isHeld}
+	result.report = &pb.TakeInventoryResponse{Revision: uint64(view.Revision()), Held: isHeld, HasUnconfirmedModes: view.HasUnconfirmedModes()}
 	for _, depot := range view.Depots().List() {
 		// A revoked depot never answers again. The catalog forgets it only after a repair, which may need the end of the hold.
 		if principal, _, err := view.GetPrincipal(depot.NodeName); err != nil {

@@ -73,6 +73,8 @@ type Command struct {
 	//	*Command_RecordBackup
 	//	*Command_FinishRestore
 	//	*Command_ReleasePaths
+	//	*Command_ConfirmModes
+	//	*Command_RepeatRevocations
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -519,6 +521,24 @@ func (x *Command) GetReleasePaths() *ReleasePathsRequest {
 	return nil
 }
 
+func (x *Command) GetConfirmModes() *ConfirmModesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmModes); ok {
+			return x.ConfirmModes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRepeatRevocations() *RepeatRevocationsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RepeatRevocations); ok {
+			return x.RepeatRevocations
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -687,6 +707,14 @@ type Command_ReleasePaths struct {
 	ReleasePaths *ReleasePathsRequest `protobuf:"bytes,172,opt,name=release_paths,json=releasePaths,proto3,oneof"`
 }
 
+type Command_ConfirmModes struct {
+	ConfirmModes *ConfirmModesRequest `protobuf:"bytes,160,opt,name=confirm_modes,json=confirmModes,proto3,oneof"`
+}
+
+type Command_RepeatRevocations struct {
+	RepeatRevocations *RepeatRevocationsCommand `protobuf:"bytes,161,opt,name=repeat_revocations,json=repeatRevocations,proto3,oneof"`
+}
+
 func (*Command_Configure) isCommand_Operation() {}
 
 func (*Command_AdvanceTime) isCommand_Operation() {}
@@ -768,6 +796,10 @@ func (*Command_RecordBackup) isCommand_Operation() {}
 func (*Command_FinishRestore) isCommand_Operation() {}
 
 func (*Command_ReleasePaths) isCommand_Operation() {}
+
+func (*Command_ConfirmModes) isCommand_Operation() {}
+
+func (*Command_RepeatRevocations) isCommand_Operation() {}
 
 // CommandResult is stored under the request ID, so that a retry gets the same answer.
 type CommandResult struct {
@@ -2160,6 +2192,7 @@ type StateRecord struct {
 	LastGuardedDirectoryId uint64                 `protobuf:"varint,50,opt,name=last_guarded_directory_id,json=lastGuardedDirectoryId,proto3" json:"last_guarded_directory_id,omitempty"` // the directories up to it have their guard; all ones once every directory has
 	RowDigest              []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                                       // see rowstore.Digest; absent from the catalogs of earlier releases
 	IsDigestUnconfirmed    bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"`            // row_digest began with the rows of an earlier release, and no majority has matched it yet
+	HasUnconfirmedModes    bool                   `protobuf:"varint,160,opt,name=has_unconfirmed_modes,json=hasUnconfirmedModes,proto3" json:"has_unconfirmed_modes,omitempty"`           // the table of the owners who have not confirmed their restored modes has a row
 	FirstFormat5Revision   uint64                 `protobuf:"varint,140,opt,name=first_format5_revision,json=firstFormat5Revision,proto3" json:"first_format5_revision,omitempty"`        // the uploads that were opened before it have no rows in the table of marked names
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -2310,6 +2343,13 @@ func (x *StateRecord) GetRowDigest() []byte {
 func (x *StateRecord) GetIsDigestUnconfirmed() bool {
 	if x != nil {
 		return x.IsDigestUnconfirmed
+	}
+	return false
+}
+
+func (x *StateRecord) GetHasUnconfirmedModes() bool {
+	if x != nil {
+		return x.HasUnconfirmedModes
 	}
 	return false
 }
@@ -4464,7 +4504,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x87\x18\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa8\x19\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4520,7 +4560,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12G\n" +
 	"\rrecord_backup\x18\xaa\x01 \x01(\v2\x1f.depotfs.v1.RecordBackupRequestH\x00R\frecordBackup\x12J\n" +
 	"\x0efinish_restore\x18\xab\x01 \x01(\v2 .depotfs.v1.FinishRestoreRequestH\x00R\rfinishRestore\x12G\n" +
-	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePathsB\v\n" +
+	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePaths\x12G\n" +
+	"\rconfirm_modes\x18\xa0\x01 \x01(\v2\x1f.depotfs.v1.ConfirmModesRequestH\x00R\fconfirmModes\x12V\n" +
+	"\x12repeat_revocations\x18\xa1\x01 \x01(\v2$.depotfs.v1.RepeatRevocationsCommandH\x00R\x11repeatRevocationsB\v\n" +
 	"\toperation\"\xd4\n" +
 	"\n" +
 	"\rCommandResult\x12\x1a\n" +
@@ -4645,7 +4687,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xe9\x05\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x9e\x06\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -4667,7 +4709,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x19last_guarded_directory_id\x182 \x01(\x04R\x16lastGuardedDirectoryId\x12\"\n" +
 	"\n" +
 	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01\x122\n" +
-	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmed\x125\n" +
+	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmed\x123\n" +
+	"\x15has_unconfirmed_modes\x18\xa0\x01 \x01(\bR\x13hasUnconfirmedModes\x125\n" +
 	"\x16first_format5_revision\x18\x8c\x01 \x01(\x04R\x14firstFormat5RevisionB\r\n" +
 	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
@@ -4941,37 +4984,39 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*RecordBackupRequest)(nil),             // 70: depotfs.v1.RecordBackupRequest
 	(*FinishRestoreRequest)(nil),            // 71: depotfs.v1.FinishRestoreRequest
 	(*ReleasePathsRequest)(nil),             // 72: depotfs.v1.ReleasePathsRequest
-	(*MakeDirectoryResponse)(nil),           // 73: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                    // 74: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                  // 75: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),            // 76: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),            // 77: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),            // 78: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),              // 79: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),           // 80: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),            // 81: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),              // 82: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),               // 83: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),             // 84: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),            // 85: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),               // 86: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),            // 87: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),               // 88: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),             // 89: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                     // 90: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 91: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),                // 92: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 93: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 94: depotfs.v1.Demand
-	(*Depot)(nil),                           // 95: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 96: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                    // 97: depotfs.v1.OutputRecord
-	(*Policy)(nil),                          // 98: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 99: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 100: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 101: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 102: depotfs.v1.UploadRun
-	(*TreeRestore)(nil),                     // 103: depotfs.v1.TreeRestore
+	(*ConfirmModesRequest)(nil),             // 73: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),        // 74: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),           // 75: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                    // 76: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                  // 77: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),            // 78: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),            // 79: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),            // 80: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),              // 81: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),           // 82: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),            // 83: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),              // 84: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),               // 85: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),             // 86: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),            // 87: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),               // 88: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),            // 89: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),               // 90: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),             // 91: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                     // 92: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 93: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),                // 94: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 95: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 96: depotfs.v1.Demand
+	(*Depot)(nil),                           // 97: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 98: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                    // 99: depotfs.v1.OutputRecord
+	(*Policy)(nil),                          // 100: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 101: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 102: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 103: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 104: depotfs.v1.UploadRun
+	(*TreeRestore)(nil),                     // 105: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -5017,73 +5062,75 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	70,  // 40: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
 	71,  // 41: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
 	72,  // 42: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	8,   // 43: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 44: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	73,  // 45: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	74,  // 46: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	75,  // 47: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	76,  // 48: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	77,  // 49: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	78,  // 50: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	79,  // 51: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	80,  // 52: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	81,  // 53: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	82,  // 54: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	83,  // 55: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	84,  // 56: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	85,  // 57: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	86,  // 58: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	87,  // 59: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	63,  // 60: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24,  // 61: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 62: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 63: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 64: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 65: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	41,  // 66: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	88,  // 67: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 68: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	89,  // 69: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 70: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	42,  // 71: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	90,  // 72: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	91,  // 73: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	18,  // 74: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	92,  // 75: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	93,  // 76: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	18,  // 77: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	45,  // 78: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 79: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	94,  // 80: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	94,  // 81: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	95,  // 82: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	96,  // 83: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	97,  // 84: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 85: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 86: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 87: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	94,  // 88: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 89: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33,  // 90: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 91: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 92: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 93: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 94: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	98,  // 95: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	99,  // 96: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 97: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	90,  // 98: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	98,  // 99: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	100, // 100: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	101, // 101: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 102: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	102, // 103: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	103, // 104: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	73,  // 43: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	74,  // 44: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 45: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 46: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	75,  // 47: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	76,  // 48: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	77,  // 49: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	78,  // 50: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	79,  // 51: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	80,  // 52: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	81,  // 53: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	82,  // 54: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	83,  // 55: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	84,  // 56: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	85,  // 57: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	86,  // 58: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	87,  // 59: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	88,  // 60: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	89,  // 61: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	63,  // 62: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 63: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 64: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 65: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 66: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 67: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 68: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	90,  // 69: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 70: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	91,  // 71: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 72: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 73: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	92,  // 74: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	93,  // 75: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	18,  // 76: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	94,  // 77: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	95,  // 78: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	18,  // 79: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	45,  // 80: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 81: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	96,  // 82: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	96,  // 83: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	97,  // 84: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	98,  // 85: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	99,  // 86: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 87: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 88: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 89: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	96,  // 90: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 91: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33,  // 92: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 93: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 94: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 95: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 96: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	100, // 97: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	101, // 98: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 99: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	92,  // 100: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	100, // 101: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	102, // 102: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	103, // 103: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 104: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	104, // 105: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	105, // 106: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5142,6 +5189,8 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_RecordBackup)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_ReleasePaths)(nil),
+		(*Command_ConfirmModes)(nil),
+		(*Command_RepeatRevocations)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),

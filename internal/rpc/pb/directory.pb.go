@@ -103,10 +103,12 @@ func (*AnnounceManagersResponse) Descriptor() ([]byte, []int) {
 
 type ListKnownManagersRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
-	UserName            string                 `protobuf:"bytes,1,opt,name=user_name,json=userName,proto3" json:"user_name,omitempty"` // if set, the response has this user's revoked_devices
 	IncludeRevokedNames bool                   `protobuf:"varint,2,opt,name=include_revoked_names,json=includeRevokedNames,proto3" json:"include_revoked_names,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, the depot first stores it durably, unless it has promised or heard of that epoch or a later one.
+	Promise        *EpochPromise `protobuf:"bytes,160,opt,name=promise,proto3" json:"promise,omitempty"`
+	CheckReadiness bool          `protobuf:"varint,161,opt,name=check_readiness,json=checkReadiness,proto3" json:"check_readiness,omitempty"` // sets has_ready_manager
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListKnownManagersRequest) Reset() {
@@ -139,13 +141,6 @@ func (*ListKnownManagersRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ListKnownManagersRequest) GetUserName() string {
-	if x != nil {
-		return x.UserName
-	}
-	return ""
-}
-
 func (x *ListKnownManagersRequest) GetIncludeRevokedNames() bool {
 	if x != nil {
 		return x.IncludeRevokedNames
@@ -153,20 +148,88 @@ func (x *ListKnownManagersRequest) GetIncludeRevokedNames() bool {
 	return false
 }
 
+func (x *ListKnownManagersRequest) GetPromise() *EpochPromise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+func (x *ListKnownManagersRequest) GetCheckReadiness() bool {
+	if x != nil {
+		return x.CheckReadiness
+	}
+	return false
+}
+
+// EpochPromise reserves an epoch for one activation of a restore or recovery.
+type EpochPromise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ActivationId  string                 `protobuf:"bytes,2,opt,name=activation_id,json=activationId,proto3" json:"activation_id,omitempty"` // random
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochPromise) Reset() {
+	*x = EpochPromise{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochPromise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochPromise) ProtoMessage() {}
+
+func (x *EpochPromise) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochPromise.ProtoReflect.Descriptor instead.
+func (*EpochPromise) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EpochPromise) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochPromise) GetActivationId() string {
+	if x != nil {
+		return x.ActivationId
+	}
+	return ""
+}
+
 type ListKnownManagersResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Addresses      []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // the highest ClusterInfo.epoch that the depot has received
-	LiveEpoch      uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"` // the highest among the managers that answer its heartbeats now
-	RevokedDevices []string               `protobuf:"bytes,4,rep,name=revoked_devices,json=revokedDevices,proto3" json:"revoked_devices,omitempty"`
-	RevokedNames   []string               `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"` // every ClusterInfo.revoked_names that the depot has received
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Addresses       []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                // the highest ClusterInfo.epoch that the depot has received
+	LiveEpoch       uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"`                       // the highest among the managers that answer its heartbeats now
+	RevokedNames    []string               `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`               // every ClusterInfo.revoked_names that the depot has received
+	Promise         *EpochPromise          `protobuf:"bytes,160,opt,name=promise,proto3" json:"promise,omitempty"`                                           // the last one that it has stored
+	HasReadyManager bool                   `protobuf:"varint,161,opt,name=has_ready_manager,json=hasReadyManager,proto3" json:"has_ready_manager,omitempty"` // one of addresses has just served it a linearizable read
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListKnownManagersResponse) Reset() {
 	*x = ListKnownManagersResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +241,7 @@ func (x *ListKnownManagersResponse) String() string {
 func (*ListKnownManagersResponse) ProtoMessage() {}
 
 func (x *ListKnownManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +254,7 @@ func (x *ListKnownManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKnownManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListKnownManagersResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListKnownManagersResponse) GetAddresses() []string {
@@ -215,18 +278,25 @@ func (x *ListKnownManagersResponse) GetLiveEpoch() uint64 {
 	return 0
 }
 
-func (x *ListKnownManagersResponse) GetRevokedDevices() []string {
-	if x != nil {
-		return x.RevokedDevices
-	}
-	return nil
-}
-
 func (x *ListKnownManagersResponse) GetRevokedNames() []string {
 	if x != nil {
 		return x.RevokedNames
 	}
 	return nil
+}
+
+func (x *ListKnownManagersResponse) GetPromise() *EpochPromise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+func (x *ListKnownManagersResponse) GetHasReadyManager() bool {
+	if x != nil {
+		return x.HasReadyManager
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -237,7 +307,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +319,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +332,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 type ListNodesResponse struct {
@@ -274,7 +344,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +356,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +369,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -346,7 +416,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +428,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +441,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatRequest) GetDepotSecret() []byte {
@@ -559,7 +629,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +641,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +654,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
@@ -614,7 +684,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +696,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +709,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterInfo) GetDigest() []byte {
@@ -680,7 +750,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +762,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +775,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *ListNodesResponse_Node) GetAddress() string {
@@ -730,17 +800,22 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"7\n" +
 	"\x17AnnounceManagersRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
-	"\x18AnnounceManagersResponse\"k\n" +
-	"\x18ListKnownManagersRequest\x12\x1b\n" +
-	"\tuser_name\x18\x01 \x01(\tR\buserName\x122\n" +
-	"\x15include_revoked_names\x18\x02 \x01(\bR\x13includeRevokedNames\"\xbc\x01\n" +
+	"\x18AnnounceManagersResponse\"\xb3\x01\n" +
+	"\x18ListKnownManagersRequest\x122\n" +
+	"\x15include_revoked_names\x18\x02 \x01(\bR\x13includeRevokedNames\x123\n" +
+	"\apromise\x18\xa0\x01 \x01(\v2\x18.depotfs.v1.EpochPromiseR\apromise\x12(\n" +
+	"\x0fcheck_readiness\x18\xa1\x01 \x01(\bR\x0echeckReadinessJ\x04\b\x01\x10\x02\"I\n" +
+	"\fEpochPromise\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
+	"\ractivation_id\x18\x02 \x01(\tR\factivationId\"\xfb\x01\n" +
 	"\x19ListKnownManagersResponse\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\x12'\n" +
-	"\x0frevoked_devices\x18\x04 \x03(\tR\x0erevokedDevices\x12#\n" +
-	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\"\x12\n" +
+	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\x12#\n" +
+	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x123\n" +
+	"\apromise\x18\xa0\x01 \x01(\v2\x18.depotfs.v1.EpochPromiseR\apromise\x12+\n" +
+	"\x11has_ready_manager\x18\xa1\x01 \x01(\bR\x0fhasReadyManagerJ\x04\b\x04\x10\x05\"\x12\n" +
 	"\x10ListNodesRequest\"\x8e\x01\n" +
 	"\x11ListNodesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
@@ -804,37 +879,40 @@ func file_depotfs_v1_directory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_directory_proto_rawDescData
 }
 
-var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_depotfs_v1_directory_proto_goTypes = []any{
 	(*AnnounceManagersRequest)(nil),   // 0: depotfs.v1.AnnounceManagersRequest
 	(*AnnounceManagersResponse)(nil),  // 1: depotfs.v1.AnnounceManagersResponse
 	(*ListKnownManagersRequest)(nil),  // 2: depotfs.v1.ListKnownManagersRequest
-	(*ListKnownManagersResponse)(nil), // 3: depotfs.v1.ListKnownManagersResponse
-	(*ListNodesRequest)(nil),          // 4: depotfs.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 5: depotfs.v1.ListNodesResponse
-	(*HeartbeatRequest)(nil),          // 6: depotfs.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),         // 7: depotfs.v1.HeartbeatResponse
-	(*ClusterInfo)(nil),               // 8: depotfs.v1.ClusterInfo
-	(*ListNodesResponse_Node)(nil),    // 9: depotfs.v1.ListNodesResponse.Node
-	(*CacheStatus)(nil),               // 10: depotfs.v1.CacheStatus
+	(*EpochPromise)(nil),              // 3: depotfs.v1.EpochPromise
+	(*ListKnownManagersResponse)(nil), // 4: depotfs.v1.ListKnownManagersResponse
+	(*ListNodesRequest)(nil),          // 5: depotfs.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 6: depotfs.v1.ListNodesResponse
+	(*HeartbeatRequest)(nil),          // 7: depotfs.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 8: depotfs.v1.HeartbeatResponse
+	(*ClusterInfo)(nil),               // 9: depotfs.v1.ClusterInfo
+	(*ListNodesResponse_Node)(nil),    // 10: depotfs.v1.ListNodesResponse.Node
+	(*CacheStatus)(nil),               // 11: depotfs.v1.CacheStatus
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
-	9,  // 0: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
-	10, // 1: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	8,  // 2: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	6,  // 3: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	4,  // 4: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
-	0,  // 5: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
-	2,  // 6: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
-	7,  // 7: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	5,  // 8: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
-	1,  // 9: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
-	3,  // 10: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	3,  // 0: depotfs.v1.ListKnownManagersRequest.promise:type_name -> depotfs.v1.EpochPromise
+	3,  // 1: depotfs.v1.ListKnownManagersResponse.promise:type_name -> depotfs.v1.EpochPromise
+	10, // 2: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
+	11, // 3: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	9,  // 4: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	7,  // 5: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	5,  // 6: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	0,  // 7: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
+	2,  // 8: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
+	8,  // 9: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	6,  // 10: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	1,  // 11: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
+	4,  // 12: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -849,7 +927,7 @@ func file_depotfs_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_directory_proto_rawDesc), len(file_depotfs_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -227,6 +227,8 @@ type ManagerHealth struct {
 	OutboundBlockedSites []string `protobuf:"bytes,11,rep,name=outbound_blocked_sites,json=outboundBlockedSites,proto3" json:"outbound_blocked_sites,omitempty"`
 	InboundBlockedSites  []string `protobuf:"bytes,12,rep,name=inbound_blocked_sites,json=inboundBlockedSites,proto3" json:"inbound_blocked_sites,omitempty"`
 	IsDigestUnconfirmed  bool     `protobuf:"varint,13,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // it refuses requests until its upgraded copy has matched those of a majority
+	ActivationWait       string   `protobuf:"bytes,160,opt,name=activation_wait,json=activationWait,proto3" json:"activation_wait,omitempty"`                  // what a staged restore or recovery waits for; empty if none is staged
+	IsVerifying          bool     `protobuf:"varint,161,opt,name=is_verifying,json=isVerifying,proto3" json:"is_verifying,omitempty"`                          // it refuses requests until it has checked its rows
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -348,6 +350,20 @@ func (x *ManagerHealth) GetInboundBlockedSites() []string {
 func (x *ManagerHealth) GetIsDigestUnconfirmed() bool {
 	if x != nil {
 		return x.IsDigestUnconfirmed
+	}
+	return false
+}
+
+func (x *ManagerHealth) GetActivationWait() string {
+	if x != nil {
+		return x.ActivationWait
+	}
+	return ""
+}
+
+func (x *ManagerHealth) GetIsVerifying() bool {
+	if x != nil {
+		return x.IsVerifying
 	}
 	return false
 }
@@ -650,9 +666,10 @@ type TakeInventoryResponse struct {
 	Held     bool                                    `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	Depots   []*TakeInventoryResponse_DepotInventory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
 	// Unlisted allocations that hold an extent which is short of replicas.
-	AdoptableCount int64 `protobuf:"varint,4,opt,name=adoptable_count,json=adoptableCount,proto3" json:"adoptable_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	AdoptableCount      int64 `protobuf:"varint,4,opt,name=adoptable_count,json=adoptableCount,proto3" json:"adoptable_count,omitempty"`
+	HasUnconfirmedModes bool  `protobuf:"varint,160,opt,name=has_unconfirmed_modes,json=hasUnconfirmedModes,proto3" json:"has_unconfirmed_modes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TakeInventoryResponse) Reset() {
@@ -711,6 +728,13 @@ func (x *TakeInventoryResponse) GetAdoptableCount() int64 {
 		return x.AdoptableCount
 	}
 	return 0
+}
+
+func (x *TakeInventoryResponse) GetHasUnconfirmedModes() bool {
+	if x != nil {
+		return x.HasUnconfirmedModes
+	}
+	return false
 }
 
 type ReleaseHoldRequest struct {
@@ -793,6 +817,164 @@ func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
+type ConfirmModesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	AllOwners     bool                   `protobuf:"varint,3,opt,name=all_owners,json=allOwners,proto3" json:"all_owners,omitempty"` // replaces owner
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmModesRequest) Reset() {
+	*x = ConfirmModesRequest{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmModesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmModesRequest) ProtoMessage() {}
+
+func (x *ConfirmModesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmModesRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmModesRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmModesRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ConfirmModesRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ConfirmModesRequest) GetAllOwners() bool {
+	if x != nil {
+		return x.AllOwners
+	}
+	return false
+}
+
+type ConfirmModesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmModesResponse) Reset() {
+	*x = ConfirmModesResponse{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmModesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmModesResponse) ProtoMessage() {}
+
+func (x *ConfirmModesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmModesResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmModesResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{15}
+}
+
+// RepeatRevocationsCommand has revocations that a restore or recovery has lost, and that depots have kept.
+type RepeatRevocationsCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// An admin who is added if no admin login is left.
+	AdminName     string `protobuf:"bytes,2,opt,name=admin_name,json=adminName,proto3" json:"admin_name,omitempty"`
+	AdminSite     string `protobuf:"bytes,3,opt,name=admin_site,json=adminSite,proto3" json:"admin_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatRevocationsCommand) Reset() {
+	*x = RepeatRevocationsCommand{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatRevocationsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatRevocationsCommand) ProtoMessage() {}
+
+func (x *RepeatRevocationsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatRevocationsCommand.ProtoReflect.Descriptor instead.
+func (*RepeatRevocationsCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RepeatRevocationsCommand) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *RepeatRevocationsCommand) GetAdminName() string {
+	if x != nil {
+		return x.AdminName
+	}
+	return ""
+}
+
+func (x *RepeatRevocationsCommand) GetAdminSite() string {
+	if x != nil {
+		return x.AdminSite
+	}
+	return ""
+}
+
 type TakeInventoryResponse_DepotInventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depot         *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
@@ -808,7 +990,7 @@ type TakeInventoryResponse_DepotInventory struct {
 
 func (x *TakeInventoryResponse_DepotInventory) Reset() {
 	*x = TakeInventoryResponse_DepotInventory{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[14]
+	mi := &file_depotfs_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1002,7 @@ func (x *TakeInventoryResponse_DepotInventory) String() string {
 func (*TakeInventoryResponse_DepotInventory) ProtoMessage() {}
 
 func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[14]
+	mi := &file_depotfs_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1087,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\vcheckpoints\x18\b \x03(\v2\x1d.depotfs.v1.CatalogCheckpointR\vcheckpoints\"G\n" +
 	"\x11CatalogCheckpoint\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x82\x05\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd0\x05\n" +
 	"\rManagerHealth\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
 	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
@@ -920,7 +1102,9 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x124\n" +
 	"\x16outbound_blocked_sites\x18\v \x03(\tR\x14outboundBlockedSites\x122\n" +
 	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSites\x122\n" +
-	"\x15is_digest_unconfirmed\x18\r \x01(\bR\x13isDigestUnconfirmedB\x1c\n" +
+	"\x15is_digest_unconfirmed\x18\r \x01(\bR\x13isDigestUnconfirmed\x12(\n" +
+	"\x0factivation_wait\x18\xa0\x01 \x01(\tR\x0eactivationWait\x12\"\n" +
+	"\fis_verifying\x18\xa1\x01 \x01(\bR\visVerifyingB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"*\n" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
@@ -933,12 +1117,13 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x13RecordBackupRequest\x12&\n" +
 	"\x0flast_content_id\x18\x01 \x01(\x04R\rlastContentId\"\x16\n" +
 	"\x14RecordBackupResponse\"\x16\n" +
-	"\x14TakeInventoryRequest\"\xbf\x03\n" +
+	"\x14TakeInventoryRequest\"\xf4\x03\n" +
 	"\x15TakeInventoryResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12H\n" +
 	"\x06depots\x18\x03 \x03(\v20.depotfs.v1.TakeInventoryResponse.DepotInventoryR\x06depots\x12'\n" +
-	"\x0fadoptable_count\x18\x04 \x01(\x03R\x0eadoptableCount\x1a\x82\x02\n" +
+	"\x0fadoptable_count\x18\x04 \x01(\x03R\x0eadoptableCount\x123\n" +
+	"\x15has_unconfirmed_modes\x18\xa0\x01 \x01(\bR\x13hasUnconfirmedModes\x1a\x82\x02\n" +
 	"\x0eDepotInventory\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12!\n" +
@@ -949,14 +1134,28 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\"0\n" +
 	"\x12ReleaseHoldRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x15\n" +
-	"\x13ReleaseHoldResponse2\x8e\x04\n" +
+	"\x13ReleaseHoldResponse\"i\n" +
+	"\x13ConfirmModesRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
+	"\n" +
+	"all_owners\x18\x03 \x01(\bR\tallOwners\"\x16\n" +
+	"\x14ConfirmModesResponse\"n\n" +
+	"\x18RepeatRevocationsCommand\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1d\n" +
+	"\n" +
+	"admin_name\x18\x02 \x01(\tR\tadminName\x12\x1d\n" +
+	"\n" +
+	"admin_site\x18\x03 \x01(\tR\tadminSite2\xe1\x04\n" +
 	"\fGroupService\x12W\n" +
 	"\x0eGetGroupStatus\x12!.depotfs.v1.GetGroupStatusRequest\x1a\".depotfs.v1.GetGroupStatusResponse\x12T\n" +
 	"\rRemoveManager\x12 .depotfs.v1.RemoveManagerRequest\x1a!.depotfs.v1.RemoveManagerResponse\x12V\n" +
 	"\rBackUpCatalog\x12 .depotfs.v1.BackUpCatalogRequest\x1a!.depotfs.v1.BackUpCatalogResponse0\x01\x12Q\n" +
 	"\fRecordBackup\x12\x1f.depotfs.v1.RecordBackupRequest\x1a .depotfs.v1.RecordBackupResponse\x12T\n" +
 	"\rTakeInventory\x12 .depotfs.v1.TakeInventoryRequest\x1a!.depotfs.v1.TakeInventoryResponse\x12N\n" +
-	"\vReleaseHold\x12\x1e.depotfs.v1.ReleaseHoldRequest\x1a\x1f.depotfs.v1.ReleaseHoldResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\vReleaseHold\x12\x1e.depotfs.v1.ReleaseHoldRequest\x1a\x1f.depotfs.v1.ReleaseHoldResponse\x12Q\n" +
+	"\fConfirmModes\x12\x1f.depotfs.v1.ConfirmModesRequest\x1a .depotfs.v1.ConfirmModesResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_group_proto_rawDescOnce sync.Once
@@ -970,7 +1169,7 @@ func file_depotfs_v1_group_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_group_proto_rawDescData
 }
 
-var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_depotfs_v1_group_proto_goTypes = []any{
 	(*GetGroupStatusRequest)(nil),                // 0: depotfs.v1.GetGroupStatusRequest
 	(*GetGroupStatusResponse)(nil),               // 1: depotfs.v1.GetGroupStatusResponse
@@ -986,32 +1185,37 @@ var file_depotfs_v1_group_proto_goTypes = []any{
 	(*TakeInventoryResponse)(nil),                // 11: depotfs.v1.TakeInventoryResponse
 	(*ReleaseHoldRequest)(nil),                   // 12: depotfs.v1.ReleaseHoldRequest
 	(*ReleaseHoldResponse)(nil),                  // 13: depotfs.v1.ReleaseHoldResponse
-	(*TakeInventoryResponse_DepotInventory)(nil), // 14: depotfs.v1.TakeInventoryResponse.DepotInventory
-	(*RaftPosition)(nil),                         // 15: depotfs.v1.RaftPosition
-	(*RaftMember)(nil),                           // 16: depotfs.v1.RaftMember
-	(*Depot)(nil),                                // 17: depotfs.v1.Depot
+	(*ConfirmModesRequest)(nil),                  // 14: depotfs.v1.ConfirmModesRequest
+	(*ConfirmModesResponse)(nil),                 // 15: depotfs.v1.ConfirmModesResponse
+	(*RepeatRevocationsCommand)(nil),             // 16: depotfs.v1.RepeatRevocationsCommand
+	(*TakeInventoryResponse_DepotInventory)(nil), // 17: depotfs.v1.TakeInventoryResponse.DepotInventory
+	(*RaftPosition)(nil),                         // 18: depotfs.v1.RaftPosition
+	(*RaftMember)(nil),                           // 19: depotfs.v1.RaftMember
+	(*Depot)(nil),                                // 20: depotfs.v1.Depot
 }
 var file_depotfs_v1_group_proto_depIdxs = []int32{
-	15, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
-	16, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
+	18, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
+	19, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
 	3,  // 2: depotfs.v1.GetGroupStatusResponse.health:type_name -> depotfs.v1.ManagerHealth
 	2,  // 3: depotfs.v1.GetGroupStatusResponse.checkpoints:type_name -> depotfs.v1.CatalogCheckpoint
-	14, // 4: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
-	17, // 5: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
+	17, // 4: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
+	20, // 5: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
 	0,  // 6: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
 	4,  // 7: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
 	6,  // 8: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
 	8,  // 9: depotfs.v1.GroupService.RecordBackup:input_type -> depotfs.v1.RecordBackupRequest
 	10, // 10: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
 	12, // 11: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
-	1,  // 12: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
-	5,  // 13: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
-	7,  // 14: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
-	9,  // 15: depotfs.v1.GroupService.RecordBackup:output_type -> depotfs.v1.RecordBackupResponse
-	11, // 16: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
-	13, // 17: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
+	14, // 12: depotfs.v1.GroupService.ConfirmModes:input_type -> depotfs.v1.ConfirmModesRequest
+	1,  // 13: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
+	5,  // 14: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
+	7,  // 15: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
+	9,  // 16: depotfs.v1.GroupService.RecordBackup:output_type -> depotfs.v1.RecordBackupResponse
+	11, // 17: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
+	13, // 18: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
+	15, // 19: depotfs.v1.GroupService.ConfirmModes:output_type -> depotfs.v1.ConfirmModesResponse
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1031,7 +1235,7 @@ func file_depotfs_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_group_proto_rawDesc), len(file_depotfs_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

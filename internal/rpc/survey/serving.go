@@ -14,14 +14,15 @@ func FindServingFollower(ctx context.Context, client *http.Client, replies []Rep
 	defer cancel()
 	for _, reply := range replies {
 		leader := reply.Status.GetLeader()
-		if leader != "" && !slices.ContainsFunc(replies, func(other Reply) bool { return other.Status.GetName() == leader }) && isReady(ctx, client, reply.Address) {
+		if leader != "" && !slices.ContainsFunc(replies, func(other Reply) bool { return other.Status.GetName() == leader }) && IsReady(ctx, client, reply.Address) {
 			return reply, true
 		}
 	}
 	return Reply{}, false
 }
 
-func isReady(ctx context.Context, client *http.Client, address string) bool {
+// IsReady reports whether the manager at address serves a linearizable read before ctx ends.
+func IsReady(ctx context.Context, client *http.Client, address string) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
 	if err != nil {
 		return false

@@ -51,6 +51,9 @@ const (
 	// GroupServiceReleaseHoldProcedure is the fully-qualified name of the GroupService's ReleaseHold
 	// RPC.
 	GroupServiceReleaseHoldProcedure = "/depotfs.v1.GroupService/ReleaseHold"
+	// GroupServiceConfirmModesProcedure is the fully-qualified name of the GroupService's ConfirmModes
+	// RPC.
+	GroupServiceConfirmModesProcedure = "/depotfs.v1.GroupService/ConfirmModes"
 )
 
 // GroupServiceClient is a client for the depotfs.v1.GroupService service.
@@ -66,6 +69,8 @@ type GroupServiceClient interface {
 	TakeInventory(context.Context, *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error)
 	// ReleaseHold ends the hold that began when the catalog was restored or recovered.
 	ReleaseHold(context.Context, *pb.ReleaseHoldRequest) (*pb.ReleaseHoldResponse, error)
+	// ConfirmModes lets others use the entries of an owner as their restored modes allow. Users may confirm their own.
+	ConfirmModes(context.Context, *pb.ConfirmModesRequest) (*pb.ConfirmModesResponse, error)
 }
 
 // NewGroupServiceClient constructs a client for the depotfs.v1.GroupService service. By default, it
@@ -115,6 +120,12 @@ func NewGroupServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(groupServiceMethods.ByName("ReleaseHold")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmModes: connect.NewClient[pb.ConfirmModesRequest, pb.ConfirmModesResponse](
+			httpClient,
+			baseURL+GroupServiceConfirmModesProcedure,
+			connect.WithSchema(groupServiceMethods.ByName("ConfirmModes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -126,6 +137,7 @@ type groupServiceClient struct {
 	recordBackup   *connect.Client[pb.RecordBackupRequest, pb.RecordBackupResponse]
 	takeInventory  *connect.Client[pb.TakeInventoryRequest, pb.TakeInventoryResponse]
 	releaseHold    *connect.Client[pb.ReleaseHoldRequest, pb.ReleaseHoldResponse]
+	confirmModes   *connect.Client[pb.ConfirmModesRequest, pb.ConfirmModesResponse]
 }
 
 // GetGroupStatus calls depotfs.v1.GroupService.GetGroupStatus.
@@ -178,6 +190,15 @@ func (c *groupServiceClient) ReleaseHold(ctx context.Context, req *pb.ReleaseHol
 	return nil, err
 }
 
+// ConfirmModes calls depotfs.v1.GroupService.ConfirmModes.
+func (c *groupServiceClient) ConfirmModes(ctx context.Context, req *pb.ConfirmModesRequest) (*pb.ConfirmModesResponse, error) {
+	response, err := c.confirmModes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GroupServiceHandler is an implementation of the depotfs.v1.GroupService service.
 type GroupServiceHandler interface {
 	// GetGroupStatus returns one manager's own view. It needs no quorum.
@@ -191,6 +212,8 @@ type GroupServiceHandler interface {
 	TakeInventory(context.Context, *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error)
 	// ReleaseHold ends the hold that began when the catalog was restored or recovered.
 	ReleaseHold(context.Context, *pb.ReleaseHoldRequest) (*pb.ReleaseHoldResponse, error)
+	// ConfirmModes lets others use the entries of an owner as their restored modes allow. Users may confirm their own.
+	ConfirmModes(context.Context, *pb.ConfirmModesRequest) (*pb.ConfirmModesResponse, error)
 }
 
 // NewGroupServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -236,6 +259,12 @@ func NewGroupServiceHandler(svc GroupServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(groupServiceMethods.ByName("ReleaseHold")),
 		connect.WithHandlerOptions(opts...),
 	)
+	groupServiceConfirmModesHandler := connect.NewUnaryHandlerSimple(
+		GroupServiceConfirmModesProcedure,
+		svc.ConfirmModes,
+		connect.WithSchema(groupServiceMethods.ByName("ConfirmModes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.GroupService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GroupServiceGetGroupStatusProcedure:
@@ -250,6 +279,8 @@ func NewGroupServiceHandler(svc GroupServiceHandler, opts ...connect.HandlerOpti
 			groupServiceTakeInventoryHandler.ServeHTTP(w, r)
 		case GroupServiceReleaseHoldProcedure:
 			groupServiceReleaseHoldHandler.ServeHTTP(w, r)
+		case GroupServiceConfirmModesProcedure:
+			groupServiceConfirmModesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -281,4 +312,8 @@ func (UnimplementedGroupServiceHandler) TakeInventory(context.Context, *pb.TakeI
 
 func (UnimplementedGroupServiceHandler) ReleaseHold(context.Context, *pb.ReleaseHoldRequest) (*pb.ReleaseHoldResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.GroupService.ReleaseHold is not implemented"))
+}
+
+func (UnimplementedGroupServiceHandler) ConfirmModes(context.Context, *pb.ConfirmModesRequest) (*pb.ConfirmModesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.GroupService.ConfirmModes is not implemented"))
 }

@@ -1,0 +1,147 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A manager with a staged restore or recovery renews leases and reports its status, but serves no user and replaces no catalog.
+// It starts a new epoch once a majority of the depot sites has promised that epoch to it. Two majorities
+// share a depot, so each activation learns of the one before it, and of the revocations that most sites have stored.
+
+const (
+	activationInterval = 250 * time.Millisecond
+	// maxActivationInterval limits the load on the depots, each of which is asked in every round.
+	maxActivationInterval = 2 * time.Second
+	// forcedActivationDelay is how long a forced rebuild waits for that majority.
+	forcedActivationDelay = 5 * time.Second
+	// Without a majority, an activation skips between minEpochSkip epochs and twice as many, because it may not know of an earlier one.
+	minEpochSkip = 16
+)
+
+// ErrActivated means that [Run] has activated a staged restore or recovery, and has closed its listener.
+var ErrActivated = errors.New("the restore or recovery is active")
+
+// activation is the decision to start an epoch. As an error, it stops the components.
+type activation struct {
+	consensus.Rebuild
+	revokedNames []string
+	isRestore    bool
+}
+
+func (a *activation) Error() string { return fmt.Sprintf("starting epoch %d", a.Epoch) }
+
+// describeActivationWait returns the empty string unless a rebuild is staged.
+func (m *manager) describeActivationWait() string {
+	if m.staged == nil {
+		return ""
+	}
+	return *cmp.Or(m.activationWait.Load(), new("the replies of the depots and the other managers"))
+}
+
+// waitForActivation returns an *activation, or the reason why there must be none, or nil once ctx has ended.
+func (m *manager) waitForActivation(ctx context.Context, config Config) error {
+	staged, promise, startedAt := *m.staged, &pb.EpochPromise{ActivationId: rand.Text()}, time.Now()
+	for round := 0; ; round++ {
+		isOverdue := staged.IsForced && time.Since(startedAt) >= forcedActivationDelay
+		decision, err := m.tryActivation(ctx, config, &staged, promise, isOverdue)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The replies are incomplete.
+		case err != nil:
+			staged.Refusal = err.Error()
+			return errors.Join(staged.checkStartable(config), config.saveStagedRebuild(&staged))
+		case decision != nil:
+			staged.IsReversible = false
+			return cmp.Or[error](config.saveStagedRebuild(&staged), decision)
+		}
+		_ = wait.Sleep(ctx, wait.ComputeBackoff(activationInterval, round, maxActivationInterval)) // the next round checks ctx
+	}
+}
+
+// tryActivation returns nil, nil if it must be repeated. It sets the epoch of promise.
+func (m *manager) tryActivation(ctx context.Context, config Config, staged *stagedRebuild, promise *pb.EpochPromise, isOverdue bool) (
+	*activation, error,
+) {
+	depots := m.listUnrevokedDepots()
+	request := &pb.ListKnownManagersRequest{IncludeRevokedNames: true, CheckReadiness: !staged.IsForced}
+	records := queryDepotRecords(ctx, config.Dialer, depots, depotRecordTimeout, request)
+	replies := staged.surveyManagers(ctx, config, records, depotRecordTimeout)
+	if err := staged.checkNoBetterCopy(replies); err != nil {
+		return nil, err
+	}
+	if records.isAgreed(func(record depotRecord) bool { return record.GetHasReadyManager() }) {
+		return nil, errors.New("the depots reach managers whose catalog is working")
+	}
+	decision := &activation{revokedNames: records.listAgreedRevocations(), isRestore: staged.isRestore()}
+	decision.Membership, decision.RemovedNames = staged.Membership, slices.Clone(staged.FormerNames)
+	for _, member := range staged.Membership.GetMembers() {
+		if slices.Contains(decision.revokedNames, member.GetName()) {
+			decision.RemovedNames = append(decision.RemovedNames, member.GetName())
+		}
+	}
+	peerEpoch := max(groupclient.FindMostAdvanced(replies).GetLast().GetIndex(), staged.LastIndex) / consensus.EpochLength
+	ownEpoch := max(staged.Epoch, m.store.AppliedIndex()/consensus.EpochLength)
+	decision.ReplacedEpoch = max(peerEpoch, records.findHighestEpoch(max(ownEpoch, peerEpoch), promise.GetActivationId()))
+	decision.Epoch = max(ownEpoch+1, decision.ReplacedEpoch+1, promise.GetEpoch())
+
+	// Promises are requested only from a majority, so that a long wait uses up no epochs.
+	if records.hasMajority(func(record depotRecord) bool { return record.err == nil }) {
+		promise.Epoch = decision.Epoch
+		records = records.repeatQuery(ctx, config.Dialer, &pb.ListKnownManagersRequest{Promise: promise})
+	}
+	hasPromised := func(record depotRecord) bool { return proto.Equal(record.GetPromise(), promise) }
+	switch reason := records.describeShortage(hasPromised); {
+	case records.hasMajority(hasPromised):
+	case isOverdue:
+		slog.Warn("forcing the activation without " + reason)
+		decision.Epoch += minEpochSkip + mathrand.Uint64N(minEpochSkip)
+	default:
+		if reason != m.describeActivationWait() && ctx.Err() == nil {
+			slog.Warn("the restore or recovery waits for " + reason)
+		}
+		m.activationWait.Store(&reason)
+		return nil, nil
+	}
+	return decision, nil
+}
+
+func (m *manager) listUnrevokedDepots() []catalog.Depot {
+	view := m.catalog.OpenLocalView()
+	defer view.Close()
+	m.access.LoadRevocations()
+	return slices.DeleteFunc(slices.Clone(view.Depots().List()), func(depot catalog.Depot) bool {
+		return m.access.Revocations.Contains(depot.NodeName)
+	})
+}
+
+// startEpoch runs once the components have stopped. After a crash before its end, the next start activates again.
+func (a *activation) startEpoch(config Config, store *catalog.Store) error {
+	if err := consensus.StartEpoch(config.buildConsensusConfig(store, nil), a.Rebuild); err != nil {
+		return err
+	}
+	revocations, err := store.CompleteActivation(config.newRevocationCommand(a.revokedNames), a.isRestore)
+	if err != nil {
+		return err
+	}
+	slog.Info("the restore or recovery is active", "epoch", a.Epoch, "repeated_revocations", revocations)
+	if err := config.saveKnownAdmin(store.OpenView()); err != nil {
+		return err
+	}
+	return config.removeStagedRebuild()
+}

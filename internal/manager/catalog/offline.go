@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// These changes are not in the log. They are for the store of a stopped manager, whose rows every other manager will copy.
+
+func (s *Store) changeOffline(change func(*transaction) error) error {
+	if err := s.verification.waitForResult(context.Background()); err != nil {
+		return err
+	}
+	t := s.beginTransaction(s.state.revision, nil)
+	defer t.close()
+	if err := change(t); err != nil {
+		return err
+	}
+	if err := s.commitTransaction(t); err != nil {
+		return err
+	}
+	s.publishView()
+	return s.Sync()
+}
+
+// AcceptRows verifies the rows, stores their digest, and returns an admin's login. See [StoreConfig.IgnoreDigest].
+func (s *Store) AcceptRows() (admin identity.Identity, _ error) {
+	err := s.changeOffline(func(t *transaction) (err error) {
+		admin, err = t.FindAdminLogin()
+		return err
+	})
+	return admin, err
+}
+
+// CompleteActivation follows the start of an epoch, and returns those of the revoked names that were still valid.
+// After a restore from a backup, it closes every user's entries to the others.
+func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand, isRestore bool) (names []string, _ error) {
+	err := s.changeOffline(func(t *transaction) error {
+		isRevoked := map[string]bool{}
+		for name, err := range t.ScanRevokedNames() {
+			if isRevoked[name] = true; err != nil {
+				return err
+			}
+		}
+		names = slices.DeleteFunc(slices.Clone(revocations.GetNames()), func(name string) bool { return isRevoked[name] })
+		if isRestore {
+			if err := t.suspendModes(); err != nil {
+				return err
+			}
+		}
+		return t.repeatRevocations(revocations)
+	})
+	return names, err
+}
+
+// IsVerifying reports whether the store is still checking the rows that it has opened or received. It does no I/O.
+func (s *Store) IsVerifying() bool {
+	view := s.OpenView()
+	defer view.Close()
+	select {
+	case <-view.verification.done:
+		return false
+	default:
+		return true
+	}
+}

@@ -1,0 +1,42 @@
+package manager
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// newRecords returns one depot for each letter of sites, at the site with that name.
+func newRecords(sites string) (records depotRecords) {
+	for index, site := range sites {
+		records = append(records, depotRecord{depot: exnode.Depot{ID: exnode.DepotID{byte(index)}, Site: exnode.Site(site)}})
+	}
+	return records
+}
+
+func TestRevocationNeedsTheDepotsOfTwoSites(t *testing.T) {
+	records := newRecords("aabc")
+	for index, names := range map[int][]string{0: {"mira", "noor", "noor"}, 1: {"noor"}, 3: {"mira", "omar"}} {
+		records[index].ListKnownManagersResponse = &pb.ListKnownManagersResponse{RevokedNames: names}
+	}
+
+	require.Equal(t, []string{"mira"}, records.listAgreedRevocations())
+	require.Empty(t, records[:3].listAgreedRevocations(), "the other site has not answered")
+	require.Equal(t, []string{"mira", "noor"}, records[:2].listAgreedRevocations())
+}
+
+func TestExactlyOneOfTwoComplementarySetsOfDepotsIsAMajority(t *testing.T) {
+	for _, sites := range []string{"a", "ab", "aab", "abc", "aabbcc", "aaabcd", "dcbaaaab"} {
+		records := newRecords(sites)
+		hasMajority := func(set int) bool {
+			return records.hasMajority(func(record depotRecord) bool { return set>>record.depot.ID[0]&1 == 1 })
+		}
+		for set := range 1 << len(sites) {
+			require.NotEqual(t, hasMajority(set), hasMajority(^set), "sites %s, set %b", sites, set)
+		}
+	}
+	require.False(t, newRecords("aaaabc").hasMajority(func(record depotRecord) bool { return record.depot.Site == "a" }))
+}
