@@ -79,7 +79,8 @@ func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
 	c.Start(manager)
 
-	require.Contains(t, bob.Run("cat", "/runs/alice/closed").RequireExitCode(1).Stderr, `alice runs "depotfs catalog confirm-modes"`)
+	bob.Run("cat", "/runs/alice/closed").RequireExitCode(1)
+	require.Contains(t, bob.Run("rm", "/runs/alice/open").RequireExitCode(1).Stderr, `alice runs "depotfs catalog confirm-modes"`)
 	bob.MustRun("cat", "/runs/bob/open")
 	bob.Run("catalog", "confirm-modes", "alice").RequireExitCode(1)
 	bob.Run("catalog", "confirm-modes", "--all").RequireExitCode(1)

@@ -51,7 +51,7 @@ func TestRecoveryThatReachesOnlyDepotsReplacesNoWorkingCatalog(t *testing.T) {
 	isolated, working := c.Managers()[0], c.Managers()[1:]
 	c.Stop(isolated)
 	blockHosts(working, hosts[0])
-	putMarkerFile(c, "/later")
+	c.AdminAt("site-1").MustRun("mv", "/file", "/later")
 	c.MustRun("manager", "recover", "--dir", string(isolated.Directory))
 
 	requireManagerExit(t, c, isolated, "the depots reach managers whose catalog is working")
