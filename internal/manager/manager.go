@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,6 +131,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.renewer = renewal.New(renewal.Config{
 		Name: name, ListPeers: listPeers, Catalog: m.catalog, ReadLogTail: m.node.UnappliedEntries,
 		Resolver: m.resolver, Depots: m.renewalDepots, Logger: logger, Registerer: registry,
+		SweepsPath: filepath.Join(config.DataDirectory, "sweeps.json"),
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
 	m.recoverer = inventory.Recoverer{Catalog: m.catalog, Depots: m.depots, Logger: logger, Adoptions: &reconcile.AdoptionTable{}}

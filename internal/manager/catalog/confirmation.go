@@ -31,6 +31,7 @@ type allocation struct {
 // decodeConfirmation ages the leases by the catalog time that the command
 // spent in transit, so a long-delayed commit cannot list expired replicas.
 func (t *transaction) decodeConfirmation(message *pb.Confirmation) (*confirmation, error) {
+	t.confirmation = message
 	c := &confirmation{
 		planRevision: Revision(message.GetRevision()), commandRevision: t.revision, depots: t.depots, minLease: t.settings.MinLease,
 		contents: map[exnode.ContentID]bool{}, leases: map[DepotNumber]time.Duration{}, failed: map[allocation]bool{}, refused: map[ExtentID][]Replica{},

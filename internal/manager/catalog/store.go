@@ -38,7 +38,8 @@ type StoreConfig struct {
 	OnCorruption func(error)
 	// OnReplicasAdded is called from Apply for each depot on which a command
 	// listed new replicas, before any view shows them. It must not block.
-	OnReplicasAdded func(depot Depot, revision Revision)
+	// confirmation is the command's, and may be nil.
+	OnReplicasAdded func(depot Depot, revision Revision, confirmation *pb.Confirmation)
 	// OnReplicasLoaded is called instead when the store is opened or restored,
 	// with the last revision that listed a replica on the depot.
 	OnReplicasLoaded func(depot Depot, lastAdded Revision)

@@ -44,7 +44,8 @@ type transaction struct {
 	charges           charges
 	frees             map[DepotNumber][]byte // concatenated manage keys
 
-	insertedBytes int64 // the total length of the new extents
+	insertedBytes int64            // the total length of the new extents
+	confirmation  *pb.Confirmation // the command's, if it has one
 	changes       []Change
 	leaseRequest  *pb.RevalidateRequest
 }
@@ -90,7 +91,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	s.updateReadLeases(t)
 	for number, usage := range t.changedDepotUsage {
 		if usage.LastAdded == t.revision && s.config.OnReplicasAdded != nil {
-			s.config.OnReplicasAdded(t.depots.rows[number-1], t.revision)
+			s.config.OnReplicasAdded(t.depots.rows[number-1], t.revision, t.confirmation)
 		}
 	}
 	return nil

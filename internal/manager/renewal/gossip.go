@@ -113,6 +113,9 @@ func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb
 			g.config.Logger.Debug("lease poll failed", "manager", peer.Name, "error", err)
 			break
 		}
+		if clock := response.GetClock(); clock != nil {
+			g.config.Leases.ObserveClock(decodeInstant(clock, 0), sentAt)
+		}
 		cursor, more = response.GetCursor(), response.GetMore()
 		g.unrenewedByPeer.Store(peer.Name, response.GetUnrenewedDepotIds())
 		g.recordRevision(catalog.Revision(response.GetRevision()))

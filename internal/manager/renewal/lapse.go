@@ -25,7 +25,7 @@ func (r *Resolver) FindLapses(ctx context.Context, depot exnode.Depot, absent []
 	lapses := make([]bool, len(absent))
 	for index, deadline := range deadlines {
 		switch {
-		case deadline.After(foundAt): // a depot that was rolled back also expires leases that it had extended
+		case deadline.After(foundAt), r.wasRenewedBeforeStart(depot.ID, absent[index]): // a depot that was rolled back also expires leases that it had extended
 		case err != nil:
 			lapses[index] = !deadline.IsZero()
 		default:

@@ -42,3 +42,15 @@ func TestRenewalLostToARollbackIsNoLapse(t *testing.T) {
 		})
 	}
 }
+
+func TestRenewalLostToARollbackIsNoLapseAfterEveryManagerRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 3, 1)
+		rollBack := s.depots[0].takeSnapshot()
+		time.Sleep(2 * testMaxLease)
+		s.restartManagers(s.managers, rollBack)
+		time.Sleep(testMaxLease)
+		require.Empty(t, s.managers[0].listReplicas(t))
+		requireLapseCount(t, s, 0)
+	})
+}

@@ -47,6 +47,8 @@ type Config struct {
 	Depots      Refresher
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
+	// SweepsPath is the file that keeps the last sweeps across a restart.
+	SweepsPath string
 }
 
 // Renewer runs one manager's sweeps.
@@ -94,12 +96,14 @@ func New(config Config) *Renewer {
 			config.Resolver.Directory.ReportGrant(id, deadline.Add(-depot.MaxLease))
 		}
 	})
-	return &Renewer{
+	r := &Renewer{
 		config:    config,
 		metrics:   newMetrics(config),
 		scanSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		states:    make(map[exnode.DepotID]*depotState),
 	}
+	r.loadSweeps()
+	return r
 }
 
 // Run renews leases until ctx ends.
@@ -112,6 +116,7 @@ func (r *Renewer) Run(ctx context.Context) {
 		r.repeatPass(ctx, timing.getTailInterval, func() { r.renewAllIfStalled(ctx, &workers, &detector) })
 	})
 	workers.Go(func() { r.repeatPass(ctx, timing.getPollInterval, func() { r.proposeAbsences(ctx) }) })
+	workers.Go(func() { r.repeatPass(ctx, timing.getTailInterval, r.storeSweeps) })
 	r.repeatPass(ctx, timing.getPollInterval, func() { r.startDueSweeps(ctx, &workers) })
 }
 

@@ -27,6 +27,8 @@ type Resolver struct {
 	Depots    Prober
 	// Gossip may be nil if there are no other managers.
 	Gossip *Gossip
+
+	earlierSweeps map[string]storedSweep // set by New, and never modified
 }
 
 // ResolveExtent returns an extent with the effective state and lease of each
@@ -48,7 +50,7 @@ func (r *Resolver) ResolveStates(view *catalog.View, stored catalog.Extent) []ex
 		status := getLeaseStatus(r.Leases, view, replica)
 		replicas[index] = exnode.Replica{Depot: depot.Depot, State: resolveState(replica.State, r.Directory.Get(depot.ID), status, now)}
 		if replicas[index].State != exnode.StateAbsent {
-			replicas[index].LeaseRemaining = max(0, status.Deadline.Sub(now))
+			replicas[index].LeaseRemaining = max(0, cmp.Or(status.Deadline, status.LoggedDeadline).Sub(now))
 		}
 	}
 	return replicas

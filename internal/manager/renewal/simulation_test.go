@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -165,6 +166,7 @@ func (s *simulation) newManager(name string) *simulatedManager {
 	})}
 	manager.renewer = New(Config{
 		Name: name, ListPeers: listPeers, Catalog: replicated, Resolver: manager.resolver, Depots: s, Logger: logger,
+		SweepsPath:  filepath.Join(s.t.TempDir(), "sweeps.json"),
 		ReadLogTail: func(uint64) ([]consensus.Entry, error) { return *manager.tail.Load(), nil },
 	})
 	return manager

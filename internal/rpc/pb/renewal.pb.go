@@ -124,6 +124,7 @@ type PollLeasesResponse struct {
 	More              bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Revision          uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`                                             // of the sender's copy of the catalog
 	UnrenewedDepotIds [][]byte               `protobuf:"bytes,5,rep,name=unrenewed_depot_ids,json=unrenewedDepotIds,proto3" json:"unrenewed_depot_ids,omitempty"` // the depots whose sweeps the sender is repeating in vain
+	Clock             *ClockReading          `protobuf:"bytes,200,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -193,6 +194,66 @@ func (x *PollLeasesResponse) GetUnrenewedDepotIds() [][]byte {
 	return nil
 }
 
+func (x *PollLeasesResponse) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// ClockReading is an instant on the monotonic clock of one manager's process.
+type ClockReading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockId       uint64                 `protobuf:"fixed64,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ElapsedNanos  int64                  `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockReading) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ClockReading) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
 // LeaseObservation bounds the leases of the replicas on one depot that were
 // listed at revision or, for a confirmation, that revision itself added.
 type LeaseObservation struct {
@@ -209,7 +270,7 @@ type LeaseObservation struct {
 
 func (x *LeaseObservation) Reset() {
 	*x = LeaseObservation{}
-	mi := &file_depotfs_v1_renewal_proto_msgTypes[3]
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +282,7 @@ func (x *LeaseObservation) String() string {
 func (*LeaseObservation) ProtoMessage() {}
 
 func (x *LeaseObservation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_renewal_proto_msgTypes[3]
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +295,7 @@ func (x *LeaseObservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseObservation.ProtoReflect.Descriptor instead.
 func (*LeaseObservation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseObservation) GetDepotId() []byte {
@@ -289,13 +350,17 @@ const file_depotfs_v1_renewal_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"D\n" +
 	"\x11PollLeasesRequest\x12/\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\xe7\x01\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\x98\x02\n" +
 	"\x12PollLeasesResponse\x12@\n" +
 	"\fobservations\x18\x01 \x03(\v2\x1c.depotfs.v1.LeaseObservationR\fobservations\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12.\n" +
-	"\x13unrenewed_depot_ids\x18\x05 \x03(\fR\x11unrenewedDepotIds\"\xf8\x01\n" +
+	"\x13unrenewed_depot_ids\x18\x05 \x03(\fR\x11unrenewedDepotIds\x12/\n" +
+	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\"N\n" +
+	"\fClockReading\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12#\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xf8\x01\n" +
 	"\x10LeaseObservation\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\fR\adepotId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
@@ -321,24 +386,26 @@ func file_depotfs_v1_renewal_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_renewal_proto_rawDescData
 }
 
-var file_depotfs_v1_renewal_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_depotfs_v1_renewal_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_depotfs_v1_renewal_proto_goTypes = []any{
 	(*LeaseCursor)(nil),        // 0: depotfs.v1.LeaseCursor
 	(*PollLeasesRequest)(nil),  // 1: depotfs.v1.PollLeasesRequest
 	(*PollLeasesResponse)(nil), // 2: depotfs.v1.PollLeasesResponse
-	(*LeaseObservation)(nil),   // 3: depotfs.v1.LeaseObservation
+	(*ClockReading)(nil),       // 3: depotfs.v1.ClockReading
+	(*LeaseObservation)(nil),   // 4: depotfs.v1.LeaseObservation
 }
 var file_depotfs_v1_renewal_proto_depIdxs = []int32{
 	0, // 0: depotfs.v1.PollLeasesRequest.cursor:type_name -> depotfs.v1.LeaseCursor
-	3, // 1: depotfs.v1.PollLeasesResponse.observations:type_name -> depotfs.v1.LeaseObservation
+	4, // 1: depotfs.v1.PollLeasesResponse.observations:type_name -> depotfs.v1.LeaseObservation
 	0, // 2: depotfs.v1.PollLeasesResponse.cursor:type_name -> depotfs.v1.LeaseCursor
-	1, // 3: depotfs.v1.LeaseService.PollLeases:input_type -> depotfs.v1.PollLeasesRequest
-	2, // 4: depotfs.v1.LeaseService.PollLeases:output_type -> depotfs.v1.PollLeasesResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: depotfs.v1.PollLeasesResponse.clock:type_name -> depotfs.v1.ClockReading
+	1, // 4: depotfs.v1.LeaseService.PollLeases:input_type -> depotfs.v1.PollLeasesRequest
+	2, // 5: depotfs.v1.LeaseService.PollLeases:output_type -> depotfs.v1.PollLeasesResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_renewal_proto_init() }
@@ -346,14 +413,14 @@ func file_depotfs_v1_renewal_proto_init() {
 	if File_depotfs_v1_renewal_proto != nil {
 		return
 	}
-	file_depotfs_v1_renewal_proto_msgTypes[3].OneofWrappers = []any{}
+	file_depotfs_v1_renewal_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_renewal_proto_rawDesc), len(file_depotfs_v1_renewal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,8 @@ type addition struct {
 	listedAt time.Time // zero until the local catalog applies the revision
 	deadline time.Time // zero until the confirmation arrives
 	sequence uint64    // zero unless this manager made the confirmation
+
+	loggedDeadline time.Time // see [Status]
 }
 
 type recordedSweep struct {
@@ -116,7 +118,8 @@ func (d *depotLeases) getStatus(replica Replica) Status {
 		return Status{Deadline: sweep.Deadline}
 	}
 	if index, found := d.searchAdditions(replica.Added); found {
-		return Status{Deadline: d.additions[index].deadline, AppliedAt: d.additions[index].listedAt}
+		added := d.additions[index]
+		return Status{Deadline: added.deadline, AppliedAt: added.listedAt, LoggedDeadline: added.loggedDeadline}
 	}
 	return Status{}
 }

@@ -10,9 +10,12 @@ package lease
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -43,6 +46,8 @@ type Status struct {
 	Absent   bool
 	// AppliedAt is when the local catalog listed the replica. It is set only until a sweep covers the replica.
 	AppliedAt time.Time
+	// LoggedDeadline is the bound in the command that listed the replica, if any. It is only reported, and schedules no sweep.
+	LoggedDeadline time.Time
 }
 
 // IsKnown reports whether a sweep or a confirmation covers the replica.
@@ -74,11 +79,19 @@ type Table struct {
 	revision   exnode.Version // of the local catalog
 	onLease    func(exnode.DepotID, time.Time)
 	unrenewed  [][]byte
+
+	clockID      uint64
+	createdAt    time.Time
+	clockOrigins *lru.Cache[uint64, time.Time] // the earliest local time at which each other clock can have started
 }
 
 // NewTable returns a table for an empty catalog.
 func NewTable() *Table {
-	return &Table{depots: make(map[exnode.DepotID]*depotLeases), onLease: func(exnode.DepotID, time.Time) {}}
+	clockOrigins, _ := lru.New[uint64, time.Time](maxClockCount) // fails only for a size below 1
+	return &Table{
+		depots: make(map[exnode.DepotID]*depotLeases), onLease: func(exnode.DepotID, time.Time) {},
+		clockID: rand.Uint64(), createdAt: time.Now(), clockOrigins: clockOrigins,
+	}
 }
 
 // SetLeaseObserver sets a function that receives the deadline of every later
@@ -172,6 +185,19 @@ func (t *Table) GetLastDeadline(depot exnode.DepotID, key exnode.ManageKey, adde
 		return status.Deadline
 	}
 	return leases.previous.getStatus(replica).Deadline
+}
+
+// GetLastSweeps returns the most recent sweep of each depot, if that has granted a lease.
+func (t *Table) GetLastSweeps() map[exnode.DepotID]Sweep {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	sweeps := map[exnode.DepotID]Sweep{}
+	for depot, leases := range t.depots {
+		if len(leases.sweeps) > 0 && !leases.sweeps[0].Deadline.IsZero() {
+			sweeps[depot] = leases.sweeps[0].Sweep
+		}
+	}
+	return sweeps
 }
 
 // GetCoverage summarises the leases on depot.
