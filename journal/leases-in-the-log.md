@@ -14,6 +14,9 @@ acknowledged file showed no lease for the replica at that site, because that dep
 The bound is only reported. Sweeps are still scheduled from polled confirmations, so renewal is unchanged. Using it there would also remove the
 sweep that a late confirmation triggers; that needs the renewal storm as a gate, and was not tried.
 
+The first run of the reproduction with this fix then failed otherwise: a `put` whose reply the stopped leader never sent got the stored result, which
+proved no lease. It then tried for a minute to confirm the replica at the stopped site, and exited 7. The stored result now has the clock reading too.
+
 A manager that has never polled the proposer's process has no bound, and asks the depot as before.
 
 ## False lapses

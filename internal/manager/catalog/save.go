@@ -86,7 +86,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := cmp.Or(t.propagateChanges(), t.consumeReservation(upload)); err != nil {
 		return nil, err
 	}
-	response := &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}
+	response := &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease), ConfirmationClock: t.confirmation.GetClock()}
 	response.Completed, err = t.applyCompletion(command, response)
 	return response, err
 }

@@ -62,6 +62,11 @@ func getLeaseStatus(leases *lease.Table, view *catalog.View, replica catalog.Rep
 	return leases.GetStatus(depot.ID, lease.Replica{Key: replica.Key, Added: replica.Added, ListedAt: view.Revision()})
 }
 
+// GetRemainingLease returns the least that is left of a lease that counts from start. It is zero if start's clock is unknown.
+func (r *Resolver) GetRemainingLease(start *pb.ClockReading, duration time.Duration) time.Duration {
+	return max(0, time.Until(r.Leases.ToLocalTime(decodeInstant(start, duration))))
+}
+
 // ImproveDeadline returns the later of deadline and the known lease of a replica
 // whose view is no longer open. Sweeps count only if source still lists the replica.
 func (r *Resolver) ImproveDeadline(source *catalog.Catalog, id catalog.ExtentID, replica catalog.Replica, deadline time.Time) time.Time {

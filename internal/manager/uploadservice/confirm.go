@@ -25,7 +25,6 @@ const (
 type confirmation struct {
 	answers      map[catalog.DepotNumber]depotAnswer
 	message      *pb.Confirmation
-	encodedAt    time.Time // from which the leases in message count
 	durableSites int
 }
 
@@ -96,5 +95,5 @@ func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map
 		})
 	}
 	message.Clock = renewal.EncodeInstant(s.resolver.Leases.ToInstant(now))
-	return confirmation{answers: answers, message: message, encodedAt: now}
+	return confirmation{answers: answers, message: message}
 }

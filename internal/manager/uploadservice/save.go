@@ -41,10 +41,8 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 	}
 	response := result.GetSaveFiles()
 	response.Revision = result.GetRevision()
-	response.MinLeaseRemainingNanos = max(0, response.GetMinLeaseRemainingNanos()-int64(time.Since(confirmed.encodedAt)))
-	if result.GetReplayed() {
-		response.MinLeaseRemainingNanos = 0
-	}
+	remaining := s.resolver.GetRemainingLease(response.GetConfirmationClock(), time.Duration(response.GetMinLeaseRemainingNanos()))
+	response.MinLeaseRemainingNanos, response.ConfirmationClock = int64(remaining), nil
 	s.describeResults(response)
 	return response, nil
 }

@@ -110,7 +110,11 @@ func TestCommitExtendsShortLeasesAndRecordsThem(t *testing.T) {
 	require.NoError(t, err)
 	retried := f.sendRequest(request)
 	require.Equal(t, version, retried.GetResults()[0].GetVersion())
-	require.Zero(t, retried.GetMinLeaseRemainingNanos())
+	require.Greater(t, time.Duration(retried.GetMinLeaseRemainingNanos()), catalog.DefaultSettings.MinLease)
+	require.Less(t, retried.GetMinLeaseRemainingNanos(), response.GetMinLeaseRemainingNanos())
+
+	f.service.resolver.Leases = lease.NewTable() // as in a process that has never polled the proposer
+	require.Zero(t, f.sendRequest(request).GetMinLeaseRemainingNanos())
 }
 
 func TestClientsClaimIsNotTrusted(t *testing.T) {

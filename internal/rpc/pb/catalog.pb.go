@@ -1984,6 +1984,7 @@ type Confirmation struct {
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`                             // at which the replicas of contents were read
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                     // the catalog time from which the leases count
 	ManagerSites  uint32                 `protobuf:"varint,5,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
+	Clock         *ClockReading          `protobuf:"bytes,200,opt,name=clock,proto3" json:"clock,omitempty"`                                  // the same instant on the proposer's clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2051,6 +2052,13 @@ func (x *Confirmation) GetManagerSites() uint32 {
 		return x.ManagerSites
 	}
 	return 0
+}
+
+func (x *Confirmation) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
 }
 
 type SaveFilesCommand struct {
@@ -4504,7 +4512,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa8\x19\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa8\x19\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4665,13 +4673,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x8f\x01\n" +
 	"\x13UpdateUploadCommand\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12=\n" +
-	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\x9a\x02\n" +
+	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\xcb\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12#\n" +
-	"\rmanager_sites\x18\x05 \x01(\rR\fmanagerSites\x1aa\n" +
+	"\rmanager_sites\x18\x05 \x01(\rR\fmanagerSites\x12/\n" +
+	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\x1aa\n" +
 	"\x05Depot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1f\n" +
 	"\vlease_nanos\x18\x02 \x01(\x03R\n" +
@@ -5003,20 +5012,21 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*ChangePolicyResponse)(nil),            // 89: depotfs.v1.ChangePolicyResponse
 	(*OpenUploadRequest)(nil),               // 90: depotfs.v1.OpenUploadRequest
 	(*UpdateUploadRequest)(nil),             // 91: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                     // 92: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 93: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),                // 94: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 95: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 96: depotfs.v1.Demand
-	(*Depot)(nil),                           // 97: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 98: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                    // 99: depotfs.v1.OutputRecord
-	(*Policy)(nil),                          // 100: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 101: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 102: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 103: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 104: depotfs.v1.UploadRun
-	(*TreeRestore)(nil),                     // 105: depotfs.v1.TreeRestore
+	(*ClockReading)(nil),                    // 92: depotfs.v1.ClockReading
+	(*UploadToken)(nil),                     // 93: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 94: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),                // 95: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 96: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 97: depotfs.v1.Demand
+	(*Depot)(nil),                           // 98: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 99: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                    // 100: depotfs.v1.OutputRecord
+	(*Policy)(nil),                          // 101: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 102: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 103: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 104: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 105: depotfs.v1.UploadRun
+	(*TreeRestore)(nil),                     // 106: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -5093,44 +5103,45 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	91,  // 71: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	15,  // 72: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
 	42,  // 73: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	92,  // 74: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	93,  // 75: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	18,  // 76: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	94,  // 77: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	95,  // 78: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	18,  // 79: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	45,  // 80: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 81: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	96,  // 82: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	96,  // 83: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	97,  // 84: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	98,  // 85: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	99,  // 86: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 87: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 88: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 89: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	96,  // 90: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 91: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33,  // 92: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 93: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 94: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 95: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 96: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	100, // 97: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	101, // 98: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 99: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	92,  // 100: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	100, // 101: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	102, // 102: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	103, // 103: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 104: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	104, // 105: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	105, // 106: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	92,  // 74: depotfs.v1.Confirmation.clock:type_name -> depotfs.v1.ClockReading
+	93,  // 75: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	94,  // 76: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	18,  // 77: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	95,  // 78: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	96,  // 79: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	18,  // 80: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	45,  // 81: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 82: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	97,  // 83: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	97,  // 84: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	98,  // 85: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	99,  // 86: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	100, // 87: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 88: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 89: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 90: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	97,  // 91: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 92: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33,  // 93: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 94: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 95: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 96: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 97: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	101, // 98: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	102, // 99: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 100: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	93,  // 101: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	101, // 102: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	103, // 103: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	104, // 104: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 105: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	105, // 106: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	106, // 107: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5143,6 +5154,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	file_depotfs_v1_group_proto_init()
 	file_depotfs_v1_maintenance_proto_init()
 	file_depotfs_v1_outputs_proto_init()
+	file_depotfs_v1_renewal_proto_init()
 	file_depotfs_v1_replicas_proto_init()
 	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()

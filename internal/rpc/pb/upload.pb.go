@@ -1365,10 +1365,11 @@ type SaveFilesResponse struct {
 	Results []*FileResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one per FileUpdate
 	Depots  []*Depot               `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
 	// Over the counted replicas of the committed files. It is zero if this answers
-	// a retry, because the age of the confirmation is then unknown.
-	MinLeaseRemainingNanos int64  `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"`
-	Revision               uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`   // of the command
-	Completed              bool   `protobuf:"varint,5,opt,name=completed,proto3" json:"completed,omitempty"` // the request's completion has closed the upload
+	// a retry, and the manager does not know the age of the confirmation.
+	MinLeaseRemainingNanos int64         `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"`
+	ConfirmationClock      *ClockReading `protobuf:"bytes,200,opt,name=confirmation_clock,json=confirmationClock,proto3" json:"confirmation_clock,omitempty"` // only in the stored result, whose lease counts from it
+	Revision               uint64        `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`                                             // of the command
+	Completed              bool          `protobuf:"varint,5,opt,name=completed,proto3" json:"completed,omitempty"`                                           // the request's completion has closed the upload
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1422,6 +1423,13 @@ func (x *SaveFilesResponse) GetMinLeaseRemainingNanos() int64 {
 		return x.MinLeaseRemainingNanos
 	}
 	return 0
+}
+
+func (x *SaveFilesResponse) GetConfirmationClock() *ClockReading {
+	if x != nil {
+		return x.ConfirmationClock
+	}
+	return nil
 }
 
 func (x *SaveFilesResponse) GetRevision() uint64 {
@@ -2427,7 +2435,7 @@ var File_depotfs_v1_upload_proto protoreflect.FileDescriptor
 const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"\x17depotfs/v1/upload.proto\x12\n" +
-	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\x03\n" +
@@ -2544,11 +2552,12 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\vis_declared\x18( \x01(\bR\n" +
 	"isDeclaredB\r\n" +
 	"\v_if_versionB\x17\n" +
-	"\x15_if_only_copy_version\"\xe5\x01\n" +
+	"\x15_if_only_copy_version\"\xaf\x02\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +
-	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12\x1a\n" +
+	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12H\n" +
+	"\x12confirmation_clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x11confirmationClock\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
 	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xd7\x02\n" +
 	"\n" +
@@ -2717,11 +2726,12 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*Attributes)(nil),                // 38: depotfs.v1.Attributes
 	(*Checksums)(nil),                 // 39: depotfs.v1.Checksums
 	(*Depot)(nil),                     // 40: depotfs.v1.Depot
-	(*Extent)(nil),                    // 41: depotfs.v1.Extent
-	(*SealResult)(nil),                // 42: depotfs.v1.SealResult
-	(*RunClosure)(nil),                // 43: depotfs.v1.RunClosure
-	(*StagedOutput)(nil),              // 44: depotfs.v1.StagedOutput
-	(UploadState)(0),                  // 45: depotfs.v1.UploadState
+	(*ClockReading)(nil),              // 41: depotfs.v1.ClockReading
+	(*Extent)(nil),                    // 42: depotfs.v1.Extent
+	(*SealResult)(nil),                // 43: depotfs.v1.SealResult
+	(*RunClosure)(nil),                // 44: depotfs.v1.RunClosure
+	(*StagedOutput)(nil),              // 45: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 46: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
@@ -2750,47 +2760,48 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	39, // 23: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
 	17, // 24: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
 	40, // 25: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	41, // 26: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	32, // 27: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	42, // 28: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
-	3,  // 29: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	3,  // 30: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
-	36, // 31: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	43, // 32: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	3,  // 33: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	44, // 34: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	36, // 35: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 36: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	45, // 37: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 38: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 39: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	26, // 40: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	43, // 41: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 42: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 43: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 44: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 45: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 46: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 47: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 48: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 49: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 50: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 51: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 52: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 53: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 54: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 55: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 56: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 57: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 58: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 59: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 60: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 61: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	53, // [53:62] is the sub-list for method output_type
-	44, // [44:53] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	41, // 26: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
+	42, // 27: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	32, // 28: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	43, // 29: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
+	3,  // 30: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	3,  // 31: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
+	36, // 32: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	44, // 33: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	3,  // 34: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	45, // 35: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	36, // 36: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 37: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	46, // 38: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 39: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 40: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	26, // 41: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	44, // 42: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 43: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 44: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 45: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 46: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 47: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 48: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 49: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 50: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 51: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 52: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 53: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 54: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 55: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 56: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 57: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 58: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 59: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 60: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 61: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 62: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	54, // [54:63] is the sub-list for method output_type
+	45, // [45:54] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -2799,6 +2810,7 @@ func file_depotfs_v1_upload_proto_init() {
 		return
 	}
 	file_depotfs_v1_outputs_proto_init()
+	file_depotfs_v1_renewal_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_msgTypes[8].OneofWrappers = []any{}
 	file_depotfs_v1_upload_proto_msgTypes[12].OneofWrappers = []any{}

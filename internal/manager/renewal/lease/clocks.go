@@ -28,16 +28,23 @@ func (t *Table) ObserveClock(instant Instant, notBefore time.Time) {
 	t.clockOrigins.Add(instant.ClockID, notBefore.Add(-instant.Elapsed))
 }
 
+// ToLocalTime returns the earliest local time that instant can be, or the zero time if its clock is unknown.
+func (t *Table) ToLocalTime(instant Instant) time.Time {
+	if instant.ClockID == t.clockID {
+		return t.createdAt.Add(instant.Elapsed)
+	}
+	if origin, found := t.clockOrigins.Peek(instant.ClockID); found {
+		return origin.Add(instant.Elapsed)
+	}
+	return time.Time{}
+}
+
 // ObserveLoggedLease follows ObserveAddition if the command shows that the new replicas' leases last until deadline.
 func (t *Table) ObserveLoggedLease(depot exnode.DepotID, revision exnode.Version, deadline Instant) {
-	origin, found := t.clockOrigins.Peek(deadline.ClockID)
-	if !found {
-		return
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	leases := t.findDepot(depot)
 	if index, found := leases.searchAdditions(revision); found {
-		leases.additions[index].loggedDeadline = origin.Add(deadline.Elapsed)
+		leases.additions[index].loggedDeadline = t.ToLocalTime(deadline)
 	}
 }
