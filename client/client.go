@@ -49,10 +49,12 @@ type Client struct {
 	uploadService    pbconnect.UploadServiceClient
 	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
-	depots           depotLinks
-	downloads        *download.Engine
-	uploads          *upload.Engine
-	hints            hintState
+	// entriesInPlace and exNodesInPlace return placeholders.
+	entriesInPlace, exNodesInPlace *listing.StatBatcher
+	depots                         depotLinks
+	downloads                      *download.Engine
+	uploads                        *upload.Engine
+	hints                          hintState
 }
 
 // New returns a client. It connects on first use.
@@ -80,6 +82,8 @@ func New(config Config) (*Client, error) {
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
+	c.entriesInPlace = &listing.StatBatcher{Files: c.files, InPlace: true}
+	c.exNodesInPlace = &listing.StatBatcher{Files: c.files, IncludeExtents: true, InPlace: true}
 	c.downloads = download.NewEngine(download.Config{
 		Network: c.depots.network,
 		Depots:  c.depots, Caches: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,

@@ -26,9 +26,8 @@ var errSymlinkEscapes = errors.New("a symlink points outside the file system")
 // and follows relative symlinks that stay within root. Those in root itself are resolved once. Regular files are of
 // type *[File], and the Sys method of a FileInfo returns its [Entry].
 //
-// An unfinished directory has an entry named [exnode.UnfinishedMarkerName], and opening that fails with an
-// [UnfinishedError]. A program that reads every file, as [os.CopyFS] does, thus never takes a part of a tree for the whole.
-// Opening a file that fails [CheckFinished] has the same error.
+// Whatever is unfinished is a placeholder, and opening that fails with an [UnfinishedError]; see [exnode.File.IsPlaceholder].
+// A program that reads every file, as [os.CopyFS] does, or the matches of a pattern, thus never takes a part of a tree for the whole.
 func (c *Client) FS(ctx context.Context, root string) fs.FS {
 	return &fileSystem{ctx: ctx, client: c, root: root}
 }
@@ -62,9 +61,6 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 	if entry.Type == exnode.TypeDirectory {
 		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{FailOnMove: true, IncludeMarkers: true}))
 		return &directoryFile{entry: entry, next: next, stop: stop}, nil
-	}
-	if err := CheckFinished(entry); err != nil {
-		return nil, newPathError("open", name, err)
 	}
 	file, err := f.client.OpenEntry(f.ctx, entry)
 	if err != nil {
@@ -113,10 +109,7 @@ func (f *fileSystem) statEntry(name string) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	if marker, found, err := f.client.StatMarker(f.ctx, path.Join(root, name)); found || err != nil {
-		return marker, err
-	}
-	return f.client.Stat(f.ctx, path.Join(root, name))
+	return f.client.StatInPlace(f.ctx, path.Join(root, name))
 }
 
 // walkPath resolves name one element at a time.

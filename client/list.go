@@ -27,7 +27,8 @@ type ListOptions struct {
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
-	// IncludeMarkers adds a marker to each unfinished directory that is listed; see [exnode.UnfinishedMarkerName]. It hides any entry of that name.
+	// IncludeMarkers lists a placeholder for whatever is unfinished; see [exnode.File.IsPlaceholder]. Each
+	// unfinished directory then has one named [exnode.UnfinishedMarkerName], which hides any entry of that name.
 	IncludeMarkers bool
 	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
 	StartAfter string
@@ -50,22 +51,23 @@ func (o ListOptions) toInternal() listing.Options {
 
 // Stat returns the entry at remotePath, without extents.
 func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
-	remotePath, err := cleanPath(remotePath)
-	if err != nil {
-		return Entry{}, err
-	}
-	entry, err := c.entries.Stat(ctx, remotePath)
-	return entry, classifyError(err)
+	return statPath(ctx, c.entries, remotePath, 0, 0)
+}
+
+// StatInPlace is [Client.Stat] for the entries that [ListOptions.IncludeMarkers] lists, so its result can be a placeholder.
+func (c *Client) StatInPlace(ctx context.Context, remotePath string) (Entry, error) {
+	return statPath(ctx, c.entriesInPlace, remotePath, 0, 0)
 }
 
 // StatMarker returns the entry at remotePath if that is an unfinished marker, which [Client.Stat] does not find.
 // It sends no request unless [exnode.HasMarkerName] is true.
 func (c *Client) StatMarker(ctx context.Context, remotePath string) (marker Entry, found bool, err error) {
-	if remotePath, err = cleanPath(remotePath); err != nil {
-		return Entry{}, false, err
+	if exnode.HasMarkerName(remotePath) {
+		if marker, err = c.StatInPlace(ctx, remotePath); errors.Is(err, ErrNotFound) {
+			err = nil
+		}
 	}
-	entry, found, err := listing.Reader{Files: c.files}.StatMarker(ctx, remotePath)
-	return entry, found, classifyError(err)
+	return marker, marker.IsUnfinishedMarker(), err
 }
 
 // ResolvePath returns the canonical path that remotePath stands for once every symlink in it is followed. The result need not exist.
@@ -89,11 +91,20 @@ func (c *Client) resolvePath(ctx context.Context, remotePath string, followsLast
 // StatRange is Stat, but includes the extents of length bytes at offset, or the first extents if length
 // is not positive. After [Client.OpenEntry], a read of them needs no further request to a manager.
 func (c *Client) StatRange(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
+	return statPath(ctx, c.exNodes, remotePath, offset, length)
+}
+
+// StatRangeInPlace is [Client.StatInPlace] with the extents of [Client.StatRange].
+func (c *Client) StatRangeInPlace(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
+	return statPath(ctx, c.exNodesInPlace, remotePath, offset, length)
+}
+
+func statPath(ctx context.Context, batcher *listing.StatBatcher, remotePath string, offset, length int64) (Entry, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return Entry{}, err
 	}
-	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
+	entry, err := batcher.StatRange(ctx, remotePath, offset, length)
 	return entry, classifyError(err)
 }
 

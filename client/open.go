@@ -61,15 +61,19 @@ func (c *Client) statTargetRange(ctx context.Context, remotePath string, offset,
 
 // CheckFinished takes a result of [Client.Stat]. It returns an [UnfinishedError] for a file that a stopped upload has marked
 // as half written, as a watch does after its job has failed. Reading the output of a running upload so far is no error.
+// It also returns one for a placeholder.
 func CheckFinished(entry Entry) error {
-	if entry.Type != exnode.TypeFile || entry.IsUnfinishedMarker() {
+	if entry.Type != exnode.TypeFile {
 		return nil
+	} else if entry.IsPlaceholder() {
+		return classifyError(listing.CheckContent(entry.File))
 	}
 	marks := slices.DeleteFunc(entry.Tree.GetDirectMarks(), func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
 	return classifyError(listing.WrapUnfinished(exnode.UnfinishedError{Path: entry.Path, Marks: marks}))
 }
 
 // OpenEntry is OpenPartial for exactly the content that Stat or List described. It sends no request.
+// It refuses a placeholder with an [UnfinishedError].
 func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 	if err := listing.CheckContent(entry.File); err != nil {
 		return nil, classifyError(err)

@@ -2,12 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"path"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -29,7 +25,7 @@ type TreeCacheOptions struct {
 	// MaxStaleness is how long an acknowledged change may stay invisible. With zero the cache is exact: while it is
 	// in use it holds leases, and a change to what it has cached is acknowledged one round trip to this client later.
 	MaxStaleness time.Duration
-	// IncludeMarkers is as in [ListOptions]. Stat then finds the markers too.
+	// IncludeMarkers is as in [ListOptions]. Stat is then [Client.StatInPlace].
 	IncludeMarkers bool
 }
 
@@ -40,9 +36,6 @@ type TreeCache struct {
 	root   string
 	cache  *namecache.Cache
 	client *Client
-	// activeMarkers has the time at which all uploads of a marker were found running. No lease covers the state of an upload.
-	activeMarkers sync.Map
-	maxStateAge   time.Duration
 }
 
 // OpenTreeCache returns an empty cache of the tree at root. Close it before the client.
@@ -59,7 +52,7 @@ func (c *Client) OpenTreeCache(ctx context.Context, root string, options TreeCac
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return &TreeCache{root: root, cache: cache, client: c, maxStateAge: max(time.Second, options.MaxStaleness)}, nil
+	return &TreeCache{root: root, cache: cache, client: c}, nil
 }
 
 // Stat is [Client.Stat] for a path at or below the cache's root.
@@ -87,29 +80,6 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 		}
 	}
 }
-
-// MayHaveMarks reports whether [CheckFinished] needs a result of [Client.Stat] instead of a file's entry from this cache. That is so in a
-// directory that a stopped upload has left unfinished, up to a second after it has stopped. It requires [TreeCacheOptions.IncludeMarkers].
-func (t *TreeCache) MayHaveMarks(ctx context.Context, entry Entry) bool {
-	markerPath := path.Join(path.Dir(entry.Path), exnode.UnfinishedMarkerName)
-	if _, err := t.Stat(ctx, markerPath); len(entry.Tree.Unfinished) > 0 || err != nil {
-		return len(entry.Tree.Unfinished) > 0 || !errors.Is(err, ErrNotFound)
-	}
-	if checkedAt, found := t.activeMarkers.Load(markerPath); found && time.Since(checkedAt.(time.Time)) < t.maxStateAge {
-		return false
-	}
-	checkedAt := time.Now()
-	marker, _, err := t.client.StatMarker(ctx, markerPath)
-	if err != nil || slices.ContainsFunc(marker.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State != exnode.UploadActive }) {
-		return true
-	}
-	t.activeMarkers.Store(markerPath, checkedAt)
-	time.AfterFunc(t.maxStateAge, func() { t.activeMarkers.CompareAndDelete(markerPath, checkedAt) })
-	return false
-}
-
-// GetRevision returns a version of the catalog such that every later Stat and List shows all changes up to it.
-func (t *TreeCache) GetRevision() exnode.Version { return t.cache.GetRevision() }
 
 // HoldDirectory returns for how long the caller may assume that the directory of an entry still exists, without
 // asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.

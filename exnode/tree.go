@@ -60,23 +60,21 @@ func (t Tree) GetDirectMarks() []UnfinishedMark {
 	return slices.DeleteFunc(slices.Clone(t.Unfinished), func(mark UnfinishedMark) bool { return !mark.IsDirect })
 }
 
-// GetUnfinishedMarker returns the marker of a directory that itself has a mark. See [UnfinishedMarkerName].
-func (f File) GetUnfinishedMarker() (marker File, found bool) {
-	marks := f.Tree.GetDirectMarks()
-	if f.Type != TypeDirectory || len(marks) == 0 {
-		return File{}, false
-	}
-	return File{
-		Path: path.Join(f.Path, UnfinishedMarkerName), Attributes: Attributes{Type: TypeFile, Mode: 0o444, ModTime: f.ModTime},
-		Owner: marks[0].Owner, Tree: Tree{Unfinished: marks},
-		Size: 1, // tar and others do not open an empty file
-	}, true
+// HasMarkerName reports whether remotePath stands for the unfinished marker, if its directory has one. A listing
+// in pages that has already passed [UnfinishedMarkerName] when an upload begins shows the marker with a prefix.
+func HasMarkerName(remotePath string) bool {
+	return strings.HasSuffix(remotePath, UnfinishedMarkerName)
 }
 
-// IsUnfinishedMarker reports whether the entry is a result of [File.GetUnfinishedMarker].
-func (f File) IsUnfinishedMarker() bool {
-	return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 && HasMarkerName(f.Path)
+// IsPlaceholder reports whether the entry is a regular file that has a size of at least 1 and no content, and so fails to open.
+// A program that reads a tree in place sees one for the unfinished marker, for each name that an upload has declared and not
+// saved, and for each file that a run which is still open has saved outside a published output. Tree.Unfinished names the upload.
+func (f File) IsPlaceholder() bool {
+	return f.Type == TypeFile && f.Content == 0 && len(f.Tree.Unfinished) > 0
 }
+
+// IsUnfinishedMarker reports whether the entry is the placeholder that [UnfinishedMarkerName] describes.
+func (f File) IsUnfinishedMarker() bool { return f.IsPlaceholder() && HasMarkerName(f.Path) }
 
 // UnfinishedError says that a tree was read while it held only a part of what an upload has for it.
 type UnfinishedError struct {

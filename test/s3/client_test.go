@@ -91,6 +91,8 @@ type response struct {
 	status int
 	header http.Header
 	body   string
+	// isBroken means that the transfer of an error document did not end properly.
+	isBroken bool
 }
 
 func (c bucketClient) sendRequest(request *http.Request) response {
@@ -99,8 +101,10 @@ func (c bucketClient) sendRequest(request *http.Request) response {
 	require.NoError(c.t, err)
 	defer received.Body.Close()
 	body, err := io.ReadAll(received.Body)
-	require.NoError(c.t, err)
-	return response{c.t, received.StatusCode, received.Header, string(body)}
+	if received.StatusCode != http.StatusConflict && received.StatusCode < http.StatusInternalServerError || request.Method != http.MethodGet {
+		require.NoError(c.t, err)
+	}
+	return response{c.t, received.StatusCode, received.Header, string(body), err != nil}
 }
 
 func (c bucketClient) send(method, target, body string, headers ...string) response {

@@ -44,7 +44,6 @@ func TestAPI(t *testing.T) {
 		"legacy-presigned":   testLegacyPresignedURLs,
 		"md5":                testMD5OfOtherFiles,
 		"listing":            testListing,
-		"move-other-clients": testMoveOfOtherClientsKeepsObject,
 		"move-onto-itself":   testMoveOntoItselfWithMetadataKeepsObject,
 		"upload-during-list": testPagedListingShowsUploadThatBeginsDuringIt,
 		"two-gateways-list":  testPagedListingContinuesAtAnotherGateway,

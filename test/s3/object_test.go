@@ -149,7 +149,7 @@ func testCopy(t *testing.T, f fixture) {
 		f.plain.mustSend("PUT", "copy", "", "X-Amz-Copy-Source", "copy/"+source)
 		f.plain.mustSend("PUT", source, "", "X-Amz-Copy-Source", "/copy/"+source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "2")
 		requireObject(source, "application/octet-stream", "2")
-		f.plain.mustSend("DELETE", source, "")
+		f.secure.mustSend("DELETE", source, "")
 		requireObject("copy", "image/fits", "1  é")
 		requireObject("copy?response-content-type=text%2Fplain", "text/plain", "1  é")
 	}

@@ -31,21 +31,20 @@ func testCopyOntoItself(_ *testing.T, f fixture) {
 // The requests are those of "aws s3 mv --metadata" and "s5cmd mv --metadata" with equal source and destination.
 func testMoveOntoItselfWithMetadataKeepsObject(t *testing.T, f fixture) {
 	c, source := f.plain, f.plain.bucket+"/key"
-	const aws, s5cmd = "aws-cli/2.36.47 md/command#s3.mv", "aws-sdk-go/1.44.298"
-	saveAndCopy := func(userAgent string) {
+	saveAndCopy := func() {
 		c.mustSend("PUT", "key", "content")
-		c.mustSend("PUT", "key", "", "User-Agent", userAgent, "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "1")
+		c.mustSend("PUT", "key", "", "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Step", "1")
 	}
-	saveAndCopy(aws)
-	c.send("DELETE", "key", "", "User-Agent", aws).requireError(400, "InvalidRequest")
-	saveAndCopy(s5cmd)
-	c.send("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>", "User-Agent", s5cmd).requireError(400, "InvalidRequest")
+	saveAndCopy()
+	c.send("DELETE", "key", "").requireError(400, "InvalidRequest")
+	saveAndCopy()
+	c.send("POST", "?delete", "<Delete><Object><Key>key</Key></Object></Delete>").requireError(400, "InvalidRequest")
 	c.requireContent("key", "content")
 
 	for _, earlierRequest := range [][2]string{{"DELETE", "key"}, {"HEAD", "key"}, {"GET", "?list-type=2"}} {
-		saveAndCopy(s5cmd)
-		c.send(earlierRequest[0], earlierRequest[1], "", "User-Agent", s5cmd)
-		c.mustSend("DELETE", "key", "", "User-Agent", s5cmd)
+		saveAndCopy()
+		c.send(earlierRequest[0], earlierRequest[1], "")
+		c.mustSend("DELETE", "key", "")
 		require.Empty(t, c.listAllPages(url.Values{}), earlierRequest)
 	}
 }

@@ -77,9 +77,17 @@ func (c *call) findEntry(remotePath string, followsLast bool, stat func(context.
 	}
 }
 
+// statListed returns the entry that a listing shows at remotePath.
+func (c *call) statListed(ctx context.Context, remotePath string) (client.Entry, error) {
+	if c.query.Has("partial") {
+		return c.Client.Stat(ctx, remotePath)
+	}
+	return c.Client.StatInPlace(ctx, remotePath)
+}
+
 // statPath does not follow a symlink in the last component, unless the query has "follow".
 func (c *call) statPath() error {
-	entry, err := c.findEntry(c.path, c.query.Has("follow"), c.Client.Stat)
+	entry, err := c.findEntry(c.path, c.query.Has("follow"), c.statListed)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 // handleFormat has a cluster ID, a content ID and a size. A handle names one version of a file to any
@@ -72,37 +71,26 @@ func (c *call) openFile() error {
 
 // findFile asks a name cache, which can answer for a regular file, or for a name that a directory lacks.
 func (c *call) findFile(offset, length int64) (client.Entry, error) {
-	if exnode.ValidatePath(c.path) == nil && !exnode.HasMarkerName(c.path) {
+	if exnode.ValidatePath(c.path) == nil {
 		if cache := c.names.recordLookup(c.path); cache != nil {
 			entry, err := cache.Stat(c.ctx, c.path)
-			if entry.Type == exnode.TypeFile && (c.query.Has("partial") || !cache.MayHaveMarks(c.ctx, entry)) || errors.Is(err, client.ErrUnavailable) {
+			if entry.Type == exnode.TypeFile && !entry.IsPlaceholder() || errors.Is(err, client.ErrUnavailable) {
 				return entry, err
 			}
 			if errors.Is(err, client.ErrNotFound) {
 				if parent, _ := cache.Stat(c.ctx, path.Dir(c.path)); parent.Type == exnode.TypeDirectory {
-					return c.confirmAbsence(cache, c.path, err)
+					return entry, err
 				}
 			}
 		}
 	}
-	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
-		entry, err := c.Client.StatRange(ctx, remotePath, offset, length)
-		if errors.Is(err, client.ErrNotFound) {
-			return c.confirmAbsence(nil, path.Clean(remotePath), err)
-		}
-		return entry, err
-	})
-}
-
-// confirmAbsence takes the cache that has returned notFoundErr, or nil.
-func (c *call) confirmAbsence(cache *client.TreeCache, remotePath string, notFoundErr error) (client.Entry, error) {
+	statRange := c.Client.StatRangeInPlace
 	if c.query.Has("partial") {
-		return client.Entry{}, notFoundErr
+		statRange = c.Client.StatRange
 	}
-	if cache != nil {
-		return c.chunkResults.ConfirmAbsence(c.ctx, c.Client, cache, remotePath, notFoundErr)
-	}
-	return zarrchunk.ConfirmAbsence(c.ctx, c.Client, remotePath, notFoundErr)
+	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
+		return statRange(ctx, remotePath, offset, length)
+	})
 }
 
 // checkReadable opens the entry, which also leaves its extents in the read cache.
@@ -112,9 +100,9 @@ func (c *call) checkReadable(entry client.Entry) error {
 	}
 	file, err := c.Client.OpenEntry(c.ctx, entry)
 	if err != nil {
-		return err
+		return cmp.Or(c.checkFinished(entry), err)
 	}
-	return cmp.Or(file.Close(), c.checkFinished(entry))
+	return file.Close()
 }
 
 func (c *call) checkFinished(entry client.Entry) error {

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -42,8 +41,7 @@ type Server struct {
 	// ClusterID distinguishes the file handles of this cluster from those of others, whose content IDs may be equal.
 	ClusterID uint64
 
-	names        nameCaches
-	chunkResults zarrchunk.ResultCache
+	names nameCaches
 }
 
 // call is one request.

@@ -100,7 +100,7 @@ func formatBounds(byteRange objectstore.Range) string {
 
 // getObjectTagging answers that there are no tags. The AWS CLI asks before a multipart copy.
 func (c *call) getObjectTagging() error {
-	if _, err := c.store.StatObject(c.ctx, c.name); err != nil {
+	if _, err := c.store.HeadObject(c.ctx, c.name); err != nil {
 		return err
 	}
 	return c.response.sendDocument("Tagging", struct{ TagSet struct{} }{})

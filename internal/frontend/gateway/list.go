@@ -14,8 +14,11 @@ import (
 // maxPageSize is the default and the maximum number of keys, uploads or parts in a response.
 const maxPageSize = 1000
 
-// maxPageInterval is how long the gateway remembers the position of a listing.
-const maxPageInterval = 24 * time.Hour
+// The gateway remembers up to maxListPositions positions of listings, each for maxPageInterval.
+const (
+	maxListPositions = 1 << 15
+	maxPageInterval  = 24 * time.Hour
+)
 
 // lacksMarkerSuffix follows the key in the continuation token of a listing that has had no unfinished marker. No key
 // has that byte, so a gateway of an earlier release continues at the same key.
@@ -113,7 +116,7 @@ type objectListElements struct {
 // listObjects returns a page, and the start key of the next one if there is one. It sets request.LacksMarker for that one.
 func (c *call) listObjects(request *listRequest, includeOwner bool) (elements objectListElements, nextStart string, err error) {
 	position := listPosition{c.name.Bucket, request.Prefix, request.Delimiter, request.StartAfter}
-	request.LacksMarker = request.LacksMarker || c.server.unmarkedListings.hasKey(position)
+	request.LacksMarker = request.LacksMarker || c.server.unmarkedListings.Contains(position)
 	page, err := c.store.ListObjects(c.ctx, c.name.Bucket, request.ListQuery)
 	if err != nil {
 		return elements, "", err
@@ -133,7 +136,7 @@ func (c *call) listObjects(request *listRequest, includeOwner bool) (elements ob
 	if page.IsTruncated {
 		nextStart, position.startAfter = page.LastKey, page.LastKey
 		if request.LacksMarker = !page.HasMarker && (request.LacksMarker || request.StartAfter == ""); request.LacksMarker {
-			c.server.unmarkedListings.addKey(position)
+			c.server.unmarkedListings.Add(position, struct{}{})
 		}
 	}
 	return elements, nextStart, nil

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/net/netutil"
 
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
@@ -51,15 +52,16 @@ type Server struct {
 	verifier sigv4.Verifier
 	listener net.Listener
 
-	selfCopies recentSet[selfCopy]
+	selfCopies *expirable.LRU[objectstore.Name, *connectionState]
 	// unmarkedListings has the next pages of the listings that have had no unfinished marker. Version 1 has no token that could say so.
-	unmarkedListings recentSet[listPosition]
+	unmarkedListings *expirable.LRU[listPosition, struct{}]
 }
 
 // Listen opens the gateway's socket. The caller must call Serve.
 func Listen(config Config) (server *Server, err error) {
 	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
-	server.selfCopies.lifetime, server.unmarkedListings.lifetime = maxMoveInterval, maxPageInterval
+	server.selfCopies = expirable.NewLRU[objectstore.Name, *connectionState](maxSelfCopies, nil, maxMoveInterval)
+	server.unmarkedListings = expirable.NewLRU[listPosition, struct{}](maxListPositions, nil, maxPageInterval)
 	if config.SocketPath != "" {
 		server.listener, err = net.Listen("unix", config.SocketPath)
 		return server, err
@@ -94,7 +96,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		ReadHeaderTimeout: s.config.Timeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-	limitIdleConnections(server, getConnectionLimit())
+	trackConnections(server, getConnectionLimit())
 	return transport.ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.Serve(s.listener) })
 }
 
@@ -109,13 +111,14 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		c.body.discardRemainder()
 	}
 	failure := convertError(err)
-	isAborted := isAuthenticated && c.mayReadAsFillValue(failure)
-	if (isServerFault(failure) || isAborted || c.response.state != stateUnsent) && c.ctx.Err() == nil {
+	isBroken := isAuthenticated && c.isFailedObjectRead(failure)
+	if (isServerFault(failure) || isBroken || c.response.state != stateUnsent) && c.ctx.Err() == nil {
 		// The query is left out, because that of a presigned URL is a credential.
 		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "request_id", c.response.requestID, "error", err)
 	}
-	if isAborted {
-		panic(http.ErrAbortHandler)
+	if isBroken && c.response.state == stateUnsent {
+		c.response.sendBrokenError(failure, request)
+	} else {
+		c.response.sendError(failure, request.URL.Path)
 	}
-	c.response.sendError(failure, request.URL.Path)
 }

@@ -44,7 +44,7 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 // startListing makes a move between two pages an EIO.
 func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
-	h.next, h.stop = iter.Pull2(fileSystem.listDirectory(h.node.entry.Load().Path))
+	h.next, h.stop = iter.Pull2(fileSystem.names.List(fileSystem.ctx, h.node.entry.Load().Path))
 	h.errno, h.isIdentityChecked = fs.OK, false
 	_, parent := h.node.Parent()
 	h.dotEntries = []fuse.DirEntry{

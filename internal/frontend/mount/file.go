@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"path"
 	"sync"
 	"syscall"
 	"time"
@@ -35,8 +33,8 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	entry := *n.entry.Load()
-	if err := n.fileSystem.checkFinished(entry); err != nil {
-		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
+	if entry.IsPlaceholder() {
+		return nil, 0, n.fileSystem.convertError("open", entry.Path, client.CheckFinished(entry))
 	}
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
 	n.firstOpen.Do(func() { n.preloadContent(ctx, entry) })
@@ -47,21 +45,6 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
 	}
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
-}
-
-// checkFinished refuses an unsaved chunk and a half-written file. One that has been removed or replaced since its lookup has no marks.
-func (f *fileSystem) checkFinished(entry client.Entry) error {
-	if isUnsavedChunk(entry) {
-		return &client.UnfinishedError{Path: path.Dir(entry.Path), Marks: entry.Tree.Unfinished}
-	}
-	if f.Partial || !f.names.MayHaveMarks(f.ctx, entry) {
-		return nil
-	}
-	current, err := f.Client.Stat(f.ctx, entry.Path)
-	if errors.Is(err, client.ErrNotFound) || err == nil && current.Content != entry.Content {
-		return nil
-	}
-	return cmp.Or(err, client.CheckFinished(current))
 }
 
 // preloadContent keeps a file readable after its replacement, and leaves any failure for a read to report.

@@ -20,7 +20,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 const maxReadSize = 1 << 20
@@ -35,7 +34,7 @@ type Config struct {
 	Directory  string
 	// NameCacheTime is how long an acknowledged change may stay invisible. With zero, every stat and open sees it.
 	NameCacheTime time.Duration
-	// Partial hides the unfinished markers, so that a copy of an unfinished tree succeeds.
+	// Partial shows what is saved instead of placeholders, so that a copy of an unfinished tree succeeds.
 	Partial bool
 	// Logger gets the cause of each EIO, such as the missing extents.
 	Logger *slog.Logger
@@ -51,7 +50,6 @@ type fileSystem struct {
 	names *client.TreeCache
 	// kernelCacheTime is how long the kernel may reuse a lookup.
 	kernelCacheTime time.Duration
-	chunkResults    zarrchunk.ResultCache
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.

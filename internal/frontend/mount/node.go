@@ -73,9 +73,6 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
 	entry, err := n.fileSystem.statForCaller(ctx, childPath)
-	if errors.Is(err, client.ErrNotFound) && !n.fileSystem.Partial {
-		entry, err = n.fileSystem.lookUpAbsentName(childPath, err)
-	}
 	// Each child of a directory that has replaced this one has a LinkRevision above all of this one's versions.
 	if own := n.entry.Load(); errors.Is(err, client.ErrNotFound) || entry.LinkRevision > max(own.LinkRevision, own.Tree.Version) {
 		if _, errno := n.getCurrentEntry(ctx); errno != fs.OK {
@@ -182,11 +179,7 @@ func getModTime(entry *client.Entry) time.Time {
 }
 
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
-	entry := n.entry.Load()
-	if isGroupLink(*entry) {
-		return nil, n.fileSystem.convertError("readlink", entry.Path, &client.UnfinishedError{Path: path.Dir(entry.Path), Marks: entry.Tree.Unfinished})
-	}
-	return []byte(entry.LinkTarget), fs.OK
+	return []byte(n.entry.Load().LinkTarget), fs.OK
 }
 
 // Fsync succeeds, as on any read-only file system: nothing is waiting to be written.

@@ -68,7 +68,10 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err := checkConcatenated(command, content); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(t.publishContent(&content, commit, destination, Content{}), t.propagateChanges()); err != nil {
+	if err = t.publishContent(&content, commit, destination, Content{}); err == nil && !t.predatesFormat(5) {
+		err = t.confirmPath(Upload{}, path)
+	}
+	if err := cmp.Or(err, t.propagateChanges()); err != nil {
 		return nil, err
 	}
 	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.admitChange(t.space, t.charges.space.live)

@@ -3,10 +3,11 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
@@ -32,7 +33,7 @@ func (t *transaction) findVersionTarget(entry Entry) (target, error) {
 	if t.predatesFormat(5) {
 		appendSuffix = fingerprint.AppendNameSuffix
 	}
-	if !t.predatesFormat(5) || !t.predatesFormat(4) && exnode.HasParquetExtension(stem) {
+	if !t.predatesFormat(5) || !t.predatesFormat(4) && slices.Contains([]string{".parquet", ".parq", ".pq"}, filepath.Ext(stem)) {
 		nameIndex := strings.LastIndexByte(stem, '/') + 1
 		stem = stem[:nameIndex] + "." + stem[nameIndex:]
 	}

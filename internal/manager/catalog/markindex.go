@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -43,6 +44,9 @@ func decodeMarkedName(suffix, _ []byte) (markedName, error) {
 }
 
 func (r *reader) scanMarkedNames(directory DirectoryID, namePrefix, firstName string) Scan[markedName] {
+	if previousName, _, isAfter := strings.Cut(firstName, "\x00"); isAfter {
+		firstName = previousName + "\x01" // beyond the rows of previousName
+	}
 	keys := rowstore.WithPrefix(encodeMarkedNamePrefix(directory, namePrefix)).StartAt(encodeMarkedNamePrefix(directory, firstName))
 	return rowstore.ScanRange(&r.rows, keys, decodeMarkedName)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -103,7 +104,7 @@ func (t *transaction) closeCompletedUpload(upload Upload) (shared *pb.MarkRecord
 	return nil, cmp.Or(err, t.closeAllDirectories(upload.ID))
 }
 
-// ListFileMarks describes the uploads that have declared that a file may be half written.
+// ListFileMarks describes the uploads that have declared that a file may be half written, or that have saved it in a run that is open.
 func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
 	candidates, err := r.listMarksWithName(file.parent, getOpenName(file.name))
 	for _, mark := range candidates {
@@ -113,5 +114,9 @@ func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
 			marks = append(marks, mark)
 		}
 	}
-	return marks, err
+	runMark, isOpen, runErr := r.GetRunMark(file)
+	if isOpen && !slices.ContainsFunc(marks, func(mark Mark) bool { return mark.Upload == runMark.Upload }) {
+		marks = append(marks, runMark)
+	}
+	return marks, cmp.Or(err, runErr)
 }

@@ -20,8 +20,8 @@ import (
 const (
 	// maxScannedEntries ends a page whose filter selects little, so that no request runs for long.
 	maxScannedEntries = 100_000
-	// maxFilterDuration does the same for a filter that is slow.
-	maxFilterDuration = 5 * time.Second
+	// maxScanDuration does the same for a slow filter, or for the placeholders of a directory with many marks.
+	maxScanDuration = 5 * time.Second
 	// maxPatternRoots bounds the comparisons for each pattern.
 	maxPatternRoots = 16
 	// maxStreamDuration bounds how long a stream holds its view, which keeps overwritten rows on disk.
@@ -114,7 +114,8 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	if request.GetAllowsMoves() {
 		continued = 0
 	}
-	root, err := page.access.RequireEntry(path)
+	page.isInPlace = request.GetInPlace()
+	root, err := page.requireEntry(path)
 	if continued != 0 && connect.CodeOf(err) == connect.CodeNotFound {
 		err = newMoveError(path)
 	}
@@ -180,6 +181,7 @@ func (l *listing) addDescendants(ctx context.Context, page *page, response *pb.L
 		}
 		return l.shouldDescend(page, response, directory)
 	}}
+	walk.IncludesUnsaved = page.isInPlace
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}
@@ -193,7 +195,7 @@ func (l *listing) addDescendants(ctx context.Context, page *page, response *pb.L
 			return err
 		}
 		scannedCount++
-		isOverdue := scannedCount > maxScannedEntries || l.filter != nil && time.Since(startTime) > maxFilterDuration
+		isOverdue := scannedCount > maxScannedEntries || time.Since(startTime) > maxScanDuration
 		if scannedCount > 1 && (len(response.GetFiles()) >= limit || page.isFull() || isOverdue) {
 			response.NextStartAfter, response.NextSortKey = []byte(l.after), []byte(entry.SortKey())
 			break

@@ -36,14 +36,14 @@ func TestListingBoundsTheWorkOfItsPatterns(t *testing.T) {
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 }
 
-// slowContext makes a listing take longer than maxFilterDuration for its first entry.
+// slowContext makes a listing take longer than maxScanDuration for its first entry.
 type slowContext struct {
 	context.Context
 	delay sync.Once
 }
 
 func (c *slowContext) Err() error {
-	c.delay.Do(func() { time.Sleep(maxFilterDuration + time.Millisecond) })
+	c.delay.Do(func() { time.Sleep(maxScanDuration + time.Millisecond) })
 	return c.Context.Err()
 }
 

@@ -25,6 +25,8 @@ type page struct {
 	access   *catalog.Access
 	resolver *renewal.Resolver
 	isBrief  bool // as in pb.ListRequest
+	// isInPlace is as in pb.ListRequest.
+	isInPlace bool
 	// omitsReplicas is as in pb.StatBatchRequest.
 	omitsReplicas bool
 	// A listing sets extentReader, because it reads the files in the order in which they were saved.
@@ -57,7 +59,7 @@ func (s *Service) newPage(ctx context.Context, view *catalog.View) *page {
 
 // startNext returns an empty page on the same view.
 func (p *page) startNext() *page {
-	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief}
+	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief, isInPlace: p.isInPlace}
 }
 
 func (p *page) isFull() bool {
@@ -66,6 +68,9 @@ func (p *page) isFull() bool {
 
 // addEntry describes a saved entry. Only a caller who may read a file gets its extents, which have the read keys.
 func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File, err error) {
+	if file, err := p.addPlaceholder(entry); file != nil || err != nil {
+		return file, err
+	}
 	p.fileBytes += proto.Size(entry.Attributes)
 	isReadable := p.access.MayRead(entry)
 	if entry.IsFile() && !p.isBrief {
@@ -98,7 +103,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 // addRoot is addEntry for an entry that is read by itself, as the root of a listing is. A file gets its own marks, which a listing of its directory has on that.
 func (p *page) addRoot(entry catalog.Entry, includeExtents bool) (*pb.File, error) {
 	file, err := p.addEntry(entry, includeExtents)
-	if err != nil || !entry.IsFile() {
+	if err != nil || !entry.IsFile() || p.isInPlace {
 		return file, err
 	}
 	marks, err := p.view.ListFileMarks(entry)

@@ -17,7 +17,8 @@ func (s *Service) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 		return nil, err
 	}
 	defer page.view.Close()
-	entry, err := page.access.RequireEntry(string(request.GetPath()))
+	page.isInPlace = request.GetInPlace()
+	entry, err := page.requireEntry(string(request.GetPath()))
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		return nil, err
 	}
 	defer page.view.Close()
-	page.omitsReplicas = request.GetOmitReplicas()
+	page.omitsReplicas, page.isInPlace = request.GetOmitReplicas(), request.GetInPlace()
 	var files []*pb.File
 	var tombstonePaths [][]byte
 	for index, path := range request.GetPaths() {
@@ -44,7 +44,7 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 }
 
 func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatchRequest_ByteRange) (*pb.File, error) {
-	entry, err := p.access.RequireEntry(path)
+	entry, err := p.requireEntry(path)
 	switch {
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		p.countFile("")
@@ -59,7 +59,7 @@ func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatch
 	if err == nil {
 		file.RedirectsPrivatePath, err = p.access.RedirectsPrivatePath(entry)
 	}
-	if err != nil || file.GetUnreadable() {
+	if err != nil || file.GetUnreadable() || file.GetContentId() == 0 {
 		return file, err
 	}
 	return file, p.readOverlappingExtents(file, byteRange.GetOffset(), byteRange.GetLength())

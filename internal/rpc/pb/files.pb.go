@@ -28,6 +28,7 @@ type StatRequest struct {
 	// Report a lease as unknown instead of asking the other managers and
 	// the depot, which may be down. A reader needs no lease times.
 	SkipLeaseWait bool `protobuf:"varint,3,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"`
+	InPlace       bool `protobuf:"varint,140,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // as in ListRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +80,13 @@ func (x *StatRequest) GetIncludeExtents() bool {
 func (x *StatRequest) GetSkipLeaseWait() bool {
 	if x != nil {
 		return x.SkipLeaseWait
+	}
+	return false
+}
+
+func (x *StatRequest) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
 	}
 	return false
 }
@@ -145,6 +153,7 @@ type StatBatchRequest struct {
 	ExtentRanges      []*StatBatchRequest_ByteRange `protobuf:"bytes,3,rep,name=extent_ranges,json=extentRanges,proto3" json:"extent_ranges,omitempty"`
 	OmitReplicas      bool                          `protobuf:"varint,4,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"` // extents then have only their range and digest
 	IncludeTombstones bool                          `protobuf:"varint,5,opt,name=include_tombstones,json=includeTombstones,proto3" json:"include_tombstones,omitempty"`
+	InPlace           bool                          `protobuf:"varint,140,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // as in ListRequest
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -210,6 +219,13 @@ func (x *StatBatchRequest) GetOmitReplicas() bool {
 func (x *StatBatchRequest) GetIncludeTombstones() bool {
 	if x != nil {
 		return x.IncludeTombstones
+	}
+	return false
+}
+
+func (x *StatBatchRequest) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
 	}
 	return false
 }
@@ -301,9 +317,12 @@ type ListRequest struct {
 	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
 	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
 	AllowsMoves       bool     `protobuf:"varint,15,opt,name=allows_moves,json=allowsMoves,proto3" json:"allows_moves,omitempty"`                  // continues_revision then causes no failure
-	IncludeStaged     bool     `protobuf:"varint,100,opt,name=include_staged,json=includeStaged,proto3" json:"include_staged,omitempty"`           // also list the staging directories; see outputs.proto
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Return a placeholder, a regular file with tree.unfinished and no content_id, for each of these: the unfinished marker of a
+	// marked directory; a name that an upload has declared and not saved; and a file that an open run has saved outside an output.
+	InPlace       bool `protobuf:"varint,140,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	IncludeStaged bool `protobuf:"varint,100,opt,name=include_staged,json=includeStaged,proto3" json:"include_staged,omitempty"` // also list the staging directories; see outputs.proto
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -430,6 +449,13 @@ func (x *ListRequest) GetPatternRoots() []string {
 func (x *ListRequest) GetAllowsMoves() bool {
 	if x != nil {
 		return x.AllowsMoves
+	}
+	return false
+}
+
+func (x *ListRequest) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
 	}
 	return false
 }
@@ -3176,27 +3202,29 @@ var File_depotfs_v1_files_proto protoreflect.FileDescriptor
 const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/files.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"r\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\x8e\x01\n" +
 	"\vStatRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12&\n" +
-	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
+	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\x12\x1a\n" +
+	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlace\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xaf\x02\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xcb\x02\n" +
 	"\x10StatBatchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12'\n" +
 	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12K\n" +
 	"\rextent_ranges\x18\x03 \x03(\v2&.depotfs.v1.StatBatchRequest.ByteRangeR\fextentRanges\x12#\n" +
 	"\romit_replicas\x18\x04 \x01(\bR\fomitReplicas\x12-\n" +
-	"\x12include_tombstones\x18\x05 \x01(\bR\x11includeTombstones\x1a;\n" +
+	"\x12include_tombstones\x18\x05 \x01(\bR\x11includeTombstones\x12\x1a\n" +
+	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlace\x1a;\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"\x8f\x01\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12'\n" +
-	"\x0ftombstone_paths\x18\x03 \x03(\fR\x0etombstonePaths\"\x88\x04\n" +
+	"\x0ftombstone_paths\x18\x03 \x03(\fR\x0etombstonePaths\"\xa4\x04\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -3213,7 +3241,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
 	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
-	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\x12%\n" +
+	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\x12\x1a\n" +
+	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlace\x12%\n" +
 	"\x0einclude_staged\x18d \x01(\bR\rincludeStagedJ\x04\b\x0e\x10\x0f\"\xbc\x02\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +

@@ -57,7 +57,7 @@ type Options struct {
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
-	// IncludeMarkers adds a marker to each unfinished directory that is listed; see [exnode.UnfinishedMarkerName]. It hides any entry of that name.
+	// IncludeMarkers selects the view of a reader in place; see [exnode.File.IsPlaceholder].
 	IncludeMarkers bool
 	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
 	StartAfter string
@@ -90,12 +90,16 @@ type Reader struct {
 	Files pbconnect.FileServiceClient
 	// SkipLeaseWait saves a round trip by letting the leases of a file that was just saved be unknown.
 	SkipLeaseWait bool
+	// InPlace makes Stat return placeholders, as [Options.IncludeMarkers] does for List.
+	InPlace bool
 }
 
 // Stat returns the entry at path.
 func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Entry, error) {
 	sentAt := time.Now()
-	response, err := r.Files.Stat(ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: includeExtents, SkipLeaseWait: r.SkipLeaseWait})
+	response, err := r.Files.Stat(ctx, &pb.StatRequest{
+		Path: []byte(path), IncludeExtents: includeExtents, SkipLeaseWait: r.SkipLeaseWait, InPlace: r.InPlace,
+	})
 	if err != nil {
 		return Entry{}, err
 	}
@@ -108,14 +112,11 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 	if options.ResolveSymlinks {
 		return func(yield func(Entry, error) bool) { r.listThroughSymlinks(ctx, path, options, yield) }
 	}
-	if options.IncludeMarkers {
-		return func(yield func(Entry, error) bool) { r.listWithMarkers(ctx, path, options, yield) }
-	}
 	return func(yield func(Entry, error) bool) {
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			Include: options.Include, Exclude: options.Exclude,
+			Include: options.Include, Exclude: options.Exclude, InPlace: options.IncludeMarkers,
 		}
 		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
 		isFirst := true

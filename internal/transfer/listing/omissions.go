@@ -33,6 +33,8 @@ func CheckContent(file exnode.File) error {
 		return NewUnreadableError(file)
 	case file.IsUnfinishedMarker():
 		return WrapUnfinished(exnode.UnfinishedError{Path: path.Dir(file.Path), Marks: file.Tree.Unfinished})
+	case file.IsPlaceholder():
+		return WrapUnfinished(exnode.UnfinishedError{Path: file.Path, Marks: file.Tree.Unfinished})
 	default:
 		return nil
 	}

@@ -28,6 +28,7 @@ const (
 type StatBatcher struct {
 	Files          pbconnect.FileServiceClient
 	IncludeExtents bool
+	InPlace        bool // as in Reader
 
 	mutex         sync.Mutex
 	sentPathCount int // in requests that have not ended
@@ -66,7 +67,7 @@ func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length
 	case batch.err != nil:
 		return Entry{}, batch.err
 	case index >= len(batch.files):
-		return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents && offset == 0)
+		return Reader{Files: b.Files, SkipLeaseWait: true, InPlace: b.InPlace}.Stat(ctx, path, b.IncludeExtents && offset == 0)
 	case len(batch.files[index].GetPath()) == 0:
 		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", path))
 	}
@@ -129,7 +130,9 @@ func (b *StatBatcher) startRequestLocked() {
 
 func (b *StatBatcher) sendBatch(batch *statBatch) {
 	batch.sentAt = time.Now()
-	response, err := b.Files.StatBatch(batch.ctx, &pb.StatBatchRequest{Paths: batch.paths, IncludeExtents: b.IncludeExtents, ExtentRanges: batch.ranges})
+	response, err := b.Files.StatBatch(batch.ctx, &pb.StatBatchRequest{
+		Paths: batch.paths, IncludeExtents: b.IncludeExtents, ExtentRanges: batch.ranges, InPlace: b.InPlace,
+	})
 	batch.files, batch.depots, batch.err = response.GetFiles(), pbconv.NewDepotTable(response.GetDepots()), err
 	defer close(batch.done)
 	b.mutex.Lock()

@@ -40,7 +40,7 @@ type Config struct {
 	MaxStaleness time.Duration
 	// MaxEntries bounds the cached entries.
 	MaxEntries int
-	// IncludeMarkers is as in [listing.Options]. Stat then finds the markers too.
+	// IncludeMarkers is as in [listing.Options]. It applies to Stat too.
 	IncludeMarkers bool
 }
 
@@ -75,7 +75,8 @@ func Open(ctx context.Context, config Config) (*Cache, error) {
 		return nil, err
 	}
 	c := &Cache{
-		config: config, reader: listing.Reader{Files: config.Files, SkipLeaseWait: true}, holderID: []byte(rand.Text()),
+		config: config, reader: listing.Reader{Files: config.Files, SkipLeaseWait: true, InPlace: config.IncludeMarkers},
+		holderID:    []byte(rand.Text()),
 		directories: directoryTable{byPath: map[string]*directory{}, maxEntries: config.MaxEntries},
 		planner:     loadPlanner{root: config.Root, maxEntries: config.MaxEntries / 2, history: map[string]*missHistory{}},
 		loads:       map[scope]*load{}, leases: map[scope]*lease{}, revision: response.GetRevision(),
@@ -99,13 +100,6 @@ func (c *Cache) Close() {
 	}
 }
 
-// GetRevision returns the last revision of the catalog whose changes the cache has applied.
-func (c *Cache) GetRevision() exnode.Version {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return exnode.Version(c.revision)
-}
-
 // Stat returns the entry at remotePath, without extents. The policy, version and tree summary of a cached entry may be out of date.
 func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, error) {
 	isRoot, parentPath := remotePath == c.config.Root, path.Dir(remotePath)
@@ -117,11 +111,6 @@ func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, err
 	case err != nil:
 		return listing.Entry{}, err
 	case parent == nil:
-		if c.config.IncludeMarkers && !isRoot {
-			if marker, found, err := c.reader.StatMarker(ctx, remotePath); found || err != nil {
-				return marker, err
-			}
-		}
 		return c.reader.Stat(ctx, remotePath, false)
 	case isRoot:
 		return parent.self, nil

@@ -106,16 +106,13 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 	return page, nil
 }
 
-// listEntries lists directory, with the markers that only the gateway adds.
+// listEntries lists directory, with the marker that only the gateway adds.
 func (s Store) listEntries(ctx context.Context, bucket, directory string, query ListQuery, options client.ListOptions) iter.Seq2[client.Entry, error] {
 	entries := s.Client.List(ctx, directory, options)
 	if query.LacksMarker && !s.Partial {
-		entries = insertMarker(entries, directory, func(client.Entry) (client.Entry, error) {
+		entries = insertMarker(entries, directory, func() (client.Entry, error) {
 			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)
 		})
-	}
-	if options.Recursive && !s.Partial {
-		entries = s.insertParquetMarkers(ctx, entries, directory, options.StartAfter)
 	}
 	return entries
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path"
 	"strings"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
-	"github.com/suvela/depotfs/internal/frontend/zarrchunk"
 )
 
 // The keys of [exnode.Attributes.Metadata] that the gateway writes. Their prefix has the format's version.
@@ -135,17 +133,10 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 	return exnode.Attributes{Type: exnode.TypeFile, Mode: defaultObjectMode, ModTime: p.ModTime, Metadata: metadata}
 }
 
-// StatObject returns an object without fetching its extents.
+// StatObject returns the saved object that a write to name would replace, without its extents.
 func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
-	entry, err := s.statEntry(ctx, name)
+	entry, err := s.Client.Stat(ctx, name.getPath())
 	return s.decodeLookup(ctx, name, entry, err)
-}
-
-func (s Store) statEntry(ctx context.Context, name Name) (client.Entry, error) {
-	if marker, isMarker, err := s.statUnfinishedMarker(ctx, name); err != nil || isMarker {
-		return marker, err
-	}
-	return s.Client.Stat(ctx, name.getPath())
 }
 
 // LookUpArrivalTime gives the result of a write the ModTime that reads will report, if its object is still current.
@@ -156,43 +147,28 @@ func (s Store) LookUpArrivalTime(ctx context.Context, name Name, saved Propertie
 	return saved
 }
 
-// OpenObject is StatObject for an object that will be read. The same request fetches the
-// extents of expectedRange, or the first extents if that is empty.
+// OpenObject is HeadObject for an object that will be read, and so refuses a placeholder. The same
+// request fetches the extents of expectedRange, or the first extents if that is empty.
 func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
-	if marker, isMarker, err := s.statUnfinishedMarker(ctx, name); err != nil {
-		return Object{}, err
-	} else if isMarker {
-		return Object{}, s3error.UnfinishedTree.Errorf("%v", &client.UnfinishedError{Path: path.Dir(marker.Path), Marks: marker.Tree.Unfinished})
+	statRange := s.Client.StatRangeInPlace
+	if s.Partial {
+		statRange = s.Client.StatRange
 	}
-	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
-	if err := client.CheckFinished(entry); err != nil && !s.Partial && !name.isDirectoryMarker() {
-		return Object{}, s3error.UnfinishedTree.Errorf("%v; a gateway with --partial reads what is saved", err)
+	entry, err := statRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	object, err := s.decodeLookup(ctx, name, entry, err)
+	if err == nil && entry.IsPlaceholder() {
+		return Object{}, s3error.UnfinishedTree.Errorf("%v; a gateway with --partial reads what is saved", client.CheckFinished(entry))
 	}
-	return s.decodeReadLookup(ctx, name, entry, err)
+	return object, err
 }
 
-// HeadObject is StatObject for a client that may take a missing zarr chunk for its fill value. s3fs sends a HEAD before each GET.
+// HeadObject returns the object that a listing shows, which can be a placeholder.
 func (s Store) HeadObject(ctx context.Context, name Name) (Object, error) {
-	entry, err := s.statEntry(ctx, name)
-	return s.decodeReadLookup(ctx, name, entry, err)
-}
-
-// decodeReadLookup is decodeLookup, except that a missing chunk of an unfinished zarr store is an error.
-func (s Store) decodeReadLookup(ctx context.Context, name Name, entry client.Entry, err error) (Object, error) {
-	if errors.Is(err, client.ErrNotFound) && !s.Partial {
-		entry, err = zarrchunk.ConfirmAbsence(ctx, s.Client, name.getPath(), err)
-		if errors.As(err, new(*client.UnfinishedError)) {
-			return Object{}, s3error.UnfinishedTree.Errorf("%v", err)
-		}
+	if s.Partial {
+		return s.StatObject(ctx, name)
 	}
+	entry, err := s.Client.StatInPlace(ctx, name.getPath())
 	return s.decodeLookup(ctx, name, entry, err)
-}
-
-func (s Store) statUnfinishedMarker(ctx context.Context, name Name) (marker client.Entry, found bool, err error) {
-	if s.Partial || name.isDirectoryMarker() {
-		return client.Entry{}, false, nil
-	}
-	return s.Client.StatMarker(ctx, name.getPath())
 }
 
 // decodeLookup converts the result of looking up the path of name, where there may be an entry that is not that object.

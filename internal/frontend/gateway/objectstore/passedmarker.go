@@ -10,12 +10,12 @@ import (
 )
 
 // insertMarker inserts the result of findMarker, unless that is zero, into entries, a listing that begins with an unfinished root.
-func insertMarker(entries iter.Seq2[client.Entry, error], root string, findMarker func(root client.Entry) (client.Entry, error)) iter.Seq2[client.Entry, error] {
+func insertMarker(entries iter.Seq2[client.Entry, error], root string, findMarker func() (client.Entry, error)) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		var marker client.Entry
 		for entry, err := range entries {
 			if err == nil && entry.Path == root && len(entry.Tree.Unfinished) > 0 {
-				marker, err = findMarker(entry)
+				marker, err = findMarker()
 			} else if err == nil && marker.Path != "" && getKey(entry.File) > getKey(marker.File) {
 				if !yield(marker, nil) {
 					return

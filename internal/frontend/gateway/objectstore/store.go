@@ -22,7 +22,7 @@ type Store struct {
 	Client *client.Client
 	// Replicas is the k of new objects. Zero selects the cluster's default.
 	Replicas int
-	// Partial hides the unfinished markers, so that a copy of an unfinished tree succeeds.
+	// Partial shows what is saved instead of placeholders, so that a copy of an unfinished tree succeeds.
 	Partial bool
 
 	copyRecord []byte // see withOriginal
