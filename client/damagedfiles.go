@@ -14,7 +14,7 @@ type DamagedFilePage struct {
 	Files []DamagedFile
 	// PrecedingFiles counts those that are ranked before Files.
 	PrecedingFiles, TotalFiles int64
-	// IsPartial means that the damage is still being counted, so that TotalFiles is a lower bound.
+	// IsPartial means that the damage is still being counted, so that TotalFiles is a lower bound, and Files may have gaps.
 	IsPartial bool
 }
 
@@ -22,7 +22,8 @@ type DamagedFilePage struct {
 func (p DamagedFilePage) HasNext() bool { return p.PrecedingFiles+int64(len(p.Files)) < p.TotalFiles }
 
 // ListDamagedFiles returns up to limit files, or the manager's maximum. after is the last file of the previous
-// page, or zero for the first. A file that is partly repaired between two calls may be on both pages.
+// page, or zero for the first. A file that is partly repaired between two calls may be on both pages. One whose damage is
+// counted between them, or grows, may be on neither: PrecedingFiles then exceeds the number of files on the earlier pages.
 func (c *Client) ListDamagedFiles(ctx context.Context, after DamagedFile, limit int) (DamagedFilePage, error) {
 	request := &pb.ListDamagedFilesRequest{Limit: uint32(min(max(limit, 0), math.MaxInt32))}
 	if after != (DamagedFile{}) {
@@ -30,6 +31,19 @@ func (c *Client) ListDamagedFiles(ctx context.Context, after DamagedFile, limit 
 	}
 	response, err := c.maintenance.ListDamagedFiles(ctx, request)
 	return DamagedFilePage{decodeDamagedFiles(response.GetFiles()), response.GetPrecedingFiles(), response.GetTotalFiles(), response.GetIsPartial()}, classifyError(err)
+}
+
+// SumDamage returns, for each of up to 2,000 distinct canonical paths, the damage to all files at or below it that the caller may see.
+// isPartial means that the damage is still being counted, so that the sums are lower bounds.
+func (c *Client) SumDamage(ctx context.Context, remotePaths []string) (sums []DamagedFile, isPartial bool, err error) {
+	request := &pb.ListDamagedFilesRequest{}
+	for _, remotePath := range remotePaths {
+		request.SummedPaths = append(request.SummedPaths, []byte(remotePath))
+	}
+	response, err := c.maintenance.ListDamagedFiles(ctx, request)
+	sums = decodeDamagedFiles(response.GetFiles())
+	isUnanswered := len(sums) < len(remotePaths) && response.GetTotalFiles() > 0 // an older manager sends no sums
+	return sums, response.GetIsPartial() || isUnanswered, classifyError(err)
 }
 
 func decodeDamagedFiles(messages []*pb.DamagedFile) (files []DamagedFile) {

@@ -4,56 +4,54 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/exnode"
 )
 
-const (
-	damagedPageSize = 200
-	// maxMarkedFiles is how many of the worst files a directory page looks for among its entries.
-	maxMarkedFiles = 2000
-)
+const damagedPageSize = 200
 
 type damagedModel struct {
 	client.DamagedFilePage
 	// First and Last are the ranks of the page's files, from 1.
 	First, Last int64
-	NextAfter   string
+	// NextAfter is empty on the last page, and while the damage is counted: the files that are found later would be skipped.
+	NextAfter string
+	// SkippedCount, if positive, is how many more files precede this page than did when the previous one was shown.
+	SkippedCount int64
 }
 
-// rankFormat is a file's position in the ranking: its lost extents, its extents below k, and its content.
-const rankFormat = "%d-%d-%d"
+// cursorFormat is a file's position in the ranking: its lost extents, its extents below k, its content, and its rank.
+const cursorFormat = "%d-%d-%d-%d"
 
 func (h *pageHandler) loadDamagedFiles(request *http.Request) (page, error) {
 	var after client.DamagedFile
-	if _, err := fmt.Sscanf(request.FormValue("after"), rankFormat, &after.LostExtents, &after.UnderReplicatedExtents, &after.Content); err != nil {
+	var rank int64
+	_, err := fmt.Sscanf(request.FormValue("after"), cursorFormat, &after.LostExtents, &after.UnderReplicatedExtents, &after.Content, &rank)
+	if err != nil {
 		after = client.DamagedFile{}
 	}
 	files, err := h.cluster.ListDamagedFiles(request.Context(), after, damagedPageSize)
-	model := damagedModel{DamagedFilePage: files, First: files.PrecedingFiles + 1, Last: files.PrecedingFiles + int64(len(files.Files))}
-	if files.HasNext() {
+	model := damagedModel{
+		DamagedFilePage: files, SkippedCount: files.PrecedingFiles - rank,
+		First: files.PrecedingFiles + 1, Last: files.PrecedingFiles + int64(len(files.Files)),
+	}
+	if files.HasNext() && !files.IsPartial {
 		last := files.Files[len(files.Files)-1]
-		model.NextAfter = fmt.Sprintf(rankFormat, last.LostExtents, last.UnderReplicatedExtents, last.Content)
+		model.NextAfter = fmt.Sprintf(cursorFormat, last.LostExtents, last.UnderReplicatedExtents, last.Content, model.Last)
 	}
 	return page{templateName: "damaged.html", model: model}, err
 }
 
 // markDamagedRows gives each row the damage of the files at or below it.
 func (h *pageHandler) markDamagedRows(ctx context.Context, model *directoryModel) error {
-	worst, err := h.cluster.ListDamagedFiles(ctx, client.DamagedFile{}, maxMarkedFiles)
-	damageByName := map[string]damageCounts{}
-	for _, file := range worst.Files {
-		if rest, isBelow := strings.CutPrefix(file.Path, exnode.DirectoryPrefix(model.Path)); isBelow {
-			name := strings.SplitAfterN(rest, "/", 2)[0]
-			damage := damageByName[name]
-			damageByName[name] = damageCounts{damage.UnderReplicatedCount + file.UnderReplicatedExtents, damage.LostCount + file.LostExtents}
-		}
+	var paths []string
+	for _, row := range model.Rows {
+		paths = append(paths, row.Path)
 	}
-	for index := range model.Rows {
-		model.Rows[index].Damage = damageByName[model.Rows[index].Name]
+	sums, isPartial, err := h.cluster.SumDamage(ctx, paths)
+	for index, sum := range sums {
+		model.Rows[index].Damage = damageCounts{sum.UnderReplicatedExtents, sum.LostExtents}
 	}
-	model.HasUnmarkedDamage = worst.IsPartial || int64(len(worst.Files)) < worst.TotalFiles
+	model.IsDamagePartial = isPartial
 	return err
 }

@@ -47,11 +47,11 @@ type directoryModel struct {
 	// After and NextAfter are the names that this page and the next one start
 	// after. They are empty on the first and the last page respectively.
 	After, NextAfter string
-	// Find selects the names that contain it, in any letter case.
+	// Find selects the names that contain it; see foldName.
 	Find       string
 	Unfinished []exnode.UnfinishedMark
-	// HasUnmarkedDamage means that too many files are below k for every one to be marked.
-	HasUnmarkedDamage bool
+	// IsDamagePartial means that the damage is still being counted.
+	IsDamagePartial bool
 }
 
 type fileModel struct {
@@ -70,11 +70,15 @@ func (h *pageHandler) loadPath(request *http.Request) (page, error) {
 		}
 		if found, err := h.cluster.Stat(request.Context(), text); err == nil {
 			return page{redirect: "files?path=" + url.QueryEscape(found.Path)}, nil
-		} else if !errors.Is(err, client.ErrNotFound) {
+		} else if !isUnusedPath(err) {
 			return page{}, err
 		}
 		// The text may be part of a name, in the directory that it leads to.
-		remotePath, text = path.Dir(path.Clean(text)), path.Base(text)
+		directory, err := h.resolveTypedPath(request.Context(), path.Dir(path.Clean(text)))
+		if err != nil {
+			return page{}, err
+		}
+		remotePath, text = directory, path.Base(text)
 	}
 	entry, err := h.cluster.Stat(request.Context(), remotePath)
 	switch {
@@ -103,6 +107,7 @@ func (h *pageHandler) loadDirectory(request *http.Request, directory client.Entr
 	}
 	var searchedCount int
 	var name string
+	foldedText := foldName(text)
 	for entry, err := range h.cluster.List(request.Context(), directory.Path, options) {
 		if err != nil {
 			return page{}, err
@@ -116,7 +121,7 @@ func (h *pageHandler) loadDirectory(request *http.Request, directory client.Entr
 		if entry.Type == exnode.TypeDirectory {
 			name += "/"
 		}
-		if strings.Contains(strings.ToLower(name), strings.ToLower(text)) {
+		if strings.Contains(foldName(name), foldedText) {
 			model.Rows = append(model.Rows, directoryRow{File: entry.File, Name: name})
 		}
 	}

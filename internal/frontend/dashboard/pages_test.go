@@ -3,6 +3,7 @@ package dashboard
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -111,6 +112,42 @@ func TestFindOpensTheNamedEntryOrListsNamesThatContainTheText(t *testing.T) {
 		require.NotContains(t, body, "No name")
 	}
 	require.Contains(t, cluster.getPage(t, "files?path=/&find=log", http.StatusOK), "No name")
+}
+
+func TestFindMatchesANameAsDisplayedAndInEitherUnicodeForm(t *testing.T) {
+	for name, text := range map[string]string{
+		"line\nbreak": `line\nbreak`, "a\xff.h5": `a\xff.h5`, "caf\u00e9": "cafe\u0301", "cafe\u0301": "CAF\u00c9", "a\u00a0b": "a b",
+	} {
+		cluster := fakeCluster{paths: []string{"/" + name, "/" + name + "/plot", "/other"}}
+		for typedPath, expectedPath := range map[string]string{text: "/" + name, "/" + text + "/plo": "/" + name + "/plot"} {
+			links := findLinks(cluster.getPage(t, "files?find="+url.QueryEscape(typedPath), http.StatusOK), `class="name"`)
+			require.NotEmpty(t, links, typedPath)
+			require.NotContains(t, links, "files?path=%2fother")
+			lastLink, err := url.QueryUnescape(links[len(links)-1])
+			require.NoError(t, err)
+			require.Equal(t, "files?path="+expectedPath, lastLink)
+		}
+	}
+}
+
+func TestNoDamagedFileIsSkippedSilentlyWhileTheCountGrows(t *testing.T) {
+	var counted, partlyCounted fakeCluster
+	for index := range 4 * damagedPageSize {
+		file := client.DamagedFile{Path: fmt.Sprint("/", index), Content: exnode.ContentID(index + 1), UnderReplicatedExtents: 1}
+		if counted.status.DamagedFiles = append(counted.status.DamagedFiles, file); index%2 == 1 {
+			partlyCounted.status.DamagedFiles = append(partlyCounted.status.DamagedFiles, file)
+		}
+	}
+	next := findLinks(partlyCounted.getPage(t, "damaged", http.StatusOK), `rel="next"`)[0]
+	require.NotContains(t, partlyCounted.getPage(t, next, http.StatusOK), "more files now come before")
+	require.Contains(t, counted.getPage(t, next, http.StatusOK), "200 more files now come before")
+
+	partlyCounted.status.DamageIsPartial = true
+	require.Empty(t, findLinks(partlyCounted.getPage(t, "damaged", http.StatusOK), `rel="next"`))
+	for _, relativeURL := range []string{"damaged", "files"} {
+		require.Contains(t, partlyCounted.getPage(t, relativeURL, http.StatusOK), "still being counted")
+		require.NotContains(t, counted.getPage(t, relativeURL, http.StatusOK), "still being counted")
+	}
 }
 
 func TestEveryDamagedFileIsListedAndMarked(t *testing.T) {

@@ -31,6 +31,7 @@ const (
 type Cluster interface {
 	GetStatus(context.Context) (client.ClusterStatus, error)
 	ListDamagedFiles(ctx context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error)
+	SumDamage(ctx context.Context, remotePaths []string) (sums []client.DamagedFile, isPartial bool, err error)
 	GetManagerGroup(context.Context) (client.ManagerGroup, error)
 	ListDepots(context.Context) ([]client.DepotStatus, error)
 	ListUploads(ctx context.Context, remotePath string) ([]client.Upload, error)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"regexp"
 	"slices"
 	"sort"
@@ -17,7 +18,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// fakeCluster has one directory, "/", in which every file has the same extents.
+// fakeCluster has the directory "/", and those of paths that contain another. Every file has the same extents.
 type fakeCluster struct {
 	status  client.ClusterStatus
 	depots  []client.DepotStatus
@@ -37,7 +38,20 @@ func (c fakeCluster) ListDepots(context.Context) ([]client.DepotStatus, error) {
 func (c fakeCluster) ListDamagedFiles(_ context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error) {
 	files := c.status.DamagedFiles
 	start := sort.Search(len(files), func(index int) bool { return files[index].Content > after.Content })
-	return client.DamagedFilePage{Files: files[start:min(len(files), start+limit)], PrecedingFiles: int64(start), TotalFiles: int64(len(files))}, nil
+	return client.DamagedFilePage{
+		Files: files[start:min(len(files), start+limit)], PrecedingFiles: int64(start), TotalFiles: int64(len(files)),
+		IsPartial: c.status.DamageIsPartial,
+	}, nil
+}
+
+func (c fakeCluster) SumDamage(_ context.Context, remotePaths []string) (sums []client.DamagedFile, isPartial bool, _ error) {
+	for _, remotePath := range remotePaths {
+		sums = append(sums, client.DamagedFile{})
+		if index := slices.IndexFunc(c.status.DamagedFiles, func(file client.DamagedFile) bool { return file.Path == remotePath }); index >= 0 {
+			sums[len(sums)-1] = c.status.DamagedFiles[index]
+		}
+	}
+	return sums, c.status.DamageIsPartial, nil
 }
 
 func (fakeCluster) GetManagerGroup(context.Context) (client.ManagerGroup, error) {
@@ -48,16 +62,18 @@ func (c fakeCluster) Stat(_ context.Context, remotePath string) (entry client.En
 	entry.Path, entry.Type, entry.ExtentCount = remotePath, exnode.TypeFile, int64(len(c.extents))
 	if remotePath == "/" {
 		entry.Type, entry.Tree.Unfinished = exnode.TypeDirectory, c.marks
+	} else if slices.ContainsFunc(c.paths, func(other string) bool { return path.Dir(other) == remotePath }) {
+		entry.Type = exnode.TypeDirectory
 	} else if !slices.Contains(c.paths, remotePath) {
 		err = client.ErrNotFound
 	}
 	return entry, err
 }
 
-func (c fakeCluster) List(ctx context.Context, _ string, options client.ListOptions) iter.Seq2[client.Entry, error] {
+func (c fakeCluster) List(ctx context.Context, directory string, options client.ListOptions) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		for _, remotePath := range c.paths {
-			if remotePath > options.StartAfter && !yield(c.Stat(ctx, remotePath)) {
+			if path.Dir(remotePath) == directory && remotePath > options.StartAfter && !yield(c.Stat(ctx, remotePath)) {
 				return
 			}
 		}

@@ -1,9 +1,12 @@
 package maintenanceservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"sort"
 
 	"connectrpc.com/connect"
@@ -20,7 +23,7 @@ const maxStatusFiles = 20
 // maxDamagedFilePage keeps a page of the longest paths within the size of a message.
 const maxDamagedFilePage = 2000
 
-// ListDamagedFiles returns a page of the files that have extents below k, the worst first.
+// ListDamagedFiles returns a page of the files that have extents below k, the worst first, or their sums for some trees.
 func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error) {
 	if request.GetOffset() != 0 {
 		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old to list more than one page of damaged files; upgrade it to the managers' release"))
@@ -34,10 +37,43 @@ func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedF
 	if err != nil {
 		return nil, err
 	}
+	if paths := request.GetSummedPaths(); len(paths) > 0 {
+		sums, err := sumDamage(ctx, view, survey.Ranking, paths)
+		return &pb.ListDamagedFilesResponse{Files: sums, TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+	}
 	start := findPageStart(survey.Ranking, request.GetAfter())
 	remaining := survey.Ranking[start:]
 	files, err := describeDamagedFiles(ctx, view, remaining[:min(len(remaining), int(request.GetLimit()), maxDamagedFilePage)])
 	return &pb.ListDamagedFilesResponse{Files: files, PrecedingFiles: int64(start), TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+}
+
+// sumDamage returns the damage at or below each of paths. It holds the descriptions of only one page of ranking at a time.
+func sumDamage(ctx context.Context, view *catalog.View, ranking []reconcile.DamagedContent, paths [][]byte) ([]*pb.DamagedFile, error) {
+	if len(paths) > maxDamagedFilePage {
+		err := fmt.Errorf("summed_paths has %d elements, and the limit is %d", len(paths), maxDamagedFilePage)
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	sums, sumsByPath := make([]*pb.DamagedFile, len(paths)), map[string]*pb.DamagedFile{}
+	for index, root := range paths {
+		sums[index] = &pb.DamagedFile{Path: root}
+		sumsByPath[string(root)] = sums[index]
+	}
+	for page := range slices.Chunk(ranking, maxDamagedFilePage) {
+		files, err := describeDamagedFiles(ctx, view, page)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			// The description of a file that the caller may not see is no absolute path.
+			for root := string(file.GetPath()); len(root) > 1 && path.IsAbs(root); root = path.Dir(root) {
+				if sum := sumsByPath[root]; sum != nil {
+					sum.UnderReplicatedExtents += file.GetUnderReplicatedExtents()
+					sum.LostExtents += file.GetLostExtents()
+				}
+			}
+		}
+	}
+	return sums, nil
 }
 
 func findPageStart(ranking []reconcile.DamagedContent, after *pb.DamagedFile) int {

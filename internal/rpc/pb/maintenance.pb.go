@@ -332,7 +332,7 @@ type ListDamagedFilesRequest struct {
 	// lowers a file's rank, so it may repeat a file on a later page, but skips none.
 	After *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// If set, the response is no page. It has one element for each of these canonical paths, in order, with the
-	// damage to all files at or below it whose paths the caller may see. A path may not lie below another.
+	// damage to all files at or below it whose paths the caller may see. They are distinct, and none is the root.
 	SummedPaths   [][]byte `protobuf:"bytes,190,rep,name=summed_paths,json=summedPaths,proto3" json:"summed_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
