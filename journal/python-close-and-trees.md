@@ -44,3 +44,19 @@ Python only pairs the arguments, and sends the pairs as jobs in one request. End
 - **The agent opens local paths,** so its identity now includes the mount namespace and the groups.
 - **Wrong guess:** that `maxdepth` counts from the root of a pattern. fsspec counts it from each match, so `**` reaches 2n - 1 levels. A comparison with the local
   file system over 180 combinations found that.
+
+## Measured
+
+Seconds for three alternating runs, baed4339 first, on three local sites of one depot each, with 32 cores at a load average of 25 to 50.
+
+| Work | baed4339 | With the engines |
+|---|---|---|
+| `put` of 5,000 files of 4 KiB | 12.3, 13.6, 16.4 | 0.62, 0.52, 0.51 |
+| `get` of them, which now syncs | 20.4, 18.5, 27.9 | 1.14, 1.88, 1.65 |
+| `copy` of them | 10.8, 10.7, 12.1 | 0.59, 0.63, 0.64 |
+| Recursive `get` of a pattern with 1,000 matches | 6.1, 7.5, 10.0 | 1.80, 1.74, 1.25 |
+| `put`; `get`; `copy` of 4 files of 64 MiB | 0.39-0.77; 0.16-0.56; 0.32-0.66 | 0.34-0.41; 0.35-0.51; 0.36-0.42 |
+| `put`; `get`; `copy` of 10 small files | 0.05-0.08; 0.05-0.09; 0.08-0.11 | 0.07-0.09; 0.02-0.04; 0.06-0.12 |
+| 1,000 calls of `cat_file`, whose code is unchanged | 1.04, 1.13, 1.21 | 0.77, 1.22, 1.49 |
+
+A file that passes through Python costs about 4 ms, whatever the concurrency. So the matches of a pattern go to the engines without `recursive` too.

@@ -33,7 +33,7 @@ var readProcedures = []string{
 	pbconnect.MaintenanceServiceGetStatusProcedure, pbconnect.MaintenanceServiceListDepotsProcedure,
 	pbconnect.MaintenanceServiceWaitForPolicyProcedure, pbconnect.MaintenanceServiceVerifyFilesProcedure,
 	pbconnect.MaintenanceServiceRefreshFilesProcedure, pbconnect.GroupServiceTakeInventoryProcedure,
-	pbconnect.DirectoryServiceListNodesProcedure,
+	pbconnect.DirectoryServiceListNodesProcedure, pbconnect.MaintenanceServiceListDamagedFilesProcedure,
 }
 
 // callValidity issues the validity periods of one call's attempts. No period outlasts the time at which the call would give up.

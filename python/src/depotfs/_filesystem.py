@@ -491,7 +491,7 @@ class DepotFileSystem(AsyncFileSystem):
     ) -> None:
         pairs = await pair_paths(self, rpath, LocalPaths(), lpath, recursive, maxdepth)
         get_entry = bind(self._get_file, follow_local_links=follow_local_links)
-        trees = [pair for pair in pairs if recursive and pair.maxdepth != 0]
+        trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
         await self._transfer_entries(get_entry, list_parents(pairs))
         await self._transfer_entries(get_entry, [*set(pairs).difference(trees)], callback)
         await self._transfer_trees("get", trees, callback, follow_local_links=follow_local_links, inplace=inplace)
@@ -558,7 +558,7 @@ class DepotFileSystem(AsyncFileSystem):
         pairs = await pair_paths(self, path1, self, path2, recursive, maxdepth)
         if on_error == "ignore":
             pairs = list(compress(pairs, await gather_results(lambda pair: self._exists(pair.source), pairs)))
-        trees = [pair for pair in pairs if recursive and pair.maxdepth != 0]
+        trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
         await self._transfer_entries(self._cp_file, list_parents(pairs))
         await self._transfer_entries(self._cp_file, [*set(pairs).difference(trees)])
         await self._transfer_trees("copy", trees, DEFAULT_CALLBACK)

@@ -28,7 +28,9 @@ def get_default_permissions() -> str:
 
 def download_file(client: Client, path: str, destination: Any, callback: Callback, follow_local_links: bool) -> None:
     """For a directory, only create an empty one that is no more open."""
-    if not follow_local_links and not isfilelike(destination):
+    if not (
+        follow_local_links or isfilelike(destination) or Path(destination).absolute() == Path(destination).resolve()
+    ):
         client.call("check-links", path, local=Path(destination).absolute())
     try:
         entry = client.open_file(path)
