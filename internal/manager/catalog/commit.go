@@ -118,6 +118,29 @@ func (t *transaction) getReplacedContent(existing *Entry) (Content, error) {
 	return t.RequireContent(existing.Content)
 }
 
+// inheritPolicy gives a pending content the policy of existing, which may be nil, and returns the content of that.
+// A staged file that replaces nothing inherits from the one at its final path.
+func (t *transaction) inheritPolicy(content *Content, commit *pb.FileCommit, existing *Entry) (_ Content, err error) {
+	predecessor := existing
+	if existing == nil {
+		if predecessor, err = t.findStagedPredecessor(content.Path, pb.FileType_FILE_TYPE_FILE); err != nil {
+			return Content{}, err
+		}
+	}
+	replaced, err := t.getReplacedContent(predecessor)
+	if err == nil {
+		replaced, err = t.withdrawAdditionsOverQuota(replaced, commit.GetSize())
+	}
+	if err == nil && replaced.ID != 0 {
+		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
+		content.Additions = fitAdditions(replaced.Additions, content.Policy)
+	}
+	if existing == nil {
+		return Content{}, err
+	}
+	return replaced, err
+}
+
 // commitContent saves a pending content if all its extents pass the health check. Otherwise it
 // writes nothing, and health lists the deficient extents. Either way, content has inherited the
 // policy of the file at its path. It stays pending if that has raised its k, which the command
@@ -127,27 +150,12 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if err != nil {
 		return err
 	}
-	predecessor := destination.existing
-	if predecessor == nil {
-		if predecessor, err = t.findStagedPredecessor(content.Path, pb.FileType_FILE_TYPE_FILE); err != nil {
-			return err
-		}
-	}
-	replaced, err := t.getReplacedContent(predecessor)
-	if err == nil {
-		replaced, err = t.withdrawAdditionsOverQuota(replaced, commit.GetSize())
-	}
+	confirmedReplicas := content.Policy.MinReplicas
+	replaced, err := t.inheritPolicy(content, commit, destination.existing)
 	if err != nil {
 		return err
 	}
-	confirmedReplicas := content.Policy.MinReplicas
-	if replaced.ID != 0 {
-		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
-		content.Additions, health.minReplicas = fitAdditions(replaced.Additions, content.Policy), content.Policy.MinReplicas
-	}
-	if destination.existing == nil {
-		replaced = Content{} // a staged file has only its predecessor's policy
-	}
+	health.minReplicas = content.Policy.MinReplicas
 	prefix, err := t.checkPrefix(commit, destination.existing, replaced, content.Policy.Retention, health)
 	if err != nil {
 		return err

@@ -87,6 +87,7 @@ func checkInvariants(t testing.TB, view *catalog.View) {
 	t.Helper()
 	counters := checkNamespace(t, view)
 	require.NoError(t, view.CheckDirectories())
+	require.NoError(t, view.CheckOutputs())
 	require.NoError(t, view.CheckDigest())
 	extents := checkContents(t, view, counters.Files)
 	for _, id := range collectAll(t, view.ScanGarbage()) {

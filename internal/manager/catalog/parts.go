@@ -222,7 +222,7 @@ func (s *fileSaver) mergeChildren(source, sealed Entry, seal *pb.Seal) error {
 			return err
 		}
 		counterpart, found, err := s.getChild(sealed, child.name, child.IsDirectory())
-		if err := cmp.Or(err, s.checkStep()); err != nil {
+		if err = cmp.Or(err, s.checkStep()); err != nil {
 			return err
 		} else if found {
 			err = s.mergeEntry(child, counterpart, seal)

@@ -18,12 +18,14 @@ import (
 // Publishing moves a staged output to its path, and its predecessor away, in one command that visits no descendant.
 // The output stays published until a name below it changes.
 
+// maxStepEntries bounds the entries that one command merges, compares or settles for seals and closing runs. It is part of the command format.
+var maxStepEntries = 2048
+
 const (
-	// maxStepEntries bounds the entries that one command merges, compares or settles for seals and closing runs.
-	maxStepEntries = 2048
 	// extentsPerStepEntry is the number of extents whose comparison costs as much as one such entry.
-	extentsPerStepEntry = 8
-	maxComparedExtents  = 1 << 14
+	extentsPerStepEntry      = 8
+	maxComparedExtents       = 1 << 14
+	maxOnlyCopySearchEntries = 1 << 14
 )
 
 // errStepFull means that the command's changes so far stand, and that the client must repeat its request.
@@ -145,7 +147,9 @@ func (t *transaction) publishOutput(staged Entry, path string, stagedSince Revis
 	}
 	result, stagingDirectory := &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_PUBLISHED}, *staged.above
 	if replaced := destination.existing; replaced != nil {
-		if err := t.checkReplaceable(*replaced); err != nil {
+		if err := t.checkStep(); err != nil && replaced.IsDirectory() {
+			return nil, err
+		} else if err := t.checkReplaceable(*replaced); err != nil {
 			return nil, err
 		} else if isSubset, err := t.compareVersions(staged, *replaced, stagedSince); err != nil {
 			return nil, err
@@ -282,12 +286,10 @@ func (t *transaction) mayHaveLostSource(root Entry) (bool, error) {
 	directory, err := t.readDirectory(root.Directory)
 	if err != nil || directory.hasNoOnlyCopy && uint64(root.LinkRevision) >= consensus.GetEpochStart(uint64(t.revision)) {
 		return false, err
-	} else if err := t.checkStep(); err != nil {
-		return false, err
 	}
 	entryCount := 0
 	for entry, err := range t.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
-		if entryCount++; err != nil || entryCount > maxStepEntries*extentsPerStepEntry || t.mayBeOnlyCopy(&entry) {
+		if entryCount++; err != nil || entryCount > maxOnlyCopySearchEntries || t.mayBeOnlyCopy(&entry) {
 			t.stepEntryCount += entryCount / extentsPerStepEntry
 			return true, err
 		}

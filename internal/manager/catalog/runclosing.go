@@ -146,7 +146,7 @@ func (c *runCloser) dropMark(id markID, path string) error {
 	record, err := c.editMark(id)
 	if err != nil {
 		return err
-	} else if err := c.chargeStep(1 + int(min(record.GetMissingCount(), maxStepEntries))); err != nil {
+	} else if err := c.chargeStep(1 + int(record.GetMissingCount())); err != nil {
 		return err
 	}
 	if path != "" && record.GetMissingCount() > 0 {
@@ -230,11 +230,11 @@ func (c *runCloser) publishSealedOutputs() error {
 			continue
 		}
 		for whole, err := range c.scanChildren(directory.Entry, "") {
-			if err := cmp.Or(err, c.chargeStep(1)); err != nil {
+			if err := cmp.Or(err, c.checkStep()); err != nil {
 				return err
 			}
 			result, err := c.publishIfSealed(c.succeeded, whole)
-			if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errStepFull) {
+			if c.stepEntryCount++; errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errStepFull) {
 				return err
 			} else if state := result.GetState(); state == pb.OutputState_OUTPUT_STATE_PUBLISHED || state == pb.OutputState_OUTPUT_STATE_SUBSET {
 				continue

@@ -214,8 +214,8 @@ func (t *transaction) joinRun(upload *Upload, request *pb.RunRequest) error {
 	}
 	link := &pb.UploadRun{Part: request.GetPart(), PartCount: request.GetPartCount(), IsWatch: request.GetIsWatch()}
 	if upload.Run, run.upload.Run = link, link; run.attempt != nil && !run.isCurrent(run.attempt) {
-		link.AttemptRevision = run.attempt.GetRevision() // it has succeeded, and may still request receipts
-		return nil
+		link.AttemptRevision, link.StagingVersion = run.attempt.GetRevision(), run.attempt.GetStagingVersion()
+		return nil // it has succeeded, and may still request receipts
 	}
 	if !run.record.GetIsOpen() {
 		run.record.Id, run.record.IsOpen = uint64(t.revision), true
