@@ -117,10 +117,15 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 // ReadAt implements [io.ReaderAt]. One call fetches only the 64 KiB blocks that overlap its range. Once calls in
 // a region of the file, or in the files of a directory, have waited as long as fetching that region would take, it is read ahead.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAtContext(f.ctx, buffer, offset)
+}
+
+// ReadAtContext is ReadAt with ctx instead of the context with which the file was opened.
+func (f *File) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	if err := f.checkOpen("read"); err != nil {
 		return 0, err
 	}
-	length, err := f.reader.ReadAt(f.ctx, buffer, offset)
+	length, err := f.reader.ReadAt(ctx, buffer, offset)
 	return length, classifyError(err)
 }
 

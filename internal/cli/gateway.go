@@ -61,7 +61,7 @@ A directory that an upload has not finished lists what is saved, and a key named
 	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.IntVar(&f.replicas, "replicas", 0, "keep new objects at `k` sites or more (default: the cluster's setting)")
 	flags.BoolVar(&f.isPrivate, "private", false, "serve only this user, on a new Unix socket, and stop when standard input ends")
-	flags.BoolVar(&f.isPartial, "partial", false, "do not mark unfinished directories")
+	flags.BoolVar(&f.isPartial, "partial", false, "list and serve what is saved of unfinished trees")
 	command.MarkFlagsMutuallyExclusive("private", "listen")
 	command.MarkFlagsMutuallyExclusive("private", "tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")

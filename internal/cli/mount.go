@@ -24,8 +24,10 @@ func (a *app) newMountCommand() *cobra.Command {
 Programs fetch only the parts of files that they read, verified. A missing extent
 is an I/O error, and is named on standard error.
 
-A directory that an upload has not finished shows what is saved, and a file named
-` + exnode.UnfinishedMarkerName + ` that cannot be opened, so that a copy of it does not succeed.`,
+In an outage, programs wait until the cluster answers, or until they are killed.
+
+A file that an upload has not finished is listed, but cannot be opened. So is
+` + exnode.UnfinishedMarkerName + ` in its directory, so that a copy of a part does not succeed.`,
 		Example: `  depotfs mount /runs/42 ~/run-42 &
   h5ls ~/run-42/chk_0001`,
 		Args: cobra.ExactArgs(2),
@@ -42,6 +44,7 @@ A directory that an upload has not finished shows what is saved, and a file name
 	// With this the mount takes no leases, so it never delays a writer, and the kernel caches lookups. It is off because it
 	// lets a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
 	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "let changes take this long to appear; somewhat faster, and never delays a writer")
-	command.Flags().BoolVar(&config.Partial, "partial", false, "do not mark unfinished directories")
+	command.Flags().BoolVar(&config.Partial, "partial", false, "show and read what is saved of unfinished trees")
+	command.Flags().BoolVar(&config.Soft, "soft", false, "in an outage, fail with EIO after --timeout; programs may take that for a missing file")
 	return command
 }

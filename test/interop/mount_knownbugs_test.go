@@ -14,25 +14,6 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// zarr 2 reads a chunk as its fill value unless stat finds a regular file.
-func TestMountShowsASavedChunkToZarr2InAnOutage(t *testing.T) {
-	t.Parallel()
-	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
-	for _, name := range []string{"rho/.zarray", "rho/0"} {
-		harness.WriteRandomFile(t, source+"/"+name, 1)
-	}
-	cluster.MustRun("put", source, "/run")
-	mount := startMount(t, cluster.User, "--timeout", "2s")
-	cluster.Kill(cluster.SelectNodes(func(localcluster.Node) bool { return true })...)
-	harness.WaitUntil(t, "the mount's leases have ended", func() bool {
-		_, err := os.Stat(mount.directory + "/absent")
-		return !os.IsNotExist(err)
-	})
-	_, err := os.Stat(mount.directory + "/rho/0")
-	mount.stop()
-	knownbug.ExpectFailure(t, err == nil, "zarr 2 reads a saved chunk as its fill value while the cluster does not answer")
-}
-
 func TestReplacedOpenFileSurvivesTheMoveOfItsReplicas(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1}), t.TempDir()

@@ -19,7 +19,9 @@ type directoryHandle struct {
 	node *node
 	next func() (client.Entry, error, bool)
 	stop func()
-	last client.Entry
+	// cancel ends a call of next that waits.
+	cancel context.CancelFunc
+	last   client.Entry
 	// dotEntries are those of "." and ".." that have not been returned yet.
 	dotEntries []fuse.DirEntry
 	// errno repeats a failure, so that an incomplete listing never appears to end normally.
@@ -44,7 +46,13 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 // startListing makes a move between two pages an EIO.
 func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
-	h.next, h.stop = iter.Pull2(fileSystem.names.List(fileSystem.ctx, h.node.entry.Load().Path))
+	ctx, cancel := context.WithCancel(fileSystem.ctx)
+	next, stop := iter.Pull2(fileSystem.listDirectory(ctx, h.node.entry.Load().Path))
+	h.next, h.cancel = next, cancel
+	h.stop = func() {
+		cancel()
+		stop()
+	}
 	h.errno, h.isIdentityChecked = fs.OK, false
 	_, parent := h.node.Parent()
 	h.dotEntries = []fuse.DirEntry{
@@ -59,7 +67,7 @@ func (h *directoryHandle) Readdirent(ctx context.Context) (*fuse.DirEntry, sysca
 		h.dotEntries = h.dotEntries[1:]
 		return entry, fs.OK
 	}
-	entry, err, ok := h.next()
+	entry, err, ok := h.readNextEntry(ctx)
 	switch directoryPath := h.node.entry.Load().Path; {
 	case errors.Is(err, client.ErrNotFound):
 		h.errno = syscall.ESTALE // the C library would take ENOENT for the end of the directory
@@ -79,6 +87,14 @@ func (h *directoryHandle) Readdirent(ctx context.Context) (*fuse.DirEntry, sysca
 	h.last = entry
 	identity := getIdentity(entry)
 	return &fuse.DirEntry{Name: path.Base(entry.Path), Mode: identity.Mode, Ino: identity.Ino}, fs.OK
+}
+
+// readNextEntry fails the listing if the caller of requestCtx is killed while it waits.
+func (h *directoryHandle) readNextEntry(requestCtx context.Context) (client.Entry, error, bool) { //nolint:staticcheck // as iter.Pull2
+	ctx, cancel := newRequestContext(context.Background(), requestCtx)
+	defer cancel()
+	defer context.AfterFunc(ctx, h.cancel)()
+	return h.next()
 }
 
 // Lookup answers READDIRPLUS from the listing, which saves a request per entry.

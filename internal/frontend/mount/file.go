@@ -31,13 +31,17 @@ var _ interface {
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	entry := *n.entry.Load()
 	if entry.IsPlaceholder() {
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, client.CheckFinished(entry))
 	}
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
-	n.firstOpen.Do(func() { n.preloadContent(ctx, entry) })
+	n.firstOpen.Do(func() {
+		ctx, cancel := newRequestContext(ctx, requestCtx)
+		defer cancel()
+		n.preloadContent(ctx, entry)
+	})
 	entry.FirstExtents = n.extents
 	file, err := n.fileSystem.Client.OpenEntry(ctx, entry)
 	if err != nil {
@@ -67,15 +71,27 @@ func (n *node) preloadContent(ctx context.Context, entry client.Entry) {
 }
 
 // Read never returns a short read before the end, which the kernel would fill with zeros.
-func (h *fileHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+func (h *fileHandle) Read(requestCtx context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	for _, planned := range h.node.fillPlan.recordRead(offset, offset+int64(len(buffer)), time.Now()) {
 		h.fills.Go(func() { h.fillWindow(planned) })
 	}
-	length, err := h.file.ReadAt(buffer, offset)
+	length, err := h.readForCaller(requestCtx, buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, h.node.fileSystem.convertError("read", h.file.Entry().Path, err)
 	}
 	return fuse.ReadResultData(buffer[:length]), fs.OK
+}
+
+// readForCaller reads for the FUSE request of requestCtx.
+func (h *fileHandle) readForCaller(requestCtx context.Context, buffer []byte, offset int64) (int, error) {
+	fileSystem := h.node.fileSystem
+	ctx, cancel := newRequestContext(fileSystem.ctx, requestCtx)
+	defer cancel()
+	for {
+		if length, err := h.file.ReadAtContext(ctx, buffer, offset); !fileSystem.shouldRetryRead(ctx, h.file.Entry().Path, err) {
+			return length, err
+		}
+	}
 }
 
 // fillWindow stores chunks in the page cache. It leaves any failure for the kernel's own read to report.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -36,6 +37,8 @@ type Config struct {
 	NameCacheTime time.Duration
 	// Partial shows what is saved instead of placeholders, so that a copy of an unfinished tree succeeds.
 	Partial bool
+	// Soft makes a system call fail with EIO once the catalog has not answered for the client's timeout. Otherwise it waits.
+	Soft bool
 	// Logger gets the cause of each EIO, such as the missing extents.
 	Logger *slog.Logger
 }
@@ -50,6 +53,7 @@ type fileSystem struct {
 	names *client.TreeCache
 	// kernelCacheTime is how long the kernel may reuse a lookup.
 	kernelCacheTime time.Duration
+	outageReports   rate.Sometimes
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -78,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("mount point: %w", err)
 	}
 	shared := &fileSystem{Config: config, ctx: serveCtx, names: names, kernelCacheTime: config.NameCacheTime / 2}
+	shared.outageReports.Interval = time.Minute
 	server, err := fs.Mount(config.Directory, newNode(shared, entry), &fs.Options{
 		MountOptions: fuse.MountOptions{
 			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
@@ -128,7 +133,7 @@ func (f *fileSystem) convertError(operation, remotePath string, err error) sysca
 		return syscall.EACCES
 	case errors.Is(err, client.ErrInvalid):
 		return syscall.ENAMETOOLONG
-	case errors.Is(err, context.Canceled): // by the unmount
+	case errors.Is(err, context.Canceled): // by the unmount, or because the caller was killed
 		return syscall.EIO
 	}
 	f.Logger.Error(operation+" failed", "path", remotePath, "error", err)

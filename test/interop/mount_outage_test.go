@@ -1,0 +1,60 @@
+//go:build interop
+
+package interop
+
+import (
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// zarr 2 reads a chunk as its fill value unless stat finds a regular file.
+func TestMountWaitsOutAnOutageUnlessItIsSoft(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/rho/0", 1)
+	expected := harness.WriteRandomFile(t, source+"/large", 2<<20)
+	cluster.MustRun("put", source, "/run")
+	hard, soft := startMount(t, cluster.User, "--timeout", timeout.String()), startMount(t, cluster.User, "--timeout", timeout.String(), "--soft")
+	file, err := os.Open(hard.directory + "/large")
+	require.NoError(t, err)
+	directory, err := os.Open(hard.directory + "/rho")
+	require.NoError(t, err)
+	nodes := cluster.SelectNodes(func(localcluster.Node) bool { return true })
+	cluster.Kill(nodes...)
+	harness.WaitUntil(t, "the soft mount fails, and so every lease has ended", func() bool {
+		_, err = os.Stat(soft.directory + "/rho/0")
+		return err != nil
+	})
+	require.ErrorIs(t, err, syscall.EIO)
+
+	var callers sync.WaitGroup
+	callers.Go(func() { assert.FileExists(t, hard.directory+"/rho/0") })
+	callers.Go(func() {
+		names, err := directory.Readdirnames(0)
+		assert.NoError(t, err)
+		assert.Equal(t, []string{"0"}, names)
+	})
+	callers.Go(func() {
+		content, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(expected))))
+		assert.NoError(t, err)
+		assert.True(t, string(content) == string(expected))
+	})
+	time.Sleep(timeout + timeout/2)
+	cluster.Start(nodes...)
+	callers.Wait()
+	require.NoError(t, file.Close())
+	require.NoError(t, directory.Close())
+	require.Contains(t, hard.stop(), "still trying")
+	soft.stop()
+}
