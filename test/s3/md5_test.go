@@ -34,3 +34,23 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 	require.Equal(t, multipartETag, header.Get("ETag"))
 	require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
 }
+
+// s3fs appends by saving a longer content with the headers that it has read.
+func testStaleMD5IsDropped(t *testing.T, f fixture) {
+	const header = "X-Amz-Meta-Md5chksum"
+	c, sum := f.plain, md5.Sum([]byte("first"))
+	stated := base64.StdEncoding.EncodeToString(sum[:])
+	saveInParts := func(content string) {
+		_, target := c.createUpload("log", "X-Amz-Checksum-Algorithm", "CRC32", header, stated)
+		c.mustSend("PUT", target+"&partNumber=1", content)
+		c.completeUpload(target, formatPart(1, content)).requireSuccess()
+	}
+	for _, save := range []func(content string){saveInParts, func(content string) { c.mustSend("PUT", "log", content, header, stated) }} {
+		for range 2 {
+			save("first")
+			require.Equal(t, stated, c.mustSend("HEAD", "log", "").header.Get(header))
+		}
+		save("first, second")
+		require.Empty(t, c.mustSend("HEAD", "log", "").header.Get(header))
+	}
+}

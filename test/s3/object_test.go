@@ -67,7 +67,7 @@ func testCommandLineFiles(t *testing.T, f fixture) {
 	content := harness.WriteRandomFile(t, source+"/plots/1", 1000)
 	require.NoError(t, os.Symlink("1", source+"/plots/latest"))
 	f.cli.MustRun("put", source, "/command-line-files", "--extent-size", "256")
-	f.plain.requireKeys("", "plots/1")
+	f.plain.requireKeys("", "plots/1", "plots/latest.rclonelink")
 	f.plain.requireContent("plots/1", string(content))
 	f.plain.send("GET", "plots/latest", "").requireError(404, "NoSuchKey")
 

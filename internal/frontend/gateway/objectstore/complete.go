@@ -70,7 +70,11 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	if err := cmp.Or(err, s.checkMultipartCopy(ctx, upload, selected)); err != nil {
 		return Properties{}, err
 	}
-	saved := newProperties(computeMultipartETag(completion.Parts), sum, upload.Headers)
+	headers, err := s.dropStaleMD5(ctx, upload, selected)
+	if err != nil {
+		return Properties{}, err
+	}
+	saved := newProperties(computeMultipartETag(completion.Parts), sum, headers)
 	attributes := saved.encodeAttributes()
 	attributes.Metadata[uploadIDKey] = upload.ID
 	// The empty record is a source too, so the upload ends in the same catalog change.
@@ -87,6 +91,29 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 		}
 	}
 	return saved, err
+}
+
+// dropStaleMD5 returns the headers of upload, without an md5Header that is also that of a replaced object of another size than parts.
+func (s Store) dropStaleMD5(ctx context.Context, upload Upload, parts []Part) (Headers, error) {
+	stated, found := upload.Headers[md5Header]
+	if !found {
+		return upload.Headers, nil
+	}
+	replaced, err := s.StatObject(ctx, upload.Name)
+	if errors.Is(err, s3error.NoSuchKey) || errors.Is(err, s3error.AccessDenied) {
+		return upload.Headers, nil
+	}
+	if replaced.GetHeadersWithMD5()[md5Header] == stated && replaced.Size != sumSizes(parts) {
+		return upload.Headers.withoutMD5(), nil
+	}
+	return upload.Headers, err
+}
+
+func sumSizes(parts []Part) (size int64) {
+	for _, part := range parts {
+		size += part.Size
+	}
+	return size
 }
 
 // concatenateFiles first restores the replicas that sources lack, for their own k or that of destination.
@@ -136,11 +163,9 @@ func selectParts(parts []Part, references []PartReference) (selected, unused []P
 
 // verifyContent compares the stated size and checksum with those of parts, and returns the object's checksum, if any.
 func (c Completion) verifyContent(upload Upload, parts []Part) (checksum.Checksum, error) {
-	var size int64
-	sums := make([]checksum.Part, len(parts))
+	size, sums := sumSizes(parts), make([]checksum.Part, len(parts))
 	for index, part := range parts {
 		sums[index] = checksum.Part{Checksum: part.Checksum, Size: part.Size}
-		size += part.Size
 	}
 	if c.Size >= 0 && c.Size != size {
 		return checksum.Checksum{}, s3error.InvalidRequest.Errorf("the parts have %d bytes, but x-amz-mp-object-size is %d", size, c.Size)

@@ -58,10 +58,16 @@ func (s Store) deleteObject(ctx context.Context, target Destination) (isDeleted 
 	err = s.writeConditionally(ctx, target, func(ifVersion *exnode.Version) error {
 		if target.isDirectoryMarker() {
 			return s.removeDirectoryMarker(ctx, target.getPath())
-		} else if ifVersion != nil && *ifVersion == 0 {
-			return client.ErrNotFound
 		}
-		_, err := s.Client.Remove(ctx, target.getPath(), client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
+		err := client.ErrNotFound
+		if ifVersion == nil || *ifVersion != 0 {
+			_, err = s.Client.Remove(ctx, target.getPath(), client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
+		}
+		if linkPath, isValid := target.getSymlinkPath(); isValid && ignoreNotFound(err) == nil { // or the key would still be listed
+			if _, err := s.Client.Remove(ctx, linkPath, client.RemoveOptions{ExpectedType: exnode.TypeSymlink}); !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
+		}
 		return err
 	})
 	return err == nil, ignoreNotFound(err)

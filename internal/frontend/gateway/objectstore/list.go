@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/client"
@@ -12,7 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
 )
 
-// extraCatalogEntries are requested beyond ListQuery.Limit, because directories and symlinks are not
+// extraCatalogEntries are requested beyond ListQuery.Limit, because directories are not
 // keys. Without them, one subdirectory would cost a second catalog page (journal/s3-gateway.md).
 const extraCatalogEntries = 64
 
@@ -106,9 +107,13 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 	return page, nil
 }
 
-// listEntries lists directory, with the marker that only the gateway adds.
+// listEntries lists directory, with the entries that only the gateway adds.
 func (s Store) listEntries(ctx context.Context, bucket, directory string, query ListQuery, options client.ListOptions) iter.Seq2[client.Entry, error] {
-	entries := s.Client.List(ctx, directory, options)
+	findPassedSymlinks := sync.OnceValues(func() ([]client.Entry, error) {
+		return s.findPassedSymlinks(ctx, directory, Name{bucket, max(query.StartAfter, query.Prefix)}.getSortKey())
+	})
+	go func() { _, _ = findPassedSymlinks() }() // beside the first request of the listing
+	entries := replaceSymlinks(s.Client.List(ctx, directory, options), findPassedSymlinks)
 	if query.LacksMarker && !s.Partial {
 		entries = insertMarker(entries, directory, func() (client.Entry, error) {
 			return s.findPassedMarker(ctx, directory, Name{bucket, query.Prefix}.getSortKey(), options)

@@ -33,6 +33,10 @@ const (
 // DefaultContentType is the Content-Type of an object that has none stored.
 const DefaultContentType = "application/octet-stream"
 
+// md5Header is where rclone stores and looks for the MD5 of an object whose ETag is none. A client that copies an
+// object's headers to a changed content, as s3fs does for an append, sends a stale one, which the gateway drops.
+const md5Header = "x-amz-meta-md5chksum"
+
 // Headers are the HTTP headers that are stored with an object, by lower-case name.
 type Headers map[string]string
 
@@ -107,14 +111,20 @@ func decodeObject(entry client.Entry) Object {
 	return object
 }
 
-// GetHeadersWithMD5 adds to the stored headers an MD5 that is known but is not the ETag, under the name that rclone uses.
+// GetHeadersWithMD5 adds to the stored headers an MD5 that is known but is not the ETag, as md5Header.
 func (o Object) GetHeadersWithMD5() Headers {
 	sum, _ := hex.DecodeString(o.entry.Checksums.MD5)
 	if len(sum) == 0 || o.ETag == o.entry.Checksums.MD5 {
 		return o.Headers
 	}
 	headers := maps.Clone(o.Headers)
-	headers["x-amz-meta-md5chksum"] = base64.StdEncoding.EncodeToString(sum)
+	headers[md5Header] = base64.StdEncoding.EncodeToString(sum)
+	return headers
+}
+
+func (h Headers) withoutMD5() Headers {
+	headers := maps.Clone(h)
+	delete(headers, md5Header)
 	return headers
 }
 
@@ -135,8 +145,7 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 
 // StatObject returns the saved object that a write to name would replace, without its extents.
 func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
-	entry, err := s.Client.Stat(ctx, name.getPath())
-	return s.decodeLookup(ctx, name, entry, err)
+	return s.lookUpObject(ctx, name, func(remotePath string) (client.Entry, error) { return s.Client.Stat(ctx, remotePath) })
 }
 
 // LookUpArrivalTime gives the result of a write the ModTime that reads will report, if its object is still current.
@@ -154,9 +163,10 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 	if s.Partial {
 		statRange = s.Client.StatRange
 	}
-	entry, err := statRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
-	object, err := s.decodeLookup(ctx, name, entry, err)
-	if err == nil && entry.IsPlaceholder() {
+	object, err := s.lookUpObject(ctx, name, func(remotePath string) (client.Entry, error) {
+		return statRange(ctx, remotePath, expectedRange.Offset, expectedRange.Length)
+	})
+	if entry := object.entry; err == nil && entry.IsPlaceholder() {
 		return Object{}, s3error.UnfinishedTree.Errorf("%v; a gateway with --partial reads what is saved", client.CheckFinished(entry))
 	}
 	return object, err
@@ -164,15 +174,19 @@ func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (
 
 // HeadObject returns the object that a listing shows, which can be a placeholder.
 func (s Store) HeadObject(ctx context.Context, name Name) (Object, error) {
-	if s.Partial {
-		return s.StatObject(ctx, name)
-	}
-	entry, err := s.Client.StatInPlace(ctx, name.getPath())
-	return s.decodeLookup(ctx, name, entry, err)
+	return s.lookUpObject(ctx, name, func(remotePath string) (client.Entry, error) { return s.statListed(ctx, remotePath) })
 }
 
-// decodeLookup converts the result of looking up the path of name, where there may be an entry that is not that object.
-func (s Store) decodeLookup(ctx context.Context, name Name, entry client.Entry, err error) (Object, error) {
+func (s Store) statListed(ctx context.Context, remotePath string) (client.Entry, error) {
+	if s.Partial {
+		return s.Client.Stat(ctx, remotePath)
+	}
+	return s.Client.StatInPlace(ctx, remotePath)
+}
+
+// lookUpObject calls stat for the path of name, where there may be an entry that is not that object.
+func (s Store) lookUpObject(ctx context.Context, name Name, stat func(remotePath string) (client.Entry, error)) (Object, error) {
+	entry, err := statWithSymlinks(name, stat)
 	if errors.Is(err, client.ErrNotFound) || err == nil && (!isObject(entry.File) || getKey(entry.File) != name.Key) {
 		err = s.explainNotFound(ctx, name)
 	}
@@ -194,6 +208,9 @@ type Range struct {
 func (s Store) WriteRange(ctx context.Context, output io.Writer, object Object, byteRange Range) error {
 	if byteRange.Length == 0 {
 		return nil
+	} else if object.isSymlink() {
+		_, err := io.WriteString(output, object.entry.LinkTarget[byteRange.Offset:][:byteRange.Length])
+		return err
 	}
 	file, err := s.Client.OpenEntry(ctx, object.entry)
 	if err != nil {

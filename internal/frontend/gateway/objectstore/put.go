@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -93,6 +94,9 @@ func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version, mode fs.Fi
 }
 
 func describeContent(content *payload.Reader, headers Headers) Properties {
+	if stated, found := headers[md5Header]; found && stated != base64.StdEncoding.EncodeToString(content.MD5()) {
+		headers = headers.withoutMD5()
+	}
 	return newProperties(hex.EncodeToString(content.MD5()), content.Checksum(), headers)
 }
 
@@ -130,7 +134,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 	if err != nil {
 		return Properties{}, err
 	}
-	if source.lacksChecksum(algorithm) || source.Size == 0 || destination.isDirectoryMarker() {
+	if source.lacksChecksum(algorithm) || source.Size == 0 || source.isSymlink() || destination.isDirectoryMarker() {
 		return s.pipeRange(ctx, source, Range{Length: source.Size}, algorithm, func(content *payload.Reader) (Properties, error) {
 			return s.withOriginal(source).putObjectWithMode(ctx, destination, content, headers, mode)
 		})

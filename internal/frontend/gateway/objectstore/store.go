@@ -1,8 +1,8 @@
 // Package objectstore maps the buckets, objects and multipart uploads of S3 to
 // the depotfs namespace. All its state is in the catalog.
 //
-// A bucket is a top-level directory and an object is a regular file. An object
-// whose key ends in "/", a directory marker, is metadata on a directory.
+// A bucket is a top-level directory and an object is a regular file. A symlink is an
+// object with a suffix. An object whose key ends in "/", a directory marker, is metadata on a directory.
 package objectstore
 
 import (
