@@ -74,12 +74,14 @@ func (m *Monitor) trackFile(path string, inner vfs.File, err error) (vfs.File, e
 
 // Create implements [vfs.FS].
 func (m *Monitor) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer m.pendingWrites.beginCall(name)()
 	inner, err := m.FS.Create(name, category)
 	return m.trackFile(name, inner, err)
 }
 
 // ReuseForWrite implements [vfs.FS].
 func (m *Monitor) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer m.pendingWrites.beginCall(oldName)()
 	m.expectedPaths.Delete(oldName)
 	inner, err := m.FS.ReuseForWrite(oldName, newName, category)
 	return m.trackFile(newName, inner, err)
@@ -95,8 +97,19 @@ func (m *Monitor) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	return m.trackFile(name, inner, err)
 }
 
+// OpenDir implements [vfs.FS].
+func (m *Monitor) OpenDir(name string) (vfs.File, error) {
+	defer m.pendingReads.beginCall(name)()
+	inner, err := m.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &monitoredFile{File: inner, owner: m, path: name}, nil
+}
+
 // Remove implements [vfs.FS].
 func (m *Monitor) Remove(name string) error {
+	defer m.pendingWrites.beginCall(name)()
 	m.expectedPaths.Delete(name)
 	return m.FS.Remove(name)
 }
@@ -113,6 +126,7 @@ func (m *Monitor) RemoveAll(name string) error {
 
 // Rename implements [vfs.FS].
 func (m *Monitor) Rename(oldName, newName string) error {
+	defer m.pendingWrites.beginCall(oldName)()
 	m.expectedPaths.Delete(oldName)
 	return m.FS.Rename(oldName, newName)
 }
@@ -157,6 +171,7 @@ func (f *monitoredFile) Write(data []byte) (int, error) {
 }
 
 func (f *monitoredFile) Close() error {
+	defer f.beginWrite()()
 	f.owner.openLogs.Delete(f.log)
 	return f.File.Close()
 }
@@ -169,4 +184,14 @@ func (f *monitoredFile) Sync() error {
 func (f *monitoredFile) SyncData() error {
 	defer f.beginWrite()()
 	return f.File.SyncData()
+}
+
+func (f *monitoredFile) SyncTo(length int64) (isFullSync bool, err error) {
+	defer f.beginWrite()()
+	return f.File.SyncTo(length)
+}
+
+func (f *monitoredFile) Preallocate(offset, length int64) error {
+	defer f.beginWrite()()
+	return f.File.Preallocate(offset, length)
 }

@@ -1,6 +1,7 @@
 package failstop
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -33,22 +35,31 @@ func TestMonitorReportsOnlyFilesThatAnotherProgramDeletes(t *testing.T) {
 	}
 }
 
-func TestMonitorReportsASyncOnlyWhileItIsStalled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		monitor := &Monitor{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSyncData {
-				time.Sleep(2 * stallTimeout)
+func TestMonitorReportsAWriteOnlyWhileItIsStalled(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{
+		errorfs.OpCreate, errorfs.OpFilePreallocate, errorfs.OpFileSyncData, errorfs.OpFileSyncTo, errorfs.OpRename, errorfs.OpFileSync,
+		errorfs.OpRemove,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			monitor := &Monitor{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == kind {
+					time.Sleep(2 * stallTimeout)
+				}
+				return nil
+			}))}
+			go func() {
+				file, _ := monitor.Create("file", vfs.WriteCategoryUnspecified)
+				directory, _ := monitor.OpenDir("/")
+				_, err := file.SyncTo(0)
+				assert.NoError(t, errors.Join(err, file.Preallocate(0, 1), file.SyncData(), file.Close()))
+				assert.NoError(t, errors.Join(monitor.Rename("file", "renamed"), directory.Sync(), monitor.Remove("renamed")))
+			}()
+			for _, isStalled := range []bool{false, true, false} {
+				time.Sleep(stallTimeout * 3 / 4)
+				require.Equal(t, isStalled, monitor.CheckWrites() != nil, "operation %d", kind)
 			}
-			return nil
-		}))}
-		log, err := monitor.Create("log", vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		go func() { _ = log.SyncData() }()
-		for _, isStalled := range []bool{false, true, false} {
-			time.Sleep(stallTimeout * 3 / 4)
-			require.Equal(t, isStalled, monitor.CheckWrites() != nil)
-		}
-	})
+		})
+	}
 }
 
 func TestMonitorReportsAReadOnlyWhileItIsStalled(t *testing.T) {
