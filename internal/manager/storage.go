@@ -114,6 +114,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 		OnCorruption:   c.handleFault,
 		MembershipPath: c.MembershipPath,
 		StateMachine:   store,
+		CommandFormat:  catalog.FormatVersion,
 		GetPolicy: func() consensus.Policy {
 			view := store.OpenView()
 			defer view.Close()

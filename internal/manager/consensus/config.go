@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -60,6 +61,8 @@ type Config struct {
 	// a smaller group from forming a quorum of its own.
 	MembershipPath string
 	StateMachine   StateMachine
+	// CommandFormat keeps members of different releases apart. A command of a later format would stop every earlier one.
+	CommandFormat uint32
 	// GetPolicy and GetDiskState must not block. Only a running node needs them.
 	GetPolicy    func() Policy
 	GetDiskState func() pb.DiskState
@@ -101,6 +104,8 @@ func (c Config) describeInactivity() string {
 	}
 	return c.StorageFault
 }
+
+func (c Config) getPathPrefix() string { return fmt.Sprintf("/raft/format-%d/", c.CommandFormat) }
 
 func (c Config) getSpoolDirectory() string { return filepath.Join(c.Directory, "snapshots") }
 

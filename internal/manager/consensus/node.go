@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	pathPrefix       = "/raft/v2/"
-	envelopesPath    = pathPrefix + "envelopes"
-	snapshotPath     = pathPrefix + "snapshot"
+	// The endpoints are below Config.getPathPrefix.
+	envelopesPath    = "envelopes"
+	snapshotPath     = "snapshot"
 	eventQueueLength = 1024
 )
 
@@ -123,7 +123,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) Handler() (string, http.Handler) {
 	mux := http.NewServeMux()
 	for path, consume := range map[string]func(io.Reader) error{envelopesPath: n.receiveEnvelopes, snapshotPath: n.receiveSnapshot} {
-		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
+		mux.HandleFunc("POST "+n.config.getPathPrefix()+path, func(writer http.ResponseWriter, request *http.Request) {
 			if reason := n.config.describeInactivity(); reason != "" {
 				http.Error(writer, reason, http.StatusServiceUnavailable)
 			} else if err := peerstream.Receive(writer, request, n.stopped, consume); err != nil {
@@ -131,7 +131,7 @@ func (n *Node) Handler() (string, http.Handler) {
 			}
 		})
 	}
-	return pathPrefix, mux
+	return n.config.getPathPrefix(), mux
 }
 
 func (n *Node) receiveEnvelopes(source io.Reader) error {

@@ -123,7 +123,7 @@ func (l *eventLoop) connectPeer(peer *peer, address string) {
 		if outbox.sender != nil {
 			outbox.stopSender()
 		}
-		sender := peerstream.NewSender(l.config.Client, "https://"+address+envelopesPath)
+		sender := peerstream.NewSender(l.config.Client, "https://"+address+l.config.getPathPrefix()+envelopesPath)
 		outbox.sender = sender
 		outbox.stopSender = l.startTask(func(ctx context.Context) error {
 			return sender.Run(ctx, l.config.Logger)

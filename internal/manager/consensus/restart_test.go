@@ -153,3 +153,23 @@ func TestStartEpochAfterLostMajority(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersAreUpgradedOneAtATime(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, g *testGroup) {
+		upgradeMember := func(member *testMember) {
+			member.stopProcess(true)
+			member.config.CommandFormat++
+			member.startProcess()
+		}
+		upgradeMember(g.members[0])
+		g.requireUnavailable(g.members[0])
+		require.True(t, g.members[0].getNode().Status().Recovering)
+		g.members[1].commitCommand("earlier format")
+
+		upgradeMember(g.members[1])
+		upgradeMember(g.members[2])
+
+		g.members[0].commitCommand("later format")
+		g.members[0].requireCommands("earlier format", "later format")
+	})
+}

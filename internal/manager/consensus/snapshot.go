@@ -75,7 +75,7 @@ func (n *Node) sendSnapshot(ctx context.Context, address string, term uint64) er
 		return err
 	}
 	header := &pb.RaftSnapshotHeader{SenderName: n.config.Self.Name, Term: term, Checkpoint: checkpoint}
-	url := "https://" + address + snapshotPath
+	url := "https://" + address + n.config.getPathPrefix() + snapshotPath
 	return peerstream.Send(ctx, n.config.Client, url, func() time.Duration { return snapshotIdleTimeout }, func(_ context.Context, destination io.Writer) error {
 		writer := bufio.NewWriterSize(destination, snapshotBufferBytes)
 		if _, err := protodelim.MarshalTo(writer, header); err != nil {
