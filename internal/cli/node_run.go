@@ -149,6 +149,9 @@ func (f *nodeFlags) updateStoredConfig() (node.Config, error) {
 	if process, _ := f.directory.InspectProcess(); process.Running {
 		return node.Config{}, fmt.Errorf("the node in %s is already running as process %d; a second node needs its own --dir", f.directory, process.PID)
 	}
+	if err := f.directory.CheckFileOwner(); err != nil {
+		return node.Config{}, err
+	}
 	config, err := f.buildConfig(stored)
 	if err != nil || config == stored {
 		return config, err

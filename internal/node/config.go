@@ -29,6 +29,7 @@ const (
 	retirementFile  = "retiring"      // depots only; empty
 	authorityFile   = "authority.pem" // managers only
 	membershipFile  = "membership"    // managers only
+	processFile     = "process.json"  // managers only
 	adminConfigFile = "admin.json"    // managers only, after a restore or recovery
 	peersFile       = "peers.json"    // depots only
 	promiseFile     = "promise.json"  // depots only

@@ -45,6 +45,9 @@ func (d Directory) InspectProcess() (Process, error) {
 	if running.Type != unix.F_UNLCK {
 		return Process{PID: int(running.Pid), Running: true, Serving: serving.Type != unix.F_UNLCK}, nil
 	}
+	if pid, isRunning := d.findRecordedProcess(); isRunning {
+		return Process{PID: pid, Running: true}, nil
+	}
 	var process Process
 	_, _ = fmt.Fscan(file, &process.PID) // the file is empty if no process has written it
 	return process, nil

@@ -51,7 +51,7 @@ func (d Directory) WithStoppedManager(operation func(manager.Config) error) erro
 	if err != nil {
 		return err
 	}
-	if err := d.checkFileOwner(); err != nil {
+	if err := d.CheckFileOwner(); err != nil {
 		return err
 	}
 	return d.runOffline(config, operation)

@@ -41,6 +41,9 @@ func (d Directory) OpenRetirement(timeout time.Duration) (*Retirement, error) {
 	if config.Role != identity.RoleDepot {
 		return nil, fmt.Errorf("%s holds a %s, not a depot", d, config.Role)
 	}
+	if err := d.CheckFileOwner(); err != nil {
+		return nil, err
+	}
 	connection, err := d.connectToManagers(config, timeout)
 	if err != nil {
 		return nil, err

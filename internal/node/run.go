@@ -31,7 +31,9 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 		return err
 	}
 	defer lock.Close()
-	if config.Role == identity.RoleDepot {
+	if config.Role == identity.RoleManager {
+		d.recordProcess()
+	} else {
 		// The port stays closed during the wait, so that requests and health checks fail at once.
 		if err := d.waitForDisk(ctx, config, logger); ctx.Err() != nil {
 			return nil //nolint:nilerr // An interrupt is the normal way to stop.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 	"github.com/suvela/depotfs/internal/node/localcluster"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -36,18 +35,13 @@ func TestManagerWaitsForItsNodeDirectoryAfterAStorageFault(t *testing.T) {
 
 			process, err := manager.Directory.InspectProcess()
 			require.NoError(t, err)
+			require.True(t, process.Running, "the lock is taken only after node.json is read")
 
 			require.NoError(t, os.Rename(path+".intact", path))
 			require.NoError(t, os.Remove(filler))
 			waitForVoters(t, c, c.Managers())
 			c.Stop(c.Managers()[1]) // so that the upload needs the recovered manager
 			putMarkerFile(c, "/later")
-
-			if name == "node.json" { // the lock is taken after that read
-				t.Run("looks running", func(t *testing.T) {
-					knownbug.ExpectFailure(t, process.Running, "a manager that waits for its disk looks stopped")
-				})
-			}
 		})
 	}
 }
