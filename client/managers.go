@@ -125,7 +125,17 @@ func (c *Client) GetManagerGroup(ctx context.Context) (ManagerGroup, error) {
 	if !group.HasLeader {
 		_, group.HasLeader = survey.FindServingFollower(ctx, httpClient, replies, min(c.config.Timeout, managerReplyTimeout))
 	}
+	group.markLeaderless()
 	return group, nil
+}
+
+// markLeaderless corrects the managers that still name a leader which neither answers nor serves them.
+func (g *ManagerGroup) markLeaderless() {
+	for index, manager := range g.Managers {
+		if !g.HasLeader && manager.State == ManagerReady {
+			g.Managers[index].State = ManagerLeaderless
+		}
+	}
 }
 
 func (g *ManagerGroup) addManager(manager ManagerStatus) {
@@ -155,7 +165,7 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 		return
 	}
 	m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed()
-	if (m.isDigestUnconfirmed || health.GetIsVerifying()) && m.State == ManagerReady {
+	if (m.isDigestUnconfirmed || health.GetIsCatalogUnusable()) && m.State == ManagerReady {
 		m.State = ManagerRecovering
 	}
 	m.Version, m.StorageFault, m.DescriptorLimit = health.GetVersion(), health.GetStorageFault(), int64(health.GetDescriptorLimit())

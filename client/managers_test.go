@@ -18,3 +18,16 @@ func TestManagerWithAnUnconfirmedCatalogIsNotReady(t *testing.T) {
 	require.Len(t, problems, 1)
 	require.Contains(t, problems[0].Remedy, "manager recover --force")
 }
+
+func TestManagerThatServesNoRequestIsNotReady(t *testing.T) {
+	var group ManagerGroup
+	for _, health := range []*pb.ManagerHealth{{}, {IsCatalogUnusable: true}, {ActivationWait: "depots"}} {
+		var manager ManagerStatus
+		manager.applyReply(survey.Reply{Status: &pb.GetGroupStatusResponse{Leader: "unreachable", Health: health}})
+		group.addManager(manager)
+	}
+	group.markLeaderless()
+	for index, expected := range []ManagerState{ManagerLeaderless, ManagerRecovering, ManagerStaged} {
+		require.Equal(t, expected, group.Managers[index].State)
+	}
+}

@@ -102,8 +102,8 @@ func (m *manager) checkNotSuperseded() error {
 	case other == revokedEpoch:
 		return errors.New("the depots refuse this manager as revoked; stop it")
 	case other > 0 && m.getEpoch() < other:
-		return fmt.Errorf("this manager's catalog has epoch %d, and the depots hear from managers that a restore or recovery has taken to epoch %d; "+
-			"it serves again once it has their catalog, or once they have stopped", m.getEpoch(), other)
+		return fmt.Errorf("this manager's catalog has epoch %d, and the depots know of a restore or recovery with epoch %d; "+
+			`it serves again once it has that catalog, or after "depotfs manager recover --force" here`, m.getEpoch(), other)
 	default:
 		return nil
 	}

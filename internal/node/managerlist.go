@@ -79,7 +79,10 @@ func (s *managerListService) ListKnownManagers(
 	if request.GetCheckReadiness() {
 		response.HasReadyManager = s.hasReadyManager(ctx, known.Managers)
 	}
-	response.Promise, err = s.updatePromise(request.GetPromise(), epoch)
+	// The managers that an activation has replaced must not serve again while their successor is down.
+	if response.Promise, err = s.updatePromise(request.GetPromise(), epoch); response.GetPromise().GetEpoch() == epoch {
+		response.LiveEpoch = max(response.GetLiveEpoch(), epoch)
+	}
 	return response, err
 }
 

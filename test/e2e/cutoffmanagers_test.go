@@ -89,4 +89,7 @@ func TestManagersThatAreCutOffFromARecoveredGroupFreeNothingAndStopServing(t *te
 		admin.Run(append(arguments, "--timeout", "1s")...).RequireExitCode(7)
 	}
 	require.Len(t, c.AdminAt("site-0").MustRun("cat", "/file").Stdout, markerFileSize)
+
+	c.Stop(survivor)
+	admin.Run("stat", "--timeout", "5s", "/file").RequireExitCode(7) // longer than the interval at which they ask the depots
 }

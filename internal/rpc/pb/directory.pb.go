@@ -219,7 +219,7 @@ type ListKnownManagersResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Addresses       []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                // the highest ClusterInfo.epoch that the depot has received
-	LiveEpoch       uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"`                       // the highest among the managers that answer its heartbeats now
+	LiveEpoch       uint64                 `protobuf:"varint,3,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"`                       // the highest among the managers that answer its heartbeats now, or epoch if it has promised that
 	RevokedNames    []string               `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`               // every ClusterInfo.revoked_names that the depot has received
 	Promise         *EpochPromise          `protobuf:"bytes,160,opt,name=promise,proto3" json:"promise,omitempty"`                                           // the last one that it has stored
 	HasReadyManager bool                   `protobuf:"varint,161,opt,name=has_ready_manager,json=hasReadyManager,proto3" json:"has_ready_manager,omitempty"` // one of addresses has just served it a linearizable read

@@ -228,7 +228,7 @@ type ManagerHealth struct {
 	InboundBlockedSites  []string `protobuf:"bytes,12,rep,name=inbound_blocked_sites,json=inboundBlockedSites,proto3" json:"inbound_blocked_sites,omitempty"`
 	IsDigestUnconfirmed  bool     `protobuf:"varint,13,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // it refuses requests until its upgraded copy has matched those of a majority
 	ActivationWait       string   `protobuf:"bytes,160,opt,name=activation_wait,json=activationWait,proto3" json:"activation_wait,omitempty"`                  // what a staged restore or recovery waits for; empty if none is staged
-	IsVerifying          bool     `protobuf:"varint,161,opt,name=is_verifying,json=isVerifying,proto3" json:"is_verifying,omitempty"`                          // it refuses requests until it has checked its rows
+	IsCatalogUnusable    bool     `protobuf:"varint,161,opt,name=is_catalog_unusable,json=isCatalogUnusable,proto3" json:"is_catalog_unusable,omitempty"`      // it has not verified its rows yet, or a later epoch has replaced them
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -361,9 +361,9 @@ func (x *ManagerHealth) GetActivationWait() string {
 	return ""
 }
 
-func (x *ManagerHealth) GetIsVerifying() bool {
+func (x *ManagerHealth) GetIsCatalogUnusable() bool {
 	if x != nil {
-		return x.IsVerifying
+		return x.IsCatalogUnusable
 	}
 	return false
 }
@@ -1087,7 +1087,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\vcheckpoints\x18\b \x03(\v2\x1d.depotfs.v1.CatalogCheckpointR\vcheckpoints\"G\n" +
 	"\x11CatalogCheckpoint\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xd0\x05\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xdd\x05\n" +
 	"\rManagerHealth\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
 	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
@@ -1103,8 +1103,8 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x16outbound_blocked_sites\x18\v \x03(\tR\x14outboundBlockedSites\x122\n" +
 	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSites\x122\n" +
 	"\x15is_digest_unconfirmed\x18\r \x01(\bR\x13isDigestUnconfirmed\x12(\n" +
-	"\x0factivation_wait\x18\xa0\x01 \x01(\tR\x0eactivationWait\x12\"\n" +
-	"\fis_verifying\x18\xa1\x01 \x01(\bR\visVerifyingB\x1c\n" +
+	"\x0factivation_wait\x18\xa0\x01 \x01(\tR\x0eactivationWait\x12/\n" +
+	"\x13is_catalog_unusable\x18\xa1\x01 \x01(\bR\x11isCatalogUnusableB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"*\n" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
