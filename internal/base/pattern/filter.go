@@ -55,17 +55,13 @@ type Arguments struct{ Includes, Excludes, RootPaths []string }
 // matches none of excludes. rootPaths are the spellings of the root directory that a pattern may start with.
 // The error has the code InvalidArgument.
 func NewFilter(includes, excludes []string, rootPaths ...string) (*Filter, error) {
-	var rootPrefixes []string
-	for _, rootPath := range rootPaths {
-		rootPrefixes = append(rootPrefixes, strings.TrimSuffix(path.Clean(rootPath), "/")+"/")
-	}
-	rootPrefixes = slices.Compact(rootPrefixes)
+	rootPrefixes := listRootPrefixes(rootPaths)
 	var patterns []pattern
 	expandedBytes := 0
 	for _, text := range slices.Concat(includes, excludes) {
 		parsed, err := parsePattern(text, rootPrefixes, maxExpandedBytes-expandedBytes)
 		if err != nil {
-			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("glob pattern %.200q %w", text, err))
+			return nil, newPatternError(text, err)
 		}
 		patterns, expandedBytes = append(patterns, parsed), expandedBytes+parsed.expandedBytes
 	}
@@ -79,6 +75,17 @@ func NewFilter(includes, excludes []string, rootPaths ...string) (*Filter, error
 		filter.includes = append(filter.includes, &include{pattern: parsed, isFileOnly: isFileOnly})
 	}
 	return filter, nil
+}
+
+func listRootPrefixes(rootPaths []string) (rootPrefixes []string) {
+	for _, rootPath := range rootPaths {
+		rootPrefixes = append(rootPrefixes, strings.TrimSuffix(path.Clean(rootPath), "/")+"/")
+	}
+	return slices.Compact(rootPrefixes)
+}
+
+func newPatternError(text string, reason error) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("glob pattern %.200q %w", text, reason))
 }
 
 // IsSelected reports whether the entry is to be transferred. The root, ".", always is. A directory that is
