@@ -33,9 +33,18 @@ type PutOptions struct {
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources. It then waits out outages of any length.
 	Watch *WatchOptions
-	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. A watch removes
-	// only finished outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or is known to have a writer.
-	// Where it cannot detect writers, as on a shared file system, it removes a file only as part of a finished output, or once Watch.UntilFile reports success.
+	// Outputs have the form SIGNAL:PATTERN, where SIGNAL is "rename", "marker" or "next", and "#" in PATTERN matches a counter.
+	// Put stages each file or directory that one matches, and publishes it as a whole once it is complete; see docs/outputs.md.
+	Outputs []string
+	// Atomic makes the source one output, which appears at the destination, or replaces it, only once all of it is saved.
+	Atomic bool
+	// If PartCount is set, the source is part number Part, from 0, of a tree that several hosts write. An output is published once
+	// all parts have it or have passed it. Attempt is an ID that all parts of one job share, and that no other job has.
+	Part, PartCount int
+	Attempt         string
+	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved, and each output as a whole once it
+	// is published. A watch removes only outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or
+	// is known to have a writer. Where it cannot detect writers, as on a shared file system, only a signal other than age lets a file go.
 	RemoveSource bool
 	// Partial makes Put leave the destination directory unfinished, for a later Put to continue and finish.
 	// It makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
@@ -54,17 +63,18 @@ type PutOptions struct {
 
 // WatchOptions make [Client.Put] save the entries of its sources as they appear.
 type WatchOptions struct {
-	// MinAge is how long an entry must stay unchanged before it is saved. A file also waits
-	// while a process of this host has it open for writing.
+	// MinAge is how long an entry must stay unchanged before it is saved, unless a rename or a marker has completed
+	// its output. A file also waits while a process of this host has it open for writing.
 	MinAge time.Duration
-	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns. If it holds
-	// a nonzero integer, Put then removes nothing more, leaves the run unfinished, and fails.
+	// UntilFile, if set, is a local path. Once it holds a status, Put saves the rest and returns. Unless it holds
+	// exactly 0 or is a directory, Put then removes nothing more, leaves the run unfinished, and fails.
 	UntilFile string
-	// ByAge takes each file as a finished output once it has been unchanged for MinAge. Otherwise an output
-	// is the outermost name with digits, and is finished once the next of its series appears or it is renamed into place.
+	// ByAge makes each file that no element of [PutOptions.Outputs] matches an output, which is complete once unchanged for MinAge.
 	ByAge bool
-	// KeepLast is how many of the newest finished outputs of each series RemoveSource leaves until the run is finished. Nil selects 1.
+	// KeepLast is how many of the newest published outputs of each pattern RemoveSource leaves until the run has succeeded. Nil selects 1.
 	KeepLast *int
+	// StartTime, if set, replaces the call of Put as the start of the attempt. Neither "next" nor success completes what was written earlier.
+	StartTime time.Time
 }
 
 func (o PutOptions) toInternal() upload.Options {
@@ -73,6 +83,7 @@ func (o PutOptions) toInternal() upload.Options {
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
 		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
+		Outputs: o.Outputs, Atomic: o.Atomic, Part: o.Part, PartCount: o.PartCount, Attempt: o.Attempt,
 	}
 	if o.OnAction != nil {
 		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }
@@ -111,7 +122,7 @@ func (o PutStreamOptions) toInternal() upload.StreamOptions {
 
 // PutAction is something that Put has done to a regular file, or would do in a dry run.
 type PutAction struct {
-	// Kind is "save", or "remove" for the removal of the local file.
+	// Kind is "save", "remove" for the removal of the local file, or "publish" for an output, which may be a directory.
 	Kind       string `json:"action"`
 	LocalPath  string `json:"local_path"`
 	RemotePath string `json:"path"`

@@ -26,9 +26,9 @@ func (b *benchmark) measureDelivery(ctx context.Context, name string) error {
 		return err
 	}
 	defer r.close()
-	var flags []string
+	flags := []string{"--output", "rename:plt#"}
 	if b.scratchLimit > 0 {
-		flags = []string{"--remove-source", "--by-age", "--keep-last", "0"} // the outputs follow each other without a pause
+		flags = append(flags, "--remove-source", "--keep-last", "0")
 	}
 	if err := b.startWatchAndFollower(r, flags); err != nil {
 		return err
@@ -93,18 +93,20 @@ func (r *run) waitForFollower(name string) error {
 
 // writeOutput waits for scratch space if that is limited, and otherwise until the follower has the output.
 func (b *benchmark) writeOutput(r *run, index int) error {
-	content, path := b.generateOutput(r, index), r.source+formatOutputName(index)
+	content, directory := b.generateOutput(r, index), filepath.Dir(r.source+formatOutputName(index))
 	if b.scratchLimit == 0 {
-		time.Sleep(rand.N(time.Second)) // so that the close falls anywhere between two scans
+		time.Sleep(rand.N(time.Second)) // so that the rename falls anywhere between two scans
 	} else if err := r.waitUntil(pollInterval, func() bool { return sumFileSizes(r.source)+int64(b.outputSize) <= int64(b.scratchLimit) }); err != nil {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644)); err != nil || b.scratchLimit > 0 {
+	temporary := directory + ".temp"
+	err := errors.Join(os.Mkdir(temporary, 0o755), os.WriteFile(temporary+"/data", content, 0o644), os.Rename(temporary, directory))
+	if err != nil || b.scratchLimit > 0 {
 		return err
 	}
-	closedAt := time.Now()
-	err := r.waitForFollower(formatOutputName(index))
-	b.report.AddValue("close to follower, beyond min-age, s", (time.Since(closedAt) - b.minAge).Seconds())
+	renamedAt := time.Now()
+	err = r.waitForFollower(formatOutputName(index))
+	b.report.AddValue("rename to follower, s", time.Since(renamedAt).Seconds())
 	return err
 }
 

@@ -57,7 +57,7 @@ func (b *benchmark) measureIdleWatch(ctx context.Context) error {
 		return err
 	}
 	startedAt := time.Now()
-	pid, err := b.startWatch(r)
+	pid, err := b.startWatch(r, b.idleFlags...)
 	if err != nil {
 		return err
 	}

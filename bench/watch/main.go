@@ -1,4 +1,4 @@
-// Command watch measures "put --watch": the time from an output's close until a follower at another site
+// Command watch measures "put --watch": the time from an output's rename until a follower at another site
 // holds it, a run that is larger than its scratch space, or the CPU time of an idle watch. It checks every byte.
 package main
 
@@ -33,6 +33,7 @@ type benchmark struct {
 	idleFileCount, idleDirectoryCount int
 	minAge, idleTime                  time.Duration
 	directory                         string
+	idleFlags                         []string
 
 	cluster *localcluster.Cluster
 	report  measure.Report
@@ -47,6 +48,10 @@ func main() {
 	flag.Var(&b.scratchLimit, "limit", "write outputs as fast as this much scratch space allows, and have the watch remove them")
 	flag.IntVar(&b.idleFileCount, "idle-files", 0, "measure an idle watch over this many files")
 	flag.IntVar(&b.idleDirectoryCount, "idle-directories", 10_000, "number of directories for -idle-files")
+	flag.BoolFunc("idle-outputs", "make each of those directories an output", func(string) error {
+		b.idleFlags = []string{"--output", "rename:*/#"}
+		return nil
+	})
 	flag.DurationVar(&b.idleTime, "idle-time", time.Minute, "length of each measurement of an idle watch")
 	flag.IntVar(&b.runCount, "runs", 3, "repetitions")
 	flag.StringVar(&b.directory, "scratch", os.TempDir(), "directory for the cluster and the data")
@@ -122,7 +127,7 @@ func (r *run) waitUntil(interval time.Duration, condition func() bool) error {
 // end returns how long the processes go on after the run's end.
 func (r *run) end() (time.Duration, error) {
 	endedAt := time.Now()
-	if err := os.WriteFile(r.untilFile, nil, 0o644); err != nil {
+	if err := os.WriteFile(r.untilFile, []byte("0\n"), 0o644); err != nil {
 		return 0, err
 	}
 	r.processes.Wait()

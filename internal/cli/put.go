@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -23,7 +26,7 @@ import (
 const defaultMinAge = 30 * time.Second
 
 // localSourceFlags are the flags that need a file or directory as the source.
-var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial"}
+var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial", "output", "atomic", "part", "attempt"}
 
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
@@ -44,18 +47,26 @@ A file keeps the replica count and sites of the one that it replaces.
 --watch follows the sources for as long as a run writes them, through outages of
 any length. Its upload stays open, so "get --follow" ends when the run does.
 
-If --until-file holds a nonzero exit status, the run stays unfinished, and put exits 1.
+Unless --until-file holds exactly 0, or is a directory, the run stays unfinished and
+put exits 1.
 
-The outermost name with digits is an output, such as plt00010. It is finished when
-the next of its series appears, when it is renamed into place, or when the run
-succeeds. Until then its directory reads as unfinished, and --remove-source keeps it.
+An output is a file or directory that an --output matches. It is staged, and
+published as a whole on its signal; only then does --remove-source delete it.
+In PATTERN, "#" matches a counter, and NAME.tmp or NAME.temp is staged as NAME.
+  rename:PATTERN  its final name exists
+  marker:PATTERN  NAME.done exists, and is no older than anything in it
+  next:PATTERN    a match with another counter was written later, and all matches
+                  with its own have been unchanged for --min-age
+The success of the run completes whatever else was written during the watch.
 
 Writers on other hosts, or of another user's file, cannot be seen. To remove such
 files after their run has ended, use --remove-source --watch --until-file .`,
 		Example: `  depotfs put ./run-42 /runs/42
   depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
-  depotfs put ./run-42 /runs/42 --watch --until-file ./run-42/DONE --remove-source
+  depotfs put ./run-42 /runs/42 --watch --until-file ./run-42.done --remove-source \
+      --output 'rename:plt#' --output 'next:sedov_hdf5_chk_#'
+  depotfs put --atomic ./chk00100 /runs/42/chk00100
   tar -c logs | depotfs put - /runs/42/logs.tar`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: a.withRemoteArgument(lastArgument, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -83,10 +94,11 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 	flags.minAge = units.Duration(defaultMinAge)
 	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
 	command.Flags().Var(&flags.minAge, "min-age", "with --watch, how long a file must stay unchanged")
-	command.Flags().StringVar(&flags.untilFile, "until-file", "", "with --watch, save the rest and end once `path` exists")
-	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved and its output is finished")
-	command.Flags().IntVar(&flags.keepLast, "keep-last", 1, "with --watch --remove-source, leave the newest `n` finished outputs of each series until the run is finished")
-	command.Flags().BoolVar(&flags.isByAge, "by-age", false, "with --watch, take each file as finished once it has been unchanged for --min-age")
+	command.Flags().StringVar(&flags.untilFile, "until-file", "", "with --watch, save the rest and end once `path` holds the job's exit status")
+	flags.registerOutputs(command.Flags())
+	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved and its output is published")
+	command.Flags().IntVar(&flags.keepLast, "keep-last", 1, "with --watch --remove-source, leave the newest `n` published outputs of each --output until the run succeeds")
+	command.Flags().BoolVar(&flags.isByAge, "by-age", false, "with --watch, publish each file that no --output matches once it is unchanged for --min-age")
 	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
 	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots always re-read a file before it is skipped")
@@ -129,6 +141,7 @@ type uploadFlags struct {
 	untilFile string
 	isByAge   bool
 	keepLast  int
+	part      string
 }
 
 func (f *uploadFlags) register(command *cobra.Command) {
@@ -138,6 +151,13 @@ func (f *uploadFlags) register(command *cobra.Command) {
 	flags.StringArrayVar(&f.sites, "site", nil, "keep a replica at `site` (repeatable)")
 	flags.Var((*units.Duration)(&f.options.Retention), "retention", "remove the files this long after they are saved; 0 keeps them")
 	flags.Uint64Var(&f.ifVersion, "if-version", 0, "fail if the file's content or policy changed after `version`; 0 requires a new file")
+}
+
+func (f *uploadFlags) registerOutputs(flags *pflag.FlagSet) {
+	flags.StringArrayVar(&f.options.Outputs, "output", nil, "publish each match of `signal:pattern` as a whole, on rename, marker or next (repeatable)")
+	flags.BoolVar(&f.options.Atomic, "atomic", false, "publish LOCAL as one output, which replaces REMOTE only once all of it is saved")
+	flags.StringVar(&f.part, "part", "", "LOCAL is part `i/n`, from 0, of a tree that several hosts write; needs --attempt")
+	flags.StringVar(&f.options.Attempt, "attempt", "", "an `id` that all parts of this job share, and no other job has")
 }
 
 func (f *uploadFlags) getOptions() (client.PutOptions, error) {
@@ -151,7 +171,17 @@ func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 	if flags.Changed("if-version") {
 		options.IfVersion = new(exnode.Version(f.ifVersion))
 	}
+	if flags.Changed("part") {
+		indexText, countText, _ := strings.Cut(f.part, "/")
+		var indexErr, countErr error
+		options.Part, indexErr = strconv.Atoi(indexText)
+		if options.PartCount, countErr = strconv.Atoi(countText); indexErr != nil || countErr != nil || options.PartCount < 1 {
+			return options, newUsageError("--part is %q, expected I/N with I from 0 to N-1, such as 0/4", f.part)
+		}
+	}
 	switch {
+	case flags.Changed("attempt") && options.Attempt == "":
+		return options, newUsageError("--attempt is empty, expected an ID")
 	case !f.isWatch && (flags.Changed("min-age") || flags.Changed("until-file") || f.isByAge):
 		return options, newUsageError("--min-age, --until-file and --by-age need --watch")
 	case flags.Changed("keep-last") && (!f.isWatch || !options.RemoveSource):
@@ -161,7 +191,10 @@ func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 	case flags.Changed("until-file") && f.untilFile == "":
 		return options, newUsageError("--until-file is empty, expected a path")
 	case f.isWatch:
-		options.Watch = &client.WatchOptions{MinAge: time.Duration(f.minAge), UntilFile: f.untilFile, ByAge: f.isByAge, KeepLast: &f.keepLast}
+		// A script starts its job just after the fork, long before this line runs.
+		options.Watch = &client.WatchOptions{
+			MinAge: time.Duration(f.minAge), UntilFile: f.untilFile, ByAge: f.isByAge, KeepLast: &f.keepLast, StartTime: platform.ReadProcessStartTime(),
+		}
 	}
 	options.Sites = pbconv.ConvertStrings[exnode.Site](f.sites)
 	return options, nil
@@ -182,6 +215,7 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 	options.OnProgress = func(progress client.PutProgress) { bar.Update(terminal.Progress(progress)) }
 	if options.Watch != nil {
 		// A watch has no total, and is idle for most of the days that it runs, so it logs its files instead.
+		bar.Hide()
 		options.OnProgress = nil
 		options.OnAction = func(action client.PutAction) { a.printProgress("%s", formatAction(action, "saved", "removed")) }
 	}
@@ -227,8 +261,11 @@ func (a *app) reportDryRun(options client.PutOptions, upload func(client.PutOpti
 }
 
 func formatAction(action client.PutAction, saveVerb, removeVerb string) string {
-	if action.Kind == "remove" {
+	switch action.Kind {
+	case "remove":
 		return removeVerb + " " + action.LocalPath
+	case "publish":
+		return "published " + action.RemotePath
 	}
 	return fmt.Sprintf("%s %s as %s", saveVerb, action.LocalPath, action.RemotePath)
 }

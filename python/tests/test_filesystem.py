@@ -33,7 +33,7 @@ def test_unfinished_run_is_read_but_not_copied_as_whole(run_url: str, tmp_path: 
     source, until_file = tmp_path / "source", tmp_path / "done"
     source.mkdir()
     (source / "plot.txt").write_text("first")
-    watch = ["depotfs", "put", "--watch", "--min-age", "10ms", "--until-file", until_file, source, f"/{path}"]
+    watch = ["depotfs", "put", "--watch", "--by-age", "--min-age", "10ms", "--until-file", until_file, source, f"/{path}"]
     with subprocess.Popen(watch) as put:
         try:
             wait_until(lambda: filesystem.glob(f"{path}/*.txt") == [f"{path}/plot.txt"])
@@ -43,7 +43,7 @@ def test_unfinished_run_is_read_but_not_copied_as_whole(run_url: str, tmp_path: 
                 filesystem.get(path, str(tmp_path / "refused"), recursive=True)
             DepotFileSystem(partial=True).get(path, str(tmp_path / "partial"), recursive=True)
         finally:
-            until_file.touch()
+            until_file.write_text("0")
     assert put.returncode == 0
     filesystem.get(path, str(tmp_path / "whole"), recursive=True)
 

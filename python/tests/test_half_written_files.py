@@ -14,7 +14,7 @@ def test_half_written_file_is_read_only_with_partial(run_url: str, tmp_path: Pat
     for name in ("run/inputs", "run/chk_1", "status"):
         (tmp_path / name).write_text("1")
     command = ["depotfs", "put", tmp_path / "run", f"{run_url.removeprefix('depotfs://')}/failed", "--watch"]
-    assert subprocess.call([*command, "--until-file", tmp_path / "status"]) == 1
+    assert subprocess.call([*command, "--output", "rename:inputs", "--until-file", tmp_path / "status"]) == 1
     filesystem, url = DepotFileSystem(), f"{run_url}/failed/chk_1"
     for _ in range(20):  # the later lookups use the agent's name cache
         assert filesystem.cat_file(f"{run_url}/failed/inputs") == b"1"

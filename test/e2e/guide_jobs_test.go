@@ -31,7 +31,8 @@ for ((step = last + 1; step <= 6; step++)); do
 	[ $step = "$HANG" ] && sleep 1000
 	echo $step > chk$step.temp/step
 	mv chk$step.temp chk$step
-	echo $step | tee plt$step.h5 >> energy.dat
+	echo $step | tee plt$step.h5.tmp >> energy.dat
+	mv plt$step.h5.tmp plt$step.h5
 done
 `
 
@@ -92,8 +93,8 @@ func testJobChainOfTheGuide(t *testing.T, user harness.User) {
 	require.NoError(t, os.RemoveAll(shell.directory+"/run-42"))
 	limited, endTimeLimit := context.WithCancel(t.Context())
 	waitForJob := shell.startScript(limited, job, firstScratch, "HANG=5")
-	harness.WaitUntil(t, "the last checkpoint is whole, and the next is half saved", func() bool {
-		return user.Run("export", "/runs/42/chk4", "-").ExitCode == 0 && user.Run("stat", "/runs/42/chk5.temp/state").ExitCode == 0 &&
+	harness.WaitUntil(t, "the last checkpoint is whole", func() bool {
+		return user.Run("export", "/runs/42/chk4", "-").ExitCode == 0 &&
 			user.Run("stat", "/runs/42/plt4.h5").ExitCode == 0 && strings.HasSuffix(user.Run("cat", "/runs/42/energy.dat").Stdout, "4\n")
 	})
 	endTimeLimit()

@@ -88,7 +88,7 @@ func testWatchWaitsForWriter(t *testing.T, user harness.User) {
 	require.NoError(t, writer.Close())
 	run.waitUntilSaved("checkpoint", []byte("first half, second half"))
 	require.EqualValues(t, 4, run.endWatch(watch).Files)
-	require.Equal(t, map[string]string{"DONE": ""}, readFiles(t, run.source))
+	require.Equal(t, map[string]string{"DONE": "0\n"}, readFiles(t, run.source))
 }
 
 func testRemoveHardLinks(t *testing.T, user harness.User) {
@@ -195,7 +195,7 @@ func testRemoveUnderRacesAndKills(t *testing.T, user harness.User) {
 		watch.Wait()
 	}
 	stopWriter()
-	run.endWatch(run.startWatch("--remove-source"))
+	run.endWatch(run.startWatch("--remove-source", "--by-age"))
 
 	require.Empty(t, readFiles(t, run.source))
 	isSaved := map[string]bool{}

@@ -74,7 +74,7 @@ func checkRemovalDuringComparison(t *testing.T, cluster *harness.Cluster, remote
 		}}
 	})
 	removeFile := sync.OnceFunc(func() {
-		assert.NoError(t, errors.Join(os.Remove(source+"/output"), os.WriteFile(untilFile, nil, 0o644)))
+		assert.NoError(t, errors.Join(os.Remove(source+"/output"), os.WriteFile(untilFile, []byte("0\n"), 0o644)))
 	})
 	_, err = engine.Put(t.Context(), []string{source}, upload.Destination{Path: remotePath}, upload.Options{
 		RemoveSource: true, Watch: &upload.WatchOptions{MinAge: time.Second, UntilFile: untilFile},

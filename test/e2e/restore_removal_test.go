@@ -16,15 +16,16 @@ func TestPutFailsIfARestoreHasLostRemovedSources(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1})
 	backupPath, manager := writeBackup(t, c), c.Managers()[0]
 	run := newWatchedRun(t, c.User, "/watched")
-	watch := run.startWatch("--remove-source", "--keep-last", "0")
-	run.writeAndWait("plt1/a", "plt2/a")
+	watch := run.startWatch("--remove-source", "--output", "rename:plt#")
+	run.waitUntilPublished("plt1", run.renameIntoPlace("plt1", "a", "first"))
+	run.waitUntilPublished("plt2", run.renameIntoPlace("plt2", "a", "second"))
 	waitUntilEmpty := func(directory string) {
 		harness.WaitUntil(t, "the first output is removed", func() bool {
 			children, err := os.ReadDir(directory)
 			return err == nil && len(children) == 0
 		})
 	}
-	waitUntilEmpty(run.source + "/plt1")
+	run.waitUntilRemoved("plt1")
 	source := t.TempDir() + "/"
 	harness.WriteRandomFile(t, source+"plt1/a", 100)
 	c.MustRun("put", source, "/plain") // so that the next put removes it before it sends anything
@@ -37,9 +38,11 @@ func TestPutFailsIfARestoreHasLostRemovedSources(t *testing.T) {
 	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
 	c.Start(manager)
 	require.NoError(t, put.Process.Signal(syscall.SIGCONT))
-	run.writeAndWait("plt3/a")
-	require.Contains(t, run.endUnfinishedWatch(watch), `has lost 1 files of /watched whose sources were removed, such as ["plt1/a"]`)
-	run.requireExitCodes(map[string]int{"plt1": 6, "plt2": 0, "plt3": 0})
+	run.waitUntilPublished("plt3", run.renameIntoPlace("plt3", "a", "third"))
+	run.writeStatus("0")
+	require.Contains(t, watch.Wait().RequireExitCode(6).Stderr, `has lost 1 files of /watched whose sources were removed, such as ["plt1/a"]`)
+	run.requireExitCodes(map[string]int{"": 6, "plt2": 0, "plt3": 0})
+	require.NotZero(t, run.runGet("plt1").ExitCode)
 	require.Contains(t, put.Wait().RequireExitCode(6).Stderr, "has lost 1 files of /plain")
 	requireRemoteContent(t, c.User, "/plain/plt2/a", content)
 	c.Run("get", "/plain", t.TempDir()).RequireExitCode(6)

@@ -199,7 +199,7 @@ func testSubscriptionOutlastsDeadUpload(t *testing.T, user harness.User) {
 	s.waitForNotice(`"/dead/plt1" was moved, removed`)
 	user.MustRun("mv", "/dead/plt0.temp", "/dead/plt0")
 	harness.WriteRandomFile(t, source+"/data", 1<<20)
-	user.MustRun("put", source, "/dead/plt0")
+	user.MustRun("put", source, "/dead/plt0", "--watch", "--until-file", ".")
 	s.requireDelivered("plt2", "plt0")
 	require.NoError(t, sampledata.Compare(source, s.localDirectory+"/plt0"))
 	require.Equal(t, 3, s.countMatches("*"), "two outputs and the state")
@@ -348,12 +348,11 @@ func testFollowerRepeatsRename(t *testing.T, user harness.User) {
 func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
 	s, source, followed := startSubscriber(t, user, "/watched", "--include", "plt*"), t.TempDir(), t.TempDir()
 	untilFile := t.TempDir() + "/done"
-	watch := user.Command("put", "--watch", "--min-age", "100ms", "--until-file", untilFile, source, "/watched").Start()
+	watch := user.Command("put", "--watch", "--output", "rename:plt*", "--min-age", "100ms", "--until-file", untilFile, source, "/watched").Start()
 	follower := user.Command("get", "--follow", "/watched", followed).Start()
 	var outputs []string
 	for _, output := range []string{"plt10", "plt20"} {
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Level_0/data", 1<<20)
-		harness.WaitUntil(t, output+" is prefetched", func() bool { return s.countMatches(".depotfs-*/Level_0/data") == 1 })
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Header", 100)
 		require.NoError(t, os.Rename(source+"/"+output+".temp", source+"/"+output))
 		outputs = append(outputs, output)

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"os"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,122 +10,15 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-func TestMarksOfUnsavedParts(t *testing.T) {
+func TestFilesOfAFailedRun(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1})
-	for name, test := range map[string]func(*testing.T, harness.User){
-		"mark follows its file":               testMarkFollowsItsFile,
-		"logs and inputs get no mark":         testLogsAndInputsGetNoMark,
-		"unlisted directory needs its source": testUnlistedDirectoryNeedsItsSource,
-		"last pass recreates no directory":    testLastPassRecreatesNoDirectory,
-		"cat and subscribe see the mark":      testCatAndSubscribeSeeTheMark,
-		"restored file has its mark":          testRestoredFileHasItsMark,
-		"overwritten file keeps its mark":     testOverwrittenFileKeepsItsMark,
-		"mark outlasts a killed overwrite":    testMarkOutlastsKilledOverwrite,
-		"source outlasts the mark":            testSourceOutlastsMark,
-		"run finishes after move of mark":     testRunFinishesAfterMoveOfMark,
-		"copy finishes unlisted directory":    testCopyFinishesUnlistedDirectory,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, cluster.ForTest(t))
-		})
-	}
-}
-
-func testMarkFollowsItsFile(t *testing.T, user harness.User) {
-	run := newWatchedRun(t, user, "/followed")
-	watch := run.startWatch()
-	run.writeAndWait("moved_1", "removed_1", "resent_1", "replaced_1", "whole")
-	run.crashJob(watch)
-	user.Run("get", "--follow", "--timeout", "1s", "/followed/moved_1", t.TempDir()).RequireExitCode(1)
-	user.MustRun("mv", "/followed/moved_1", "/followed/renamed")
-	user.MustRun("mv", "/followed/renamed", "/followed-plots/")
-	user.MustRun("mv", "/followed/whole", "/followed/replaced_1")
-	user.MustRun("rm", "/followed/removed_1")
-	run.writeFile("resent_1", "the whole file")
-	user.MustRun("put", run.source+"/resent_1", "/followed/")
-	run.requireExitCodes(map[string]int{"resent_1": 0, "replaced_1": 0})
-	run.source = t.TempDir()
-	run.endWatch(run.startWatch())
-	user.Run("get", "/followed-plots/renamed", t.TempDir()).RequireExitCode(6)
-	user.MustRun("uploads", "abort", "/followed-plots")
-	user.MustRun("get", "/followed-plots", t.TempDir())
-}
-
-func testLogsAndInputsGetNoMark(t *testing.T, user harness.User) {
-	run := newWatchedRun(t, user, "/digits")
-	watch := run.startWatch()
-	expected := map[string]int{"sedov_3d.dat": 0, "sn42.dat": 0, "slurm-123456.out": 0, "inputs.3d": 0, "plt_0001": 6, "chk_7.nc": 6, "step2.dat": 6}
-	run.writeAndWait("step1.dat")
-	for name := range expected {
-		run.writeFile(name, name)
-	}
-	run.crashJob(watch)
-	run.requireExitCodes(expected)
-}
-
-// putUnlistedDirectory writes a file in source's plt, and runs a put that cannot list it. source ends with a slash.
-func putUnlistedDirectory(t *testing.T, user harness.User, source, remotePath string) (relativePath string) {
-	relativePath = "plt/" + strings.Repeat("n", 250)
-	harness.WriteRandomFile(t, source+relativePath, 1)
-	// The path of the file exceeds PATH_MAX, which fails for root too.
-	user.Run("put", source+strings.Repeat("./", (4000-len(source))/2), remotePath).RequireExitCode(1)
-	return relativePath
-}
-
-func testCopyFinishesUnlistedDirectory(t *testing.T, user harness.User) {
-	source, original := t.TempDir()+"/run/", t.TempDir()+"/original"
-	relativePath := putUnlistedDirectory(t, user, source, "/unlisted-copy")
-	require.NoError(t, os.Rename(source, original))
-	require.NoError(t, os.MkdirAll(source+"plt", 0o755))
-	user.MustRun("put", source, "/unlisted-copy")
-	user.Run("get", "/unlisted-copy", t.TempDir()).RequireExitCode(6)
-	require.NoError(t, os.CopyFS(source, os.DirFS(original)))
-	user.MustRun("put", source, "/unlisted-copy")
-	user.MustRun("stat", "/unlisted-copy/"+relativePath)
-	user.MustRun("get", "/unlisted-copy", t.TempDir())
-}
-
-func testRunFinishesAfterMoveOfMark(t *testing.T, user harness.User) {
-	first, second := newWatchedRun(t, user, "/moved-marks/run"), newWatchedRun(t, user, "/moved-marks/run")
-	watch := first.startWatch()
-	first.writeAndWait("plt_1", "chk_1")
-	first.crashJob(watch)
-	user.MustRun("mv", "/moved-marks/run/plt_1", "/moved-marks/bad_1")
-	user.MustRun("mv", "/moved-marks/run/chk_1", "/moved-marks/run/restart")
-	second.writeFile("restart", "the whole file")
-	second.endWatch(second.startWatch())
-	second.runGet("").RequireExitCode(0)
-	user.Run("get", "/moved-marks/bad_1", t.TempDir()).RequireExitCode(6)
-}
-
-func testUnlistedDirectoryNeedsItsSource(t *testing.T, user harness.User) {
-	source, other := t.TempDir()+"/", t.TempDir()+"/"
-	harness.WriteRandomFile(t, other+"plt/other", 1)
-	putUnlistedDirectory(t, user, source, "/unlisted")
-	user.MustRun("put", other, "/unlisted")
-	user.Run("get", "/unlisted/plt", t.TempDir()).RequireExitCode(6)
-	user.MustRun("put", source, "/unlisted")
-	user.MustRun("get", "/unlisted", t.TempDir())
-}
-
-func testLastPassRecreatesNoDirectory(t *testing.T, user harness.User) {
-	fast, slow := newWatchedRun(t, user, "/last-pass"), newWatchedRun(t, user, "/last-pass")
-	fast.startWatch()
-	fast.writeAndWait("plt1.temp/fast")
-	harness.WriteRandomFile(t, slow.source+"/plt1.temp/level/slow", 2<<20)
-	require.NoError(t, os.WriteFile(slow.untilFile, nil, 0o644))
-	slowWatch := slow.startWatch("--bwlimit", "1MB")
-	harness.WaitUntil(t, "the slow part is declared", func() bool { return user.Run("stat", "/last-pass/plt1.temp/level").ExitCode == 0 })
-	_ = slowWatch.Process.Signal(syscall.SIGSTOP) // on a loaded machine it may have ended
-	fast.renameEntry("plt1.temp", "plt1")
-	fast.waitUntilSaved("plt1/fast", []byte("plt1.temp/fast"))
-	_ = slowWatch.Process.Signal(syscall.SIGCONT)
-	slowWatch.Wait().RequireExitCode(0)
-	names := user.MustRun("ls", "-lr", "/last-pass").Stdout
-	require.Contains(t, names, "level/slow")
-	require.NotContains(t, names, "drwx------")
+	runSubtests(t, localcluster.Options{Sites: 1, Managers: 1, Replicas: 1}, map[string]func(*testing.T, harness.User){
+		"cat and subscribe see the mark":  testCatAndSubscribeSeeTheMark,
+		"restored file has its mark":      testRestoredFileHasItsMark,
+		"overwritten file keeps its mark": testOverwrittenFileKeepsItsMark,
+		"mark outlasts killed overwrite":  testMarkOutlastsKilledOverwrite,
+		"source outlasts mark":            testSourceOutlastsMark,
+	})
 }
 
 func testCatAndSubscribeSeeTheMark(t *testing.T, user harness.User) {
@@ -167,7 +58,7 @@ func testRestoredFileHasItsMark(t *testing.T, user harness.User) {
 	user.MustRun("rm", "/restored/chk_1")
 	user.MustRun("trash", "restore", "/restored/chk_1")
 	run.runGet("chk_1").RequireExitCode(6)
-	user.MustRun("uploads", "abort", "/restored/chk_1")
+	user.MustRun("uploads", "abort", "/restored")
 	run.runGet("chk_1").RequireExitCode(0)
 }
 
@@ -178,7 +69,7 @@ func testOverwrittenFileKeepsItsMark(t *testing.T, user harness.User) {
 		first.crashJob(first.startWatch())
 		second.writeFile("chk_1", "whole")
 		user.MustRun(append([]string{"put", second.source, second.remotePath}, flags...)...)
-		second.runGet("").RequireExitCode(0)
+		second.requireExitCodes(map[string]int{"": map[string]int{"put": 6}[name]}) // only a watch closes the run of a watch
 		user.MustRun("trash", "restore", first.remotePath+"/chk_1", first.remotePath+"/restored")
 		first.requireExitCodes(map[string]int{"chk_1": 0, "restored": 6})
 	}
@@ -194,7 +85,7 @@ func testMarkOutlastsKilledOverwrite(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "the put has declared its entries", func() bool { return user.Run("stat", run.remotePath+"/declared").ExitCode == 0 })
 	killCommand(t, put)
 	run.runGet("chk_1").RequireExitCode(6)
-	runPut(user, run.source, run.remotePath)
+	run.endWatch(run.startWatch())
 	requireRemoteTree(t, user, run.remotePath, run.source)
 }
 
@@ -210,7 +101,7 @@ func testSourceOutlastsMark(t *testing.T, user harness.User) {
 	run.waitUntilSaved("chk_1", []byte("whole"))
 	run.waitUntilRemoved("inputs")
 	killCommand(t, put)
-	runPut(user, run.source, run.remotePath, "--remove-source")
+	run.endWatch(run.startWatch("--remove-source"))
 	run.requireExitCodes(map[string]int{"chk_1": 0, "": 0})
 	run.requireLocalNames()
 }

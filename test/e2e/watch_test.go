@@ -1,215 +1,52 @@
 package e2e
 
 import (
-	"fmt"
-	"io/fs"
+	"errors"
 	"os"
-	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// watchedRun is a local directory that "put --watch" saves at remotePath.
-type watchedRun struct {
-	t                             *testing.T
-	user                          harness.User
-	source, untilFile, remotePath string
-}
-
-func newWatchedRun(t *testing.T, user harness.User, remotePath string) watchedRun {
-	return watchedRun{t: t, user: user, source: t.TempDir(), untilFile: t.TempDir() + "/DONE", remotePath: remotePath}
-}
-
-func (r watchedRun) startWatch(flags ...string) *harness.Command {
-	arguments := []string{"put", r.source, r.remotePath, "--json", "--watch", "--min-age", "200ms", "--until-file", r.untilFile}
-	return r.user.Command(append(arguments, flags...)...).Start()
-}
-
-func (r watchedRun) endWatch(watch *harness.Command) client.PutResult {
-	r.t.Helper()
-	require.NoError(r.t, os.WriteFile(r.untilFile, nil, 0o644))
-	return harness.DecodeLastLine[client.PutResult](watch.Wait().RequireExitCode(0))
-}
-
-func (r watchedRun) waitUntilSaved(name string, expected []byte) {
-	r.t.Helper()
-	harness.WaitUntil(r.t, name+" is saved", func() bool { return r.user.Run("cat", r.remotePath+"/"+name).Stdout == string(expected) })
-}
-
-// readFiles returns the content of each regular file below directory, by relative path.
-func readFiles(t *testing.T, directory string) map[string]string {
-	contents := map[string]string{}
-	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			var content []byte
-			content, err = os.ReadFile(path)
-			contents[strings.TrimPrefix(path, directory+"/")] = string(content)
-		}
-		return err
-	}))
-	return contents
-}
-
 func TestWatch(t *testing.T) {
 	t.Parallel()
-	cluster := harness.NewSharedCluster(t, localcluster.Options{})
-	for name, test := range map[string]func(*testing.T, harness.User){
-		"follower ends with the run": testWatchWithFollower,
-		"growing log":                testWatchGrowingLog,
-		"patterns":                   testWatchPatterns,
-		"resumes after a kill":       testWatchAfterKill,
-
-		"purged copy is saved again before its source goes":   testRemovalNeedsFreshProof,
-		"output is renamed into place":                        testOutputRenamedIntoPlace,
-		"checkpoint and logs stay":                            testCheckpointAndLogsStay,
-		"other puts leave a killed one unfinished":            testOtherPutsLeaveKilledPutUnfinished,
-		"empty scratch leaves an output unfinished":           testEmptyScratchLeavesOutputUnfinished,
-		"remote changes are made good":                        testWatchSavesRemovedFilesAgain,
-		"lost only copy fails the watch":                      testWatchReportsLostOnlyCopy,
-		"failed run stays unfinished":                         testFailedRunStaysUnfinished,
-		"partial put":                                         testPartialPut,
-		"killed job is continued elsewhere":                   testKilledJobIsContinuedElsewhere,
-		"closed modes stay closed":                            testRepeatedPutReportsClosedModes,
-		"rename never publishes a part":                       testPartOfFileNeverGetsItsFinalName,
-		"rename of a file leaves its directory":               testMovedFileDoesNotRenameItsDirectory,
-		"two hosts rename one output":                         testTwoHostsRenameOneOutput,
-		"rename replaces its own directory":                   testRenameReplacesItsOwnDirectory,
-		"deleted output stays unfinished":                     testDeletedOutputStaysUnfinished,
-		"hard link is no rename":                              testHardLinkIsNoRename,
-		"removed hard link stays saved":                       testRemovedHardLinkStaysSaved,
-		"partial put into a directory":                        testPartialPutIntoDirectory,
-		"merged directories stay private":                     testMergedDirectoriesGetTheStrictestMode,
-		"crashed output needs its source":                     testCrashedOutputNeedsItsSource,
-		"crashed output is deleted":                           testDeletionOfCrashedOutputLeavesItUnfinished,
-		"slowly deleted output stays unfinished":              testSlowlyDeletedOutputStaysUnfinished,
-		"rename replaces the output of an earlier job":        testRenameReplacesOutputOfEarlierJob,
-		"slow host adds to a finished output":                 testSlowHostAddsToFinishedOutput,
-		"files are renamed after a kill":                      testFilesAreRenamedAfterKill,
-		"removal of an abandoned output finishes the run":     testRemovalOfAbandonedOutputFinishesRun,
-		"watch outlasts the removal of an output":             testWatchOutlastsRemovalOfAbandonedOutput,
-		"rewritten output takes over its leftover":            testRewrittenOutputTakesOverItsLeftover,
-		"resending leaves an output finished":                 testResendingLeavesOutputFinished,
-		"rename keeps what chmod has closed":                  testRenameKeepsModeGroupAndPolicy,
-		"follower replaces a renamed directory":               testFollowerReplacesRenamedDirectory,
-		"half output is rewritten with fewer files":           testHalfOutputIsRewrittenWithFewerFiles,
-		"merged output is reported":                           testMergedOutputIsReported,
-		"failure of one host outlasts the other":              testFailureOfOneHostOutlastsTheOther,
-		"file over the quota holds up no other":               testFileOverQuotaHoldsUpNoOther,
-		"leftover does not replace a checkpoint":              testLeftoverDoesNotReplaceCheckpoint,
-		"rename replaces the half output of a dead job":       testRenameReplacesHalfOutputOfDeadJob,
-		"follower keeps its copies apart from numbered names": testFollowerKeepsThreeVersionsApart,
-		"follower sees a move into a new directory":           testFollowerSeesMoveIntoNewDirectory,
-		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
-		"output leaves a private staging directory":           testOutputLeavesPrivateStagingDirectory,
-		"directory takes the name of a removed file":          testDirectoryTakesNameOfRemovedFile,
-		"exchanged directories keep their own files":          testExchangedDirectoriesKeepTheirOwnFiles,
-		"similar name is no rename":                           testSimilarNameIsNoRename,
-		"name moves no directory of an active upload":         testNameMovesNoDirectoryOfActiveUpload,
-		"moved file joins an existing directory":              testMovedFileJoinsExistingDirectory,
-		"directory is removed after its comparison":           testDirectoryIsRemovedAfterItsComparison,
-		"unmatched include saves the rest":                    testUnmatchedIncludeSavesTheRest,
-		"put follows a link to a directory":                   testPutFollowsLinkToDirectory,
-		"rename by age does not mix versions":                 testRenameByAgeDoesNotMixVersions,
-		"rename over killed put replaces":                     testRenameOverKilledPutReplaces,
-		"rename over running put stays unfinished":            testRenameOverRunningPutStaysUnfinished,
-		"hosts with other series hold up nothing":             testHostsWithOtherSeriesHoldUpNothing,
-		"output waits for killed host":                        testOutputWaitsForKilledHost,
-		"rotated checkpoints finish the run":                  testRotatedCheckpointsFinishTheRun,
-		"addition after removal finishes the run":             testAdditionAfterRemovalFinishesTheRun,
-		"empty numbered directory is saved":                   testEmptyNumberedDirectoryIsSaved,
-		"chmod of filled directory is repeated":               testChmodOfFilledDirectoryIsRepeated,
-		"late first part of a series":                         testLateFirstPartOfSeries,
-		"disjoint includes finish outputs":                    testDisjointIncludesFinishOutputs,
-		"output waits for host with numbered logs":            testOutputWaitsForHostWithNumberedLogs,
-		"late part is finished during run":                    testLatePartIsFinishedDuringRun,
-		"late part among three hosts is finished":             testLatePartAmongThreeHostsIsFinished,
-		"late part joins the parts of two hosts":              testLatePartJoinsPartsOfTwoHosts,
-		"last part with other patterns finishes output":       testLastPartWithOtherPatternsFinishesOutput,
-		"output waits for host of shared series":              testOutputWaitsForHostOfSharedSeries,
-		"output waits for empty part of failed host":          testOutputWaitsForEmptyPartOfFailedHost,
-		"deleted auxiliary files finish the run":              testDeletedAuxiliaryFilesFinishTheRun,
-		"unchanged part of other host finishes the run":       testUnchangedPartOfOtherHostFinishesTheRun,
-		"silent host finishes the run":                        testSilentHostFinishesTheRun,
-		"silent watch outlasts another put":                   testSilentWatchOutlastsAnotherPut,
-		"watch keeps its resolved root":                       testWatchKeepsItsResolvedRoot,
-		"move of emptied output is repeated":                  testMoveOfEmptiedOutputIsRepeated,
-		"renamed part is declared at once":                    testRenamedPartIsDeclaredAtOnce,
-		"cleared output is no addition":                       testClearedOutputIsNoAddition,
-		"unordered deletion keeps the saved file":             testUnorderedDeletionKeepsTheSavedFile,
-		"deletion keeps the file of another host":             testDeletionKeepsTheFileOfAnotherHost,
-		"late move keeps newer files":                         testLateMoveKeepsNewerFiles,
-		"superseded watch keeps the later job":                testSupersededWatchKeepsTheLaterJob,
-		"superseded watch changes nothing after a conflict":   testSupersededWatchChangesNothingAfterConflict,
-		"superseded watch reopens no later output":            testSupersededWatchReopensNoLaterOutput,
-		"superseded watch replaces no only copy":              testSupersededWatchReplacesNoOnlyCopy,
-		"superseded watch moves no later output":              testSupersededWatchMovesNoLaterOutput,
-		"superseded watch replaces no later output":           testSupersededWatchReplacesNoLaterOutput,
-		"superseded watch continues a put of its source":      testSupersededWatchContinuesPutOfItsSource,
-		"removed sources confirm no rewrite":                  testRemovedSourcesConfirmNoRewrite,
-		"renamed parent keeps deleted outputs":                testRenamedParentKeepsDeletedOutputs,
-		"finished output has no marker":                       testFinishedOutputHasNoMarker,
-		"late move leaves another upload":                     testLateMoveLeavesAnotherUpload,
-		"added part waits for other hosts":                    testAddedPartWaitsForOtherHosts,
-		"silent watch shares a log name":                      testSilentWatchSharesALogName,
-		"new names in emptied output":                         testNewNamesInEmptiedOutput,
-		"output has one version":                              testOutputHasOneVersion,
-		"plain put adds to finished tree":                     testPlainPutAddsToFinishedTree,
-		"step is rewritten during watch":                      testStepIsRewrittenDuringWatch,
-		"slow rewrite of all names is whole":                  testSlowRewriteOfAllNamesIsWhole,
-		"rename over half output of own upload":               testRenameOverHalfOutputOfOwnUpload,
-		"part of earlier host stays":                          testPartOfEarlierHostStays,
-		"earlier part with common name stays":                 testEarlierPartWithCommonNameStays,
-		"rename over unsaved declarations":                    testRenameOverUnsavedDeclarations,
-		"rename of shared output stays unfinished":            testRenameOfSharedOutputStaysUnfinished,
-		"early failure outlasts later host":                   testEarlyFailureOutlastsLaterHost,
-		"success during slow deletion":                        testSuccessDuringSlowDeletion,
-		"chmod leaves rename a replacement":                   testChmodLeavesRenameAReplacement,
-		"random rewrites never mix":                           testRandomRewritesNeverMix,
-		"output waits for slow host":                          testOutputWaitsForSlowHost,
-		"file output of failed run is unfinished":             testFileOutputOfFailedRunIsUnfinished,
-		"removed output does not return empty":                testRemovedOutputDoesNotReturnEmpty,
-		"recreated private output stays private":              testRecreatedPrivateOutputStaysPrivate,
-		"only an import finishes an imported part":            testOnlyAnImportFinishesAnImportedPart,
-		"rename replaces held output of killed job":           testRenameReplacesHeldOutputOfKilledJob,
-		"commit recreates no renamed directory":               testCommitRecreatesNoRenamedDirectory,
-		"model":                                               testRunsAgainstModel,
-		"job chain of the guide":                              testJobChainOfTheGuide,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, cluster.ForTest(t))
-		})
-	}
+	runSubtests(t, localcluster.Options{}, map[string]func(*testing.T, harness.User){
+		"watch with follower":                   testWatchWithFollower,
+		"watch growing log":                     testWatchGrowingLog,
+		"watch patterns":                        testWatchPatterns,
+		"watch after kill":                      testWatchAfterKill,
+		"removal needs fresh proof":             testRemovalNeedsFreshProof,
+		"watch saves removed files again":       testWatchSavesRemovedFilesAgain,
+		"watch reports lost only copy":          testWatchReportsLostOnlyCopy,
+		"file over quota holds up no other":     testFileOverQuotaHoldsUpNoOther,
+		"watch keeps its resolved root":         testWatchKeepsItsResolvedRoot,
+		"watch outlasts removal below its root": testWatchOutlastsRemovalBelowItsRoot,
+		"rename keeps mode group and policy":    testRenameKeepsModeGroupAndPolicy,
+		"resending leaves output finished":      testResendingLeavesOutputFinished,
+		"job chain of the guide":                testJobChainOfTheGuide,
+	})
 }
 
 func testWatchWithFollower(t *testing.T, user harness.User) {
 	run, destination := newWatchedRun(t, user, "/followed"), t.TempDir()
-	watch := run.startWatch()
-	run.waitUntilSaved("plt0/Header", harness.WriteRandomFile(t, run.source+"/plt0/Header", 10))
+	watch := run.startWatch("--output", "next:plt#")
+	run.writeAndStage("plt0/Header")
 	follower := user.Command("get", "--follow", run.remotePath, destination).Start()
-	for index := 1; index <= 2; index++ {
-		name := fmt.Sprintf("/plt%d/level/data", index)
-		harness.WriteRandomFile(t, run.source+name, 100<<10)
-		harness.WaitUntil(t, "the follower has "+name, func() bool {
-			_, err := os.Stat(destination + name)
-			return err == nil
-		})
-	}
-	harness.WaitUntil(t, "a finished output can be read", func() bool { return user.Run("get", run.remotePath+"/plt1", t.TempDir()).ExitCode == 0 })
-	user.Run("get", run.remotePath+"/plt2", t.TempDir()).RequireExitCode(6)
-	user.Run("get", run.remotePath, t.TempDir()).RequireExitCode(6)
+	run.writeAndStage("plt1/level/data")
+	waitForFile(t, destination+"/plt0/Header")
+	run.writeAndStage("plt2/level/data")
+	waitForFile(t, destination+"/plt1/level/data")
+	run.requireExitCodes(map[string]int{"plt1": 0, "plt2": 3, "": 6})
 
 	harness.WriteRandomFile(t, run.source+"/summary", 20)
 	result := run.endWatch(watch)
-	require.Equal(t, []int64{4, 200<<10 + 30}, []int64{result.Files, result.Bytes})
+	require.Equal(t, []int64{4, 61}, []int64{result.Files, result.Bytes})
 	follower.Wait().RequireExitCode(0)
 	require.NoError(t, sampledata.Compare(run.source, destination))
 	requireRemoteTree(t, user, run.remotePath, run.source)
@@ -265,6 +102,153 @@ func testWatchAfterKill(t *testing.T, user harness.User) {
 	requireRemoteTree(t, user, run.remotePath, run.source)
 }
 
+func testRemovalNeedsFreshProof(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/fresh-proof")
+	watch := run.startWatch("--remove-source", "--output", "rename:out#")
+	run.writeAndWait("out1")
+	directory := run.renameIntoPlace("out2", "a b", "second")
+	run.waitUntilRemoved("out1")
+	user.MustRun("rm", "--purge", run.remotePath+"/out2/a") // published by this watch, and kept as the newest
+	run.writeAndWait("out3")
+	run.waitUntilRemoved("out2")
+	user.MustRun("rm", "--purge", run.remotePath+"/out3")
+	run.writeAndWait("out4")
+	run.waitUntilRemoved("out3")
+	run.requireWhole("out2", directory)
+	requireRemoteContent(t, user, run.remotePath+"/out3", []byte("out3"))
+	require.EqualValues(t, 5, run.endWatch(watch).Files)
+}
+
+func testWatchSavesRemovedFilesAgain(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/made-good")
+	watch := run.startWatch("--output", "rename:plt#")
+	run.writeAndWait("removed", "replaced")
+	run.waitUntilPublished("plt1", run.renameIntoPlace("plt1", "removed kept", "plot"))
+	user.MustRun("rm", run.remotePath+"/removed", run.remotePath+"/plt1/removed")
+	runPut(user, run.source+"/removed", run.remotePath+"/replaced")
+	require.EqualValues(t, 4, run.endWatch(watch).Files)
+	requireRemoteTree(t, user, run.remotePath, run.source)
+}
+
+func testWatchReportsLostOnlyCopy(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/lost")
+	watch := run.startWatch("--remove-source", "--output", "rename:out#")
+	run.writeAndWait("out1", "out2", "out3", "out4")
+	run.waitUntilRemoved("out1")
+	run.waitUntilRemoved("out2")
+	user.MustRun("rm", "/lost/out1")
+	user.MustRun("mv", "/lost/out2", "/archived")
+	run.writeStatus("0")
+	result := watch.Wait().RequireExitCode(1)
+	require.Contains(t, result.Stdout+result.Stderr, "1 of the files whose sources were removed, such as /lost/out1,")
+}
+
+func testFileOverQuotaHoldsUpNoOther(t *testing.T, admin harness.User) {
+	run := newWatchedRun(t, admin.LogInNewUser("limited"), "/over-quota")
+	admin.MustRun("user", "quota", "limited", "2MiB")
+	harness.WriteRandomFile(t, run.source+"/core", 4<<20)
+	watch := run.startWatch()
+	run.writeAndWait("out1", "out2")
+	writer, err := os.Create(run.source + "/log") // only the last pass saves it
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("log")
+	require.NoError(t, errors.Join(err, os.WriteFile(run.untilFile, []byte("0\n"), 0o644)))
+	run.waitUntilSaved("log", []byte("log"))
+	admin.MustRun("user", "quota", "limited", "unlimited")
+	require.Contains(t, watch.Wait().RequireExitCode(0).Stderr, "/core: ")
+	requireRemoteTree(t, admin, run.remotePath, run.source)
+}
+
+// The removal of a marked output ends the first session.
+func testWatchKeepsItsResolvedRoot(t *testing.T, user harness.User) {
+	run, links := newWatchedRun(t, user, "/retargeted/current"), t.TempDir()
+	setLink := func(target string) {
+		require.NoError(t, errors.Join(os.RemoveAll(links+"/current"), os.Symlink(target, links+"/current"), os.MkdirAll(links+"/"+target, 0o755)))
+		runPut(user, links+"/", "/retargeted")
+	}
+	setLink("old")
+	watch := run.startWatch()
+	run.writeAndWait("plt1/data")
+	setLink("new")
+	user.MustRun("rm", "-r", "/retargeted/old/plt1")
+	run.endWatch(watch)
+	require.Equal(t, []string{"current", "new/", "old/", "old/plt1/", "old/plt1/data"}, listRemoteNames(user, "/retargeted"))
+}
+
+func testWatchOutlastsRemovalBelowItsRoot(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/cleaned")
+	watch := run.startWatch()
+	run.writeAndWait("chk1/half")
+	killCommand(t, watch)
+	require.NoError(t, os.RemoveAll(run.source+"/chk1"))
+	watch = run.startWatch()
+	run.writeAndWait("plt1/first")
+	user.MustRun("rm", "-r", "/cleaned/chk1", "/cleaned/plt1")
+	run.writeAndWait("plt1/second")
+	run.endWatch(watch)
+	run.runGet("").RequireExitCode(0)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+
+	for _, arguments := range [][]string{{"uploads", "abort", "/cleaned"}, {"rm", "-r", "/cleaned"}} {
+		require.NoError(t, os.RemoveAll(run.untilFile))
+		watch = run.startWatch()
+		run.waitForScan()
+		user.MustRun(arguments...)
+		watch.Wait().RequireExitCode(6)
+	}
+}
+
+func testRenameKeepsModeGroupAndPolicy(t *testing.T, user harness.User) {
+	run, reader := newWatchedRun(t, user, "/kept-modes"), user.LogInNewUser("reader")
+	for _, name := range []string{"restart", "replicated", "chk/state", "plt/secret", "plt/late"} {
+		run.writeFile(name, "old")
+	}
+	require.NoError(t, os.Chmod(run.source, 0o755))
+	runPut(user, run.source, run.remotePath)
+	user.MustRun("group", "add", "kept", "admin")
+	user.MustRun("chown", ":kept", "/kept-modes/restart")
+	user.MustRun("chmod", "o=", "/kept-modes/restart", "/kept-modes/chk", "/kept-modes/plt/secret", "/kept-modes/plt/late")
+	user.MustRun("augment", "/kept-modes/replicated", "--replicas", "4")
+	watch := run.startWatch("--output", "rename:{restart,replicated,chk,plt}")
+	run.writeAndStage("restart.tmp", "replicated.tmp", "chk.tmp/state", "plt.tmp/secret", "plt.tmp/public")
+	run.writeUnsavedFile("plt.tmp/late")
+	require.NoError(t, errors.Join(os.RemoveAll(run.source+"/chk"), os.RemoveAll(run.source+"/plt")))
+	for _, name := range []string{"restart", "replicated", "chk", "plt"} {
+		run.renameEntry(name+".tmp", name)
+	}
+	run.endWatch(watch)
+	reader.MustRun("cat", "/kept-modes/replicated")
+	reader.MustRun("cat", "/kept-modes/plt/public")
+	for _, name := range []string{"restart", "chk/state", "plt/secret", "plt/late"} {
+		reader.Run("cat", "/kept-modes/"+name).RequireExitCode(1)
+	}
+	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/restart").Stdout, `"group":"kept"`)
+	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/replicated").Stdout, `"target_replicas":4`)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}
+
+// Another k has the same effect as a site that is down: the file is sent again.
+func testResendingLeavesOutputFinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/resent")
+	harness.WriteRandomFile(t, run.source+"/chk1/state", 4<<20)
+	runPut(user, run.source, run.remotePath, "--output", "rename:chk#", "--replicas", "2")
+	run.writeStatus("0")
+	watch := run.startWatch("--output", "rename:chk#", "--replicas", "3", "--bwlimit", "10K")
+	run.waitUntilSending()
+	killCommand(t, watch)
+	run.runGet("chk1").RequireExitCode(0)
+}
+
+func (r watchedRun) waitUntilSending() {
+	harness.WaitUntil(r.t, "a large file is being sent", func() bool {
+		return slices.ContainsFunc(harness.DecodeLines[map[string]any](r.user.MustRun("uploads", "ls", "--json", r.remotePath)), func(upload map[string]any) bool {
+			remainingBytes, _ := upload["remaining_bytes"].(float64)
+			return remainingBytes > 1<<20
+		})
+	})
+}
+
 func TestWatchOutlastsOutagesLongerThanItsTimeout(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
@@ -281,4 +265,38 @@ func TestWatchOutlastsOutagesLongerThanItsTimeout(t *testing.T) {
 	}
 	require.EqualValues(t, 3, run.endWatch(watch).Files)
 	requireRemoteTree(t, cluster.User, run.remotePath, run.source)
+}
+
+// Only the last pass saves an empty directory, and a file that is open for writing. The paused depots keep it from ending.
+func TestWatchReportsOnlyCopyRemovedDuringItsLastPass(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
+	run := newWatchedRun(t, cluster.User, "/run")
+	watch := run.startWatch("--remove-source", "--by-age", "--keep-last", "0")
+	run.writeAndWait("out1")
+	run.waitUntilRemoved("out1")
+	cluster.Pause(cluster.Depots()...)
+	writer, err := os.Create(run.source + "/log")
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("log")
+	require.NoError(t, errors.Join(err, os.Mkdir(run.source+"/empty", 0o755), os.WriteFile(run.untilFile, []byte("0\n"), 0o644)))
+	harness.WaitUntil(t, "the last pass has begun", func() bool { return cluster.Run("stat", "/run/empty").ExitCode == 0 })
+	cluster.MustRun("rm", "/run/out1")
+	cluster.Resume(cluster.Depots()...)
+	result := watch.Wait().RequireExitCode(1)
+	require.Contains(t, result.Stdout+result.Stderr, "1 of the files whose sources were removed, such as /run/out1,")
+}
+
+func TestWatchFailsOnlyTheFileThatCanNeverFit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, Capacity: 16 << 20})
+	run := newWatchedRun(t, cluster.User, "/run")
+	harness.WriteRandomFile(t, run.source+"/core", 20<<20)
+	run.writeFile("out1", "out1")
+	run.writeStatus("0")
+	result := run.startWatch().Wait().RequireExitCode(4)
+	require.Contains(t, result.Stdout+result.Stderr, "/core: ")
+	requireRemoteContent(t, cluster.User, "/run/out1", []byte("out1"))
+	run.runGet("").RequireExitCode(6)
 }

@@ -3,18 +3,21 @@ package harness
 import (
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 )
 
-// StartWatch runs "put --watch --by-age", and returns once the remote path savedPath exists and
-// has no unfinished mark. remoteRoot stays unfinished until finish has been called.
+// StartWatch runs "put --watch --by-age", and returns once savedPath is published, with the child of remoteRoot that it lies in.
+// remoteRoot stays unfinished until finish has been called.
 func (u User) StartWatch(source, remoteRoot, savedPath string) (finish func()) {
 	untilFile := filepath.Join(u.t.TempDir(), "done")
-	put := u.Command("put", "--watch", "--by-age", "--min-age", "10ms", "--until-file", untilFile, source, remoteRoot).Start()
+	output, _, _ := strings.Cut(strings.TrimPrefix(savedPath, remoteRoot+"/"), "/")
+	flags := []string{"--watch", "--output", "rename:/" + output, "--by-age", "--min-age", "10ms", "--until-file", untilFile}
+	put := u.Command(append([]string{"put", source, remoteRoot}, flags...)...).Start()
 	WaitUntil(u.t, savedPath+" is saved", func() bool { return u.Run("export", savedPath, "-").ExitCode == 0 })
 	return func() {
-		require.NoError(u.t, os.WriteFile(untilFile, nil, 0o644))
+		require.NoError(u.t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 		put.Wait().RequireExitCode(0)
 	}
 }

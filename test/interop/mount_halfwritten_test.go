@@ -18,7 +18,7 @@ func TestMountRefusesAHalfWrittenFile(t *testing.T) {
 	harness.WriteRandomFile(t, source+"/inputs", 1)
 	harness.WriteRandomFile(t, source+"/chk_1", 1)
 	require.NoError(t, os.WriteFile(untilFile, []byte("1"), 0o644))
-	cluster.Run("put", source, "/run", "--watch", "--until-file", untilFile).RequireExitCode(1)
+	cluster.Run("put", source, "/run", "--watch", "--output", "rename:inputs", "--until-file", untilFile).RequireExitCode(1)
 	mount, partialMount := startMount(t, cluster.User), startMount(t, cluster.User, "--partial")
 	readFile := func(localPath string) error {
 		_, err := os.ReadFile(localPath)

@@ -172,7 +172,7 @@ func (f sourceFixture) testWatchAndRemoval(t *testing.T) {
 		expected := overwriteKeepingTimes(t, directory+"/file", 'a', 100)
 		harness.WaitUntil(t, "the file is saved", func() bool { return f.cluster.Run("cat", remotePath+"/file").Stdout == expected })
 		expected = overwriteKeepingTimes(t, directory+"/file", 'b', 100)
-		require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+		require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 		watch.Wait().RequireExitCode(0)
 		require.Equal(t, expected, f.readRemoteFile(t, remotePath+"/file"), name)
 
@@ -206,7 +206,7 @@ func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 		_, err := writer.WriteString("step 2\n")
 		require.NoError(t, err)
 	}
-	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 	watch.Wait().RequireExitCode(0)
 	for name, content := range firstParts {
 		require.Equal(t, content+"step 2\n", f.readRemoteFile(t, "/other-host/"+name))
@@ -303,7 +303,7 @@ func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	content := strings.Repeat("s", 17<<20)
 	_, err = writer.WriteString(content)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(untilFile, nil, 0o644)) // only the lock shows that the writer goes on
+	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644)) // only the lock shows that the writer goes on
 	arguments := []string{scratch, "/locked", "--watch", "--until-file", untilFile, "--remove-source"}
 	require.Contains(t, f.newUpload(t, arguments...).Run().RequireExitCode(0).Stderr, "kept "+scratch+"/series: it is still open for writing")
 	_, err = writer.WriteString("step 2")
@@ -341,7 +341,7 @@ func (f sourceFixture) checkRemovalAfterLock(t *testing.T, remotePath, suffix st
 		return err == nil
 	}
 
-	watch := f.newUpload(t, scratch, remotePath, "--watch", "--min-age", "100ms", "--keep-last", "0", "--until-file", untilFile, "--remove-source").Start()
+	watch := f.newUpload(t, scratch, remotePath, "--watch", "--min-age", "100ms", "--output", "rename:plt#", "--until-file", untilFile, "--remove-source").Start()
 	harness.WaitUntil(t, "the removal has begun", func() bool {
 		length, _ := syscall.Read(renames, make([]byte, 1024))
 		return length > 0
@@ -349,13 +349,13 @@ func (f sourceFixture) checkRemovalAfterLock(t *testing.T, remotePath, suffix st
 	harness.WaitUntil(t, "the lock has been found, and the file is back", hasSource)
 	_, err = writer.WriteString(suffix)
 	require.NoError(t, errors.Join(err, writer.Close()))
-	if suffix == "" { // an output that changes after its successor stays until the end
+	if suffix == "" { // otherwise it is the newest output, which stays until the end
 		harness.WaitUntil(t, "the same watch has removed the file", func() bool {
 			remaining, err := os.ReadDir(backing)
 			return err == nil && fmt.Sprint(remaining) == "[- plt2]"
 		})
 	}
-	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 	watch.Wait().RequireExitCode(0)
 	require.Equal(t, content+suffix, f.readRemoteFile(t, remotePath+"/plt1"))
 	require.False(t, hasSource())
@@ -371,12 +371,12 @@ func (f sourceFixture) testFullScratch(t *testing.T) {
 		require.NoError(t, os.Chtimes(path, modTime, modTime))
 	}
 	require.ErrorIs(t, os.Mkdir(scratch+"/next", 0o755), syscall.ENOSPC)
-	watch := f.newUpload(t, scratch, "/full", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
+	watch := f.newUpload(t, scratch, "/full", "--watch", "--output", "rename:plt#", "--keep-last", "2", "--until-file", untilFile, "--remove-source").Start()
 	harness.WaitUntil(t, "only the last two outputs are left", func() bool {
 		remaining, err := os.ReadDir(scratch)
 		return err == nil && fmt.Sprint(remaining) == "[- plt2 - plt3]"
 	})
-	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 	require.EqualValues(t, 4, harness.DecodeLastLine[client.PutResult](watch.Wait().RequireExitCode(0)).Files)
 }
 

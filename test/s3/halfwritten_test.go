@@ -19,7 +19,7 @@ func TestHalfWrittenFileIsNotServedAsWhole(t *testing.T) {
 	harness.WriteRandomFile(t, source+"/plt_1", 1)
 	harness.WriteRandomFile(t, source+"/slice_1", 1)
 	require.NoError(t, os.WriteFile(untilFile, []byte("1"), 0o644))
-	cluster.Run("put", source, "/runs/a", "--watch", "--until-file", untilFile).RequireExitCode(1)
+	cluster.Run("put", source, "/runs/a", "--watch", "--output", "rename:inputs", "--until-file", untilFile).RequireExitCode(1)
 	cluster.Run("get", "/runs/a/chk_1", t.TempDir()).RequireExitCode(6)
 	c := newBucketClient(t, cluster.StartGateway(), "runs")
 	c.send("GET", "a/chk_1", "").requireError(409, "UnfinishedTree")

@@ -36,6 +36,7 @@ type ProgressBar struct {
 	mutex      sync.Mutex // guards the fields below, and writes to output
 	progress   Progress
 	bottleneck string
+	isHidden   bool
 	samples    []rateSample // of the last redraws, oldest first
 }
 
@@ -77,6 +78,13 @@ func (b *ProgressBar) PrintMessage(message string) {
 	fmt.Fprintln(b.output, EscapeText(message))
 }
 
+// Hide ends the redraws, and keeps PrintMessage working.
+func (b *ProgressBar) Hide() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isHidden = true
+}
+
 // Stop ends the redraws and erases the bar.
 func (b *ProgressBar) Stop() {
 	b.stopDrawing()
@@ -93,6 +101,9 @@ func (b *ProgressBar) eraseBar() {
 func (b *ProgressBar) drawLine() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isHidden {
+		return
+	}
 	oldest, current := b.samples[0], rateSample{time: time.Now(), bytes: b.progress.Bytes}
 	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSampleCount):], current)
 	bytesPerSecond := float64(current.bytes-oldest.bytes) / current.time.Sub(oldest.time).Seconds()

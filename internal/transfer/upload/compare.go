@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -26,48 +27,91 @@ const (
 type task struct {
 	*localsource.Entry
 	comparison
+	output *output // that the entry is or lies in, if any
+	// remotePath, if set, replaces the path that RelativePath gives.
+	remotePath string
+	remote     remoteStatus
 }
 
-// compareEntries is the compare stage. It remembers nothing: each result rests on new answers of the catalog and the depots.
-func (p *pipeline) compareEntries(entries iter.Seq[*localsource.Entry], chooseRereadBytes rereadRule) iter.Seq2[task, error] {
-	return mapPages(p.ctx, entries, (*localsource.Entry).Size, func(ctx context.Context, page []*localsource.Entry) (tasks []task, err error) {
-		comparisons := make([]comparison, len(page))
-		if !p.isRootNew {
-			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes, !p.trustsTimes(page[0]))
+// remoteStatus is what the stages need of a remote entry, whatever its content. It is zero for an unused path.
+type remoteStatus struct {
+	outputPath   string
+	linkRevision exnode.Version
+	// entryCount includes the entry itself. It is negative if some entries are not counted.
+	entryCount                int64
+	isDirectory, isUnfinished bool
+}
+
+func newRemoteStatus(remote *listing.Entry) remoteStatus {
+	status := remoteStatus{remote.OutputPath, remote.LinkRevision, 0, remote.Type == exnode.TypeDirectory, len(remote.Tree.Unfinished) > 0}
+	if remote.Tree.HasUncountedEntries {
+		status.entryCount = -1
+	} else if remote.Type != "" {
+		status.entryCount = 1 + remote.Tree.Files + remote.Tree.Directories
+	}
+	return status
+}
+
+func (p *pipeline) getTaskPath(t task) string {
+	if t.remotePath != "" {
+		return t.remotePath
+	}
+	return p.getRemotePath(t.RelativePath)
+}
+
+// compareTasks is the compare stage. It remembers nothing: each result rests on new answers of the catalog, and
+// of the depots unless chooseRereadBytes is nil.
+func (p *pipeline) compareTasks(tasks iter.Seq[task], chooseRereadBytes rereadRule) iter.Seq2[task, error] {
+	return mapPages(p.ctx, tasks, func(t task) int64 { return t.Size() }, func(ctx context.Context, page []task) ([]task, error) {
+		if p.isRootNew && !exnode.IsStagedPath(page[0].remotePath) {
+			return page, nil
 		}
-		for index, entry := range page {
-			tasks = append(tasks, task{entry, comparisons[index]})
-		}
-		return tasks, err
+		return page, p.comparePage(ctx, page, chooseRereadBytes, !p.trustsTimes(page[0].Entry))
 	})
 }
 
-// comparePage fills in comparisons. It fetches no extents if the status of each file decides, as it does in most pages.
-func (p *pipeline) comparePage(ctx context.Context, page []*localsource.Entry, comparisons []comparison, chooseRereadBytes rereadRule, includeExtents bool) error {
+// compareAll is compareTasks for a list, which it updates.
+func (p *pipeline) compareAll(tasks []task, chooseRereadBytes rereadRule) ([]task, error) {
+	compared := tasks[:0] // each page is a copy
+	for t, err := range p.compareTasks(slices.Values(tasks), chooseRereadBytes) {
+		if err != nil {
+			return nil, err
+		}
+		compared = append(compared, t)
+	}
+	return compared, nil
+}
+
+// comparePage fills in the tasks of page. It fetches no extents if the status of each file decides, as it does in most pages.
+func (p *pipeline) comparePage(ctx context.Context, page []task, chooseRereadBytes rereadRule, includeExtents bool) error {
 	var paths []string
-	for _, entry := range page {
-		paths = append(paths, entry.RelativePath)
+	for _, t := range page {
+		paths = append(paths, p.getTaskPath(t))
 	}
 	remotes, err := p.statPaths(ctx, paths, includeExtents)
+	comparisons := make([]comparison, len(page))
 	for index := 0; index < len(page) && err == nil; index++ {
 		var isDecided bool
-		if comparisons[index], isDecided = p.compareStatus(page[index], &remotes[index].File); isDecided {
+		if comparisons[index], isDecided = p.compareStatus(page[index].Entry, &remotes[index].File); isDecided {
 			continue
 		} else if !includeExtents {
-			return p.comparePage(ctx, page, comparisons, chooseRereadBytes, true)
+			return p.comparePage(ctx, page, chooseRereadBytes, true)
 		}
-		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
+		comparisons[index], err = p.compareContent(ctx, page[index].Entry, remotes[index])
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
 	}
-	return p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
+	for index := range remotes {
+		page[index].comparison, page[index].remote = comparisons[index], newRemoteStatus(&remotes[index])
+	}
+	return err
 }
 
 // compareStatus reports false if only the bytes of entry can tell.
 func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) (_ comparison, isDecided bool) {
 	attributes, err := readAttributes(entry) // the send stage reports the error
-	if p.options.RemoveSource && entry.IsDir() && len(remote.Tree.Unfinished) == 0 {
+	if p.options.RemoveSource && entry.IsDir() && len(remote.Tree.Unfinished) == 0 && !exnode.IsStagedPath(remote.Path) {
 		attributes.ModTime = remote.ModTime // the removal of its files has changed the local one
 	}
 	switch {

@@ -2,6 +2,8 @@ package upload
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -12,23 +14,13 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
-	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// temporarySuffixPattern matches the names that a writer gives a file until it is complete, and captures the final name.
-var temporarySuffixPattern = regexp.MustCompile(`(?is)^\.?([^.].*)[._-]` + localsource.TemporaryWord + `$`)
+// releasedSuffixPattern captures the part of a temporary name that releases before published outputs put into the name "./NAME".
+var releasedSuffixPattern = regexp.MustCompile(`(?is)^\.?([^.].*)[._-](?:te?mp|part(?:ial)?|new|in.?progress|incomplete|writing)$`)
 
-// getFinalName returns name unless that is temporary. It drops a leading dot, since ".a.tmp" may become "a" or ".a".
-func getFinalName(name string) string {
-	if match := temporarySuffixPattern.FindStringSubmatch(name); match != nil {
-		return match[1]
-	}
-	return cmp.Or(strings.TrimLeft(name, "."), name)
-}
-
-// getSiblingsName returns the name that stands for all that the source has beside a file; see [pb.Declaration]. The file's rename into place keeps it.
-func getSiblingsName(fileName string) string { return "./" + getFinalName(fileName) }
+var errDisplaced = errors.New("was moved or removed during the upload")
 
 // declarations collects what an upload tells the catalog about directories before it saves
 // into them; see [pb.Declaration]. All its paths are relative to the upload's root.
@@ -39,6 +31,8 @@ type declarations struct {
 	ordered []*declaredDirectory // each after its parent
 	// comparedVersions has the version that each existing remote directory had at its comparison.
 	comparedVersions map[string]exnode.Version
+	// last is set by startDeclarations. Once it is applied, all are, and no reader can take a part of the tree for the whole.
+	last *session.Declaration
 }
 
 type declaredDirectory struct {
@@ -108,40 +102,27 @@ func (d *declarations) addDirectory(relativePath string, source *sourceFile, isW
 	}
 }
 
-// confirmSiblings states that all unsaved entries beside a file are being declared.
-func (d *declarations) confirmSiblings(relativePath string) {
-	if parentPath := localsource.GetParent(relativePath); d.marked[parentPath] {
+// addStaged takes an entry of the output at outputPath. Staged trees have no marks, so only the output's directory has work.
+func (d *declarations) addStaged(outputPath string, source *sourceFile) {
+	if source.isUnchanged() {
+		return
+	} else if outputPath != "" {
+		d.addWork(localsource.GetParent(outputPath)).Expectation = pb.Expectation_EXPECTATION_OPEN
+	}
+	if source.attributes.Type == exnode.TypeDirectory {
+		d.ordered = append(d.ordered, &declaredDirectory{source: source})
+	}
+}
+
+// confirmReleasedNames confirms what the watch of an earlier release may have declared for a file whose source is whole; see [pb.Declaration].
+func (d *declarations) confirmReleasedNames(relativePath string) {
+	if parentPath, name := localsource.GetParent(relativePath), path.Base(relativePath); d.marked[parentPath] {
+		finalName := cmp.Or(strings.TrimLeft(name, "."), name)
+		if match := releasedSuffixPattern.FindStringSubmatch(name); match != nil {
+			finalName = match[1]
+		}
 		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames = append(parent.ConfirmedNames, getSiblingsName(path.Base(relativePath)))
-	}
-}
-
-// expectMore makes a declaration hold for a run that goes on after its watch has ended. A temporary name is not declared, because it
-// may never be saved. An output stays unfinished until an upload walks a source that has its files. The end of the
-// run is not enough: the output may be half written, and its source lost.
-func (d *declaredDirectory) expectMore(byAge bool) {
-	if !byAge && outputs.FindDirectoryOutput(d.relativePath) != "" {
-		for _, name := range slices.Concat(d.Names, d.ConfirmedNames) {
-			if !strings.Contains(name, "/") {
-				d.Names = append(d.Names, getSiblingsName(name))
-			}
-		}
-	}
-	d.Names = slices.DeleteFunc(d.Names, func(name string) bool {
-		return !strings.Contains(name, "/") && temporarySuffixPattern.MatchString(name)
-	})
-}
-
-// withdrawFile takes back the declarations of a file, if there were any. keepsSiblings leaves the one that it shares with its final name.
-func (d *declarations) withdrawFile(relativePath string, keepsSiblings bool) {
-	if relativePath != "" {
-		parent, name := d.getDirectory(localsource.GetParent(relativePath)), path.Base(relativePath)
-		if parent.WithdrawnNames = append(parent.WithdrawnNames, name); !keepsSiblings {
-			parent.WithdrawnNames = append(parent.WithdrawnNames, getSiblingsName(name))
-		}
-		if outputs.IsFileOutput(relativePath) {
-			parent.WithdrawnNames = append(parent.WithdrawnNames, getOpenName(relativePath))
-		}
+		parent.ConfirmedNames = append(parent.ConfirmedNames, "./"+finalName, "./"+name+"/")
 	}
 }
 
@@ -154,14 +135,6 @@ func (d *declarations) openDirectories() {
 	}
 }
 
-// findParent returns the declaration for which the commit of a file must wait, or nil.
-func (d *declarations) findParent(relativePath string) *session.Declaration {
-	if parent := d.byPath[localsource.GetParent(relativePath)]; parent != nil {
-		return &parent.Declaration
-	}
-	return nil
-}
-
 // startDeclarations is the declare stage. It sends d in the background, while the caller may already send files.
 // waitForResults passes the result of each directory's commit, and each rejection, to onResult.
 func (o *operation) startDeclarations(d *declarations) (waitForResults func(onResult func(*sourceFile, session.Saved, error)) error) {
@@ -169,7 +142,7 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 	for index, directory := range d.ordered {
 		directory.Path, all[index] = o.getRemotePath(directory.relativePath), &directory.Declaration
 		if directory.source != nil {
-			directory.Commit = o.options.newCommit(directory.source.attributes, 0)
+			directory.Path, directory.Commit = directory.source.path, o.options.newCommit(directory.source.attributes, 0)
 			directory.Commit.PreservesOnlyCopy = directory.source.preservesOnlyCopy && directory.source.replacedPolicy != nil
 		} else {
 			directory.source = &sourceFile{path: directory.Path, comparison: comparison{saved: &savedEntry{}}}
@@ -181,6 +154,11 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 	if o.isRootNew { // otherwise the remove stage may be reading it
 		o.isRootNew = false
 	}
+	for _, declaration := range all {
+		if !declaration.IsEmpty() {
+			d.last = declaration
+		}
+	}
 	o.session.StartDeclarations(all)
 	return func(onResult func(*sourceFile, session.Saved, error)) error {
 		for _, directory := range d.ordered {
@@ -190,4 +168,33 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 		}
 		return o.session.Err()
 	}
+}
+
+// checkComparedDirectories waits until d has been applied, and fails if a directory with work has left its path
+// since its comparison. The files that the comparison has found to be saved have left with it.
+func (o *operation) checkComparedDirectories(d *declarations) error {
+	compared := slices.DeleteFunc(slices.Clone(d.ordered), func(directory *declaredDirectory) bool {
+		return !directory.hasWork || d.comparedVersions[directory.relativePath] == 0 || directory.relativePath == "" // the loss of the root ends the upload
+	})
+	for page := range slices.Chunk(compared, maxPageEntries) {
+		var paths []string
+		for _, directory := range page {
+			_, _ = directory.Wait() // the caller gets the result from startDeclarations
+			paths = append(paths, directory.Path)
+		}
+		remotes, err := o.statPaths(o.ctx, paths, false)
+		if err != nil {
+			return err
+		}
+		for index, remote := range remotes {
+			if remote.Type == "" || remote.LinkRevision > d.comparedVersions[page[index].relativePath] {
+				return newDisplacedError(page[index].Path)
+			}
+		}
+	}
+	return nil
+}
+
+func newDisplacedError(remotePath string) error {
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("%q %w", remotePath, errDisplaced))
 }

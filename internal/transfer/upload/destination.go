@@ -28,12 +28,8 @@ type comparison struct {
 	sameContent    exnode.ContentID
 	// isMarked means that the entry is a directory with an unfinished mark of its own.
 	isMarked bool
-	// hasOpenName means that the regular file at the path is marked as half written; see fileoutputs.go.
-	hasOpenName bool
 	// hasOnlyCopy means that a source of the regular file at the path has been removed.
 	hasOnlyCopy bool
-	// isRemoteSymlink means that a symbolic link is at the path, and differs from the source.
-	isRemoteSymlink bool
 }
 
 // savedEntry is a remote entry with the same content as its source.
@@ -63,9 +59,6 @@ func (c comparison) isUnchanged() bool { return c.saved != nil && !c.saved.needs
 // hasContent reports whether readers find the source's bytes at the destination, even if they must be sent again for more replicas.
 func (c comparison) hasContent() bool { return c.saved != nil || c.sameContent != 0 }
 
-// replacesOpenFile reports whether the source has other content than a remote file that is marked as half written.
-func (c comparison) replacesOpenFile() bool { return c.hasOpenName && !c.hasContent() }
-
 // isPermanent reports whether the destination has this content without a retention, which no upload then adds.
 func (c comparison) isPermanent() bool {
 	return c.saved != nil && c.saved.isPermanent || c.sameContent != 0 && c.replacedPolicy.Retention == 0
@@ -73,9 +66,8 @@ func (c comparison) isPermanent() bool {
 
 // newMismatch returns the comparison of a source with a remote entry that has none of its content.
 func newMismatch(remote *exnode.File) (c comparison) {
-	c.isRemoteSymlink = remote.Type == exnode.TypeSymlink
 	if remote.Type == exnode.TypeFile {
-		c.replacedPolicy, c.hasOpenName = new(remote.Policy), len(remote.Tree.Unfinished) > 0
+		c.replacedPolicy = new(remote.Policy)
 		c.hasOnlyCopy = fingerprint.IsMarkedForRemoval(remote.SourceFingerprint)
 	}
 	return c
@@ -100,13 +92,13 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 	return c
 }
 
-// statPaths returns the entry at each relative path. That of an unused path has no Type.
-func (o *operation) statPaths(ctx context.Context, relativePaths []string, includeExtents bool) ([]listing.Entry, error) {
+// statPaths returns the entry at each remote path. That of an unused path has no Type.
+func (o *operation) statPaths(ctx context.Context, remotePaths []string, includeExtents bool) ([]listing.Entry, error) {
 	request := &pb.StatBatchRequest{IncludeExtents: includeExtents, OmitReplicas: true}
-	for _, relativePath := range relativePaths {
-		request.Paths = append(request.Paths, []byte(o.getRemotePath(relativePath)))
+	for _, remotePath := range remotePaths {
+		request.Paths = append(request.Paths, []byte(remotePath))
 	}
-	entries := make([]listing.Entry, 0, len(relativePaths))
+	entries := make([]listing.Entry, 0, len(remotePaths))
 	for len(request.GetPaths()) > 0 {
 		sentAt := time.Now()
 		page, err := o.reader.Files.StatBatch(ctx, request)
@@ -131,7 +123,7 @@ func (o *operation) statPaths(ctx context.Context, relativePaths []string, inclu
 }
 
 // confirmWithDepots takes back each comparison whose remote file, at the same index, lacks the
-// requested policy or is not confirmed by its depots. chooseRereadBytes gets the files to confirm.
+// requested policy or is not confirmed by its depots. Without chooseRereadBytes, it asks no depot.
 func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, chooseRereadBytes rereadRule) error {
 	isUnsaved := map[exnode.ContentID]bool{}
 	var contents []exnode.ContentID
@@ -145,7 +137,7 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 			isUnsaved[remote.Content] = true
 		}
 	}
-	if !o.options.DryRun {
+	if chooseRereadBytes != nil {
 		damaged, err := o.session.FindDamaged(ctx, contents, chooseRereadBytes(contents, byteCount))
 		if err != nil {
 			return err
@@ -154,7 +146,7 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 	}
 	for index, c := range comparisons {
 		if isUnsaved[remotes[index].Content] {
-			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOpenName: c.hasOpenName, hasOnlyCopy: c.hasOnlyCopy}); c.saved != nil {
+			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOnlyCopy: c.hasOnlyCopy}); c.saved != nil {
 				comparisons[index].sameContent = c.saved.Content
 			}
 		}

@@ -45,7 +45,14 @@ type Options struct {
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources, through outages of any length.
 	Watch *WatchOptions
-	// RemoveSource makes Put remove each local file once exactly that version is saved and its output is finished.
+	// Outputs have the form SIGNAL:PATTERN, and say which entries Put publishes as a whole, and when.
+	Outputs []string
+	// Atomic makes the source of Put one output.
+	Atomic bool
+	// The source is part number Part, from 0, if PartCount is set. All parts of one job have the same Attempt.
+	Part, PartCount int
+	Attempt         string
+	// RemoveSource makes Put remove each local file once exactly that version is saved and its output is published.
 	RemoveSource bool
 	// Partial makes Put leave the destination unfinished, and Import save the export of an unfinished tree as a finished one.
 	Partial bool
@@ -117,6 +124,14 @@ func (o Options) validate() error {
 		return newInvalidArgumentError("a watch takes no dry run, version condition or negative minimum age")
 	case o.Watch != nil && o.Watch.KeepLast != nil && *o.Watch.KeepLast < 0:
 		return newInvalidArgumentError("the number of outputs to keep is %d, expected at least 0", *o.Watch.KeepLast)
+	case o.Atomic && (o.Watch != nil || o.Partial || len(o.Outputs) > 0 || o.PartCount > 0):
+		return newInvalidArgumentError("an atomic upload is one complete output, so it takes no watch, outputs, parts or partial run; save its parent with those")
+	case o.PartCount < 0 || o.PartCount > maxPartCount || o.Part < 0 || o.Part >= max(o.PartCount, 1):
+		return newInvalidArgumentError("part %d/%d is out of range, expected I/N with I from 0 to N-1 and N up to %d", o.Part, o.PartCount, maxPartCount)
+	case o.PartCount > 0 && o.Attempt == "":
+		return newInvalidArgumentError("a part needs an attempt ID, which all parts of one job share and no other job has")
+	case o.Attempt != "" && o.PartCount == 0 && o.Watch == nil || len(o.Attempt) > maxAttemptIDLength:
+		return newInvalidArgumentError("an attempt ID needs a watch or a part, and has at most %d bytes", maxAttemptIDLength)
 	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxChainLength:
 		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxChainLength)
 	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):

@@ -71,7 +71,7 @@ func (u *treeImport) saveTree() error {
 	}
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		if source := u.newSourceFile(remotePath, node); node.Type != exnode.TypeDirectory {
-			source.parent = d.findParent(u.getRelativePath(remotePath))
+			source.declaration = d.last
 			u.saveFile(source)
 		}
 		return nil
@@ -88,7 +88,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 	reservedBytes, d := int64(0), newDeclarations(map[string]bool{})
 	var unfinished exnode.UnfinishedError
 	// An export does not say what is missing. No source has a file of this name, so only the import of a later export confirms it.
-	restName := getSiblingsName(fmt.Sprintf("export-%x", sha256.Sum256([]byte(u.portable.Root))))
+	restName := fmt.Sprintf("./export-%x", sha256.Sum256([]byte(u.portable.Root)))
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(remotePath)
 		progress.Bytes += source.skippedBytes
@@ -176,7 +176,7 @@ func (u *treeImport) compareExported() error {
 func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]exportedEntry, error) {
 	var paths []string
 	for _, entry := range page {
-		paths = append(paths, u.getRelativePath(entry.path))
+		paths = append(paths, entry.path)
 	}
 	remotes, err := u.statPaths(ctx, paths, true)
 	if err != nil {

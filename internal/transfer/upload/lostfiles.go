@@ -28,7 +28,7 @@ func (p *pipeline) declareLostFiles() error {
 		if err := p.declareMissingFiles(relativePaths); err != nil {
 			return err
 		}
-		p.removals.files = slices.DeleteFunc(p.removals.files, func(file removedFile) bool { return isLost[file] })
+		p.hasLostFiles, p.removals.files = true, slices.DeleteFunc(p.removals.files, func(file removedFile) bool { return isLost[file] })
 		p.removals.addError(connect.NewError(connect.CodeAborted, fmt.Errorf("a restore or recovery of the catalog has lost %d files of %s whose sources were removed, such as %q",
 			len(relativePaths), p.root, relativePaths[:min(len(relativePaths), maxReportedErrors)])))
 	}
@@ -38,21 +38,24 @@ func (p *pipeline) declareLostFiles() error {
 
 // declareMissingFiles declares files that have no source. If a directory has none either, it declares that instead.
 func (p *pipeline) declareMissingFiles(relativePaths []string) error {
-	d, batch := newDeclarations(p.marked), ancestorBatch{tree: p.tree, isListed: map[string]bool{"": true}}
+	d, batch := newDeclarations(p.marked), newAncestorBatch(p.tree)
 	p.addImplicitRoot(d)
 	if root, err := p.tree.Lookup(""); err == nil {
-		batch.entries = append(batch.entries, root)
+		batch.tasks = append(batch.tasks, task{Entry: root})
 	}
 	names := map[string][]string{} // by parent
 	for _, relativePath := range relativePaths {
 		suffix := ""
+		if o, _ := p.outputs.findOutput(relativePath, false); o != nil && o.source != relativePath {
+			relativePath, suffix = o.source, "/"
+		}
 		for !batch.addAncestors(relativePath) {
 			relativePath, suffix = localsource.GetParent(relativePath), "/"
 		}
 		parentPath := localsource.GetParent(relativePath)
 		names[parentPath] = append(names[parentPath], path.Base(relativePath)+suffix)
 	}
-	for t, err := range p.compareEntries(slices.Values(batch.entries), nil) {
+	for t, err := range p.compareTasks(slices.Values(batch.tasks), nil) {
 		if err != nil {
 			return err
 		}
@@ -65,4 +68,24 @@ func (p *pipeline) declareMissingFiles(relativePaths []string) error {
 	}
 	p.wasUnfinished = true
 	return p.startDeclarations(d)(p.recordFile)
+}
+
+// checkEarlierSessions keeps a new session from saving only the rest of a tree, whose other sources an earlier session has removed.
+// It follows setRoot. A watch goes on after a removal below its root.
+func (p *pipeline) checkEarlierSessions() error {
+	if p.isCatalogRebuilt && p.tree.IsDirectory() {
+		return nil // declareLostFiles leaves the tree unfinished
+	}
+	if len(p.removals.files) > 0 && p.isRootNew {
+		return newDisplacedError(p.root)
+	} else if p.watch != nil {
+		return nil
+	}
+	for file, err := range p.listLostFiles() {
+		if err != nil {
+			return err
+		}
+		return newDisplacedError(p.getRemotePath(file.relativePath))
+	}
+	return nil
 }

@@ -49,15 +49,9 @@ type operation struct {
 	isRootNew, wasUnfinished bool
 	// leavesRootOpen keeps a successful operation from completing its upload.
 	leavesRootOpen bool
-	// awaitsStoppedHost means that the root stays unfinished for another upload, which is no failure of this one.
-	awaitsStoppedHost bool
-	// onIdle, if set, is called between two polls of the other uploads.
-	onIdle func()
 
 	session *session.Session
 	commits errgroup.Group
-	// renameLock is held shared from the last check of a source until its commit, which thus cannot follow a rename of its directory.
-	renameLock sync.RWMutex
 
 	resultMutex sync.Mutex // guards the fields below
 	results
@@ -80,6 +74,12 @@ func (o *operation) getRemotePath(relativePath string) string { return path.Join
 
 func (o *operation) getRelativePath(remotePath string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(remotePath, o.root), "/")
+}
+
+// getFinalPath returns the path that an entry has once it is published.
+func getFinalPath(remotePath string) string {
+	staged, _ := exnode.ParseStagedPath(remotePath)
+	return cmp.Or(staged.FinalPath, remotePath)
 }
 
 func getUploadKind(isTree bool) pb.UploadKind {
@@ -107,7 +107,7 @@ func (o *operation) run(saveFiles func() error) (Result, error) {
 	if outcome == session.Completed && o.leavesRootOpen {
 		outcome = session.Dropped
 	}
-	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed && !o.awaitsStoppedHost {
+	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed {
 		fatalErr = o.reportUnfinished()
 	}
 	o.reportModes()
@@ -167,18 +167,15 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		}
 	}
 	return func() (session.Saved, error) {
-		unlock := func() {}
-		defer func() { unlock() }()
 		message := o.encodeCommit(source)
 		return file.Commit(message, func() (err error) {
-			if source.parent != nil {
-				_, _ = source.parent.Wait() // the commit meets the same failure
+			if source.declaration != nil {
+				_, _ = source.declaration.Wait() // the commit meets the same failure
 			}
 			if hasher != nil {
 				source.checksums, err = hasher.waitForResult()
 			}
-			o.renameLock.RLock()
-			if unlock = o.renameLock.RUnlock; err == nil && source.checkSource != nil {
+			if err == nil && source.checkSource != nil {
 				err = source.checkSource()
 			}
 			message.Checksums, message.Attributes.SourceFingerprint = source.checksums, source.attributes.SourceFingerprint
@@ -190,10 +187,13 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
 	message := o.options.newCommit(source.attributes, source.size)
 	message.IsSameContent, message.SameContentId = source.sameContent != 0, uint64(source.sameContent)
-	message.IsDeclared = source.parent != nil && !source.hasContent() && o.options.Watch == nil // a watch keeps its directories open
-	// Another host's rename may have moved the directory. A watch declares it again; the commit would create it private and unmarked.
+	message.IsDeclared = source.declaration != nil && !source.hasContent() && o.options.Watch == nil && !exnode.IsStagedPath(source.path)
+	// The directory may have been moved. A watch declares it again; the commit would create it private and unmarked.
 	if o.options.Watch != nil && source.path != o.root && len(message.GetRequiredDirectory()) == 0 {
 		message.RequiredDirectory = []byte(path.Dir(source.path))
+		if staged, isStaged := exnode.ParseStagedPath(source.path); isStaged && staged.FinalPath == staged.OutputPath {
+			message.RequiredDirectory = []byte(path.Dir(staged.Directory))
+		}
 	}
 	if source.saved != nil {
 		message.KeepContentId = uint64(source.saved.Content)

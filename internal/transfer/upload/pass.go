@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -26,42 +25,36 @@ const maxPassCount = 3
 type pass struct {
 	*pipeline
 	mayRepeat    bool
-	hasRunFailed bool             // at the start of the pass
-	otherHosts   []*pb.UploadInfo // of a watch
+	end          runEnd // at the start of the pass
 	declarations *declarations
-	emptied      map[string]bool // the directories that isEmptiedOutput has accepted
-	tasks        []task          // the files and symbolic links that need a commit
+	tasks        []task // the files and symbolic links that need a commit
 	unchanged    Progress
+	found        foundOutputs
+	staged       []*candidate
+	// needsRepeat means that an entry has vanished, and so may have been renamed, or that an output has changed.
+	needsRepeat atomic.Bool
 	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
 	hasLostCopy atomic.Bool
-	// hasVanished means that an entry may have been renamed, as a checkpoint is once it is complete.
-	hasVanished atomic.Bool
 
-	entryMutex sync.Mutex // guards vanished, replacedOpenFiles and savedSources
-	// replacedOpenFiles has the relative paths of the half-written files that this pass replaces, and whether it has committed each.
-	replacedOpenFiles map[string]bool
-	// savedSources wait for the end of the pass, which shows whether they may be removed.
-	savedSources []*localsource.Entry
+	entryMutex sync.Mutex // guards vanished and savedSources
+	// savedSources are in no output, and wait for the end of the pass, which shows whether they may be removed.
+	savedSources []removal
 }
 
 // saveTree saves all that the tree has now, makes the result count exactly that, and removes the sources that may go.
 func (p *pipeline) saveTree() error {
 	passCount := 0
 	for needsRepeat := true; needsRepeat; {
-		if passCount++; p.wasUnfinished || passCount > 1 {
-			if err := p.repeatEarlierRenames(); err != nil {
-				return err
-			}
-		}
+		passCount++
 		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked)}
-		current.emptied, current.replacedOpenFiles = map[string]bool{}, map[string]bool{}
+		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, declarations: newDeclarations(p.marked)}
+		current.end, _ = p.readEnd()
+		current.found.bySource = map[string]*candidate{}
 		var err error
 		if needsRepeat, err = current.runStages(); err != nil {
 			return err
-		} else if err := p.checkRunStatus(); err != nil {
+		} else if _, err := p.readEnd(); err != nil && !p.hasFinishedRun {
 			p.recordError(err)
-			needsRepeat = needsRepeat || !current.hasRunFailed
 		}
 	}
 	if p.watch == nil && passCount == 1 {
@@ -75,31 +68,58 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 	if err = p.planTree(); err == nil {
 		err = p.sendPlan()
 	}
-	if p.waitForStages(); err == nil && p.hasVanished.Load() {
+	if p.waitForStages(); err == nil {
+		err = p.publishOutputs()
+	}
+	if err == nil && p.needsRepeat.Load() {
 		err = p.tree.CheckSources()
 	}
-	isComplete := p.getOutcome() == session.Completed
-	if err != nil || p.hasVanished.Load() && p.mayRepeat && isComplete {
+	if err != nil || p.needsRepeat.Load() && p.mayRepeat && p.getOutcome() == session.Completed {
 		return true, err
-	}
-	if p.watch != nil {
-		p.watch.recheckDeclared()
-		if err := p.watch.redeclareRemovedFiles(func(string) bool { return true }); err != nil {
-			return false, err
-		}
-	}
-	if err = p.withdrawVanished(time.Now()); err == nil && p.watch != nil {
-		err = p.watch.holdLastOutputs(p.otherHosts)
-	}
-	if err != nil {
+	} else if err := p.withdrawVanished(); err != nil {
 		return false, err
 	}
-	if p.watch == nil || isComplete && p.checkRunStatus() == nil {
-		p.remover.addItems(p.selectRemovable(p.savedSources)...)
+	return p.endRun()
+}
+
+// endRun removes the sources that may go, and closes the run if it has succeeded. A catalog that knows of the success accepts no file, so
+// it is told last, unless the publication of outputs waits for the other parts.
+func (p *pass) endRun() (needsRepeat bool, err error) {
+	if err := p.checkUncontested(); err != nil {
+		p.recordError(err)
+	}
+	isWhole := func() bool {
+		end, _ := p.readEnd()
+		return end >= runSucceeded && p.getOutcome() == session.Completed
+	}
+	mayFinish := func() bool { return isWhole() && !p.hasLostFiles }
+	isClosed := !p.isPartial && (mayFinish() || !p.hasRun())
+	if mayFinish() && p.options.PartCount > 1 {
+		if p.mayRepeat, err = false, p.finishRun(); err == nil && p.options.RemoveSource && isClosed {
+			err = p.waitForOtherParts()
+		}
+		if err != nil {
+			return false, err
+		} else if isClosed && p.isRunOpen() && p.options.RemoveSource {
+			isClosed = false
+			p.sendNotice("kept the sources that wait for the other parts; once those have succeeded, run this command again")
+		}
+	}
+	if p.options.RemoveSource && (p.watch == nil || isWhole()) {
+		if isClosed {
+			p.remover.addItems(p.savedSources...)
+		}
+		p.remover.addItems(p.listRemovableOutputs(&p.found, isClosed)...)
 		p.remover.waitUntilIdle()
 	}
-	return p.hasLostCopy.Load(), nil
+	if p.hasLostCopy.Load() || !mayFinish() || p.hasFinishedRun {
+		return p.hasLostCopy.Load(), nil
+	}
+	return false, p.finishRun()
 }
+
+// hasRun reports whether the source may still be written when the Put begins, or is only a part.
+func (p *put) hasRun() bool { return p.watch != nil || p.upload.Run != nil }
 
 // waitForStages returns once no file is being committed or removed.
 func (p *pipeline) waitForStages() {
@@ -109,29 +129,25 @@ func (p *pipeline) waitForStages() {
 
 // addTask passes one result of the compare stage to the declare stage. isWalked is as in addDirectory.
 func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
+	var source *sourceFile
+	if t.IsDir() || exnode.IsStagedPath(t.remotePath) {
+		source, _ = p.newSourceFile(t) // the send stage reports a symbolic link that fails
+	}
+	switch {
+	case exnode.IsStagedPath(t.remotePath):
+		d.addStaged(t.output.name, source)
+		return
+	case t.IsDir():
+		if d.addDirectory(t.RelativePath, source, isWalked); isWalked {
+			d.confirmListed(t.Entry)
+		}
+	case isWalked || t.hasContent():
+		d.addFile(t.RelativePath, t.hasContent())
+	case t.RelativePath != "": // a watch may never save a name that it has seen
+		d.addWork(localsource.GetParent(t.RelativePath))
+	}
 	if isWalked {
 		d.confirmListedCopy(t.Entry)
-	}
-	if !t.IsDir() {
-		if d.addFile(t.RelativePath, t.hasContent()); isWalked {
-			d.confirmSiblings(t.RelativePath)
-			if !t.replacesOpenFile() {
-				d.confirmOpenFile(t.RelativePath)
-			}
-			if oldPath, isRenamed := p.formerPaths[t.RelativePath]; isRenamed {
-				d.confirmSiblings(oldPath)
-				d.confirmOpenFile(oldPath)
-			}
-		}
-		return
-	}
-	if p.watch != nil {
-		p.watch.recordComparedDirectory(t)
-		p.watch.repeatChmod(t)
-	}
-	source, _ := p.newSourceFile(t) // only a symbolic link can fail
-	if d.addDirectory(t.RelativePath, source, isWalked); isWalked {
-		d.confirmListed(t.Entry)
 	}
 }
 
@@ -173,24 +189,30 @@ func (p *pass) planTree() error {
 	p.addImplicitRoot(p.declarations)
 	var walkErrs []error
 	hasFiles := len(p.removals.files) > 0
-	for t, err := range p.compareEntries(p.walkTree(&walkErrs), rereadAllBytes) {
-		if err == nil {
-			err = p.planTask(t)
-		}
+	if err := p.updateParts(); err != nil {
+		return err
+	}
+	p.updateAttempt()
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), rereadAllBytes) {
 		if err != nil {
 			return err
+		} else if !p.collectOutput(&p.found, t) {
+			p.planTask(t)
 		}
 		hasFiles = hasFiles || !t.IsDir()
 	}
 	for _, err := range walkErrs {
 		if walkErr, _ := errors.AsType[*localsource.WalkError](err); localsource.IsAbsent(err) {
 			p.reportVanished(err)
-		} else if p.recordError(err); p.tree.IsDirectory() {
+		} else if p.recordError(err); p.tree.IsDirectory() && p.found.findAncestor(walkErr.Directory) == nil {
 			p.declareUnlisted(walkErr.Directory)
 		}
 	}
-	if err := p.setExpectations(); err != nil {
+	if err := p.planOutputs(); err != nil {
 		return err
+	} else if p.upload.Run != nil {
+		p.declarations.addWork("")
+		p.declarations.openDirectories()
 	}
 	if hasFiles {
 		return nil // Put reports the patterns that match nothing, after these files are saved
@@ -199,44 +221,19 @@ func (p *pass) planTree() error {
 }
 
 // planTask takes one result of the compare stage.
-func (p *pass) planTask(t task) error {
-	if isEmptied, err := p.isEmptiedOutput(t); err != nil || isEmptied {
-		return err
-	} else if err := p.checkLaterFile(t); err != nil {
-		return err
+func (p *pass) planTask(t task) {
+	if p.addTask(p.declarations, t, true); !t.IsDir() && p.end != runFailed && !exnode.IsStagedPath(t.remotePath) {
+		p.declarations.confirmReleasedNames(t.RelativePath)
 	}
-	p.addTask(p.declarations, t, true)
 	if t.isUnchanged() {
 		p.recordUnchanged(t)
 	} else if !t.IsDir() {
 		p.tasks = append(p.tasks, t)
 	}
-	if p.watch != nil && p.hasRunFailed && p.watch.isUnfinishedFile(t.Entry) {
-		p.declarations.addOpenFile(t.RelativePath)
-	} else if t.replacesOpenFile() {
-		p.replacedOpenFiles[t.RelativePath] = false
-	}
-	if p.watch == nil {
-		return nil
-	}
-	return p.watch.checkRewrite(t)
-}
-
-func (p *pass) setExpectations() (err error) {
-	if p.watch != nil {
-		p.otherHosts, err = p.watch.listOtherHosts()
-		err = cmp.Or(err, p.watch.confirmRemovedFiles(p.declarations))
-		p.watch.keepUnknownNames(p.declarations, p.otherHosts)
-		p.watch.setLastExpectations(p.declarations, p.hasRunFailed, len(p.otherHosts) > 0)
-	}
-	if p.options.Partial {
-		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN
-	}
-	return err
 }
 
 func (p *pass) recordUnchanged(t task) {
-	source := &sourceFile{path: p.getRemotePath(t.RelativePath), size: t.Size(), comparison: t.comparison}
+	source := &sourceFile{path: p.getTaskPath(t), size: t.Size(), comparison: t.comparison}
 	if t.Mode().IsRegular() {
 		source.attributes.Type = exnode.TypeFile
 		p.unchanged.add(Progress{Files: 1, TotalFiles: 1, Bytes: t.Size(), TotalBytes: t.Size()})
@@ -244,23 +241,22 @@ func (p *pass) recordUnchanged(t task) {
 			p.warnOfWriter(t.Entry)
 		}
 	}
-	p.countEntry(source, t.saved.Saved)
-	if !t.IsDir() {
+	p.countEntry(source, cmp.Or(t.saved, &savedEntry{}).Saved)
+	if !t.IsDir() && t.output == nil {
 		p.queueRemoval(t.Entry)
 	}
 }
 
-// queueRemoval takes a saved source. Without a watch or a later job the run has ended, so every output is finished.
-// A source that has replaced a half-written file stays until the mark is cleared: after an interruption, only a put that finds it can clear that.
+// queueRemoval takes a saved source that is in no output.
 func (p *pass) queueRemoval(entry *localsource.Entry) {
 	switch {
 	case !p.options.RemoveSource:
-	case p.watch == nil && !p.options.Partial && !p.tree.HasOverlappingSources() && !p.hasReplacedOpenFile(entry.RelativePath):
-		p.remover.addItems(entry)
+	case !p.hasRun() && !p.tree.HasOverlappingSources():
+		p.remover.addItems(removal{file: entry})
 	default:
 		p.entryMutex.Lock()
 		defer p.entryMutex.Unlock()
-		p.savedSources = append(p.savedSources, entry)
+		p.savedSources = append(p.savedSources, removal{file: entry})
 	}
 }
 
@@ -285,7 +281,7 @@ func (p *pass) sendPlan() error {
 	} else if err != nil {
 		return err
 	}
-	waitForDeclarations, hasLaterDeclarations := p.startDeclarations(p.declarations), len(p.vanished)+len(p.vanishedDirectories)+len(p.replacedOpenFiles) > 0
+	waitForDeclarations, hasLaterDeclarations := p.startDeclarations(p.declarations), len(p.vanished)+len(p.staged) > 0
 	if err := p.checkComparedDirectories(p.declarations); err != nil {
 		return err
 	}
@@ -297,17 +293,15 @@ func (p *pass) sendPlan() error {
 				return fmt.Errorf("%s: %w", t.Path, err)
 			}
 		}
-		p.sendTask(sendRequest{task: t, parent: p.declarations.findParent(t.RelativePath)}, p.recordSent)
+		o := t.output
+		p.sendTask(sendRequest{task: t, declaration: p.declarations.last}, func(version sentVersion, err error) { p.recordSent(version, o, err) })
 		p.tasks[index] = task{}
 	}
-	if p.watch == nil && !p.options.RemoveSource && !p.options.Partial && !hasLaterDeclarations && !p.hasVanished.Load() {
+	if !p.hasRun() && !p.options.RemoveSource && !hasLaterDeclarations && !p.needsRepeat.Load() {
 		p.expectCompletion()
 	}
 	_ = p.commits.Wait() // the commits record their own errors
-	if err := waitForDeclarations(p.recordFile); err != nil {
-		return err
-	}
-	return p.confirmReplacedOpenFiles()
+	return waitForDeclarations(p.recordFile)
 }
 
 // reserveTask waits for space only once the earlier files are saved, so that a refusal is about this one alone.
@@ -319,18 +313,21 @@ func (p *pass) reserveTask(t task) error {
 	return p.reserveTasks([]task{t}, Progress{}, p.session.Reserve)
 }
 
-func (p *pass) recordSent(version sentVersion, err error) {
+// recordSent takes an entry of o, which may be nil.
+func (p *pass) recordSent(version sentVersion, o *output, err error) {
 	entry, source := version.entry, version.source
 	if localsource.IsAbsent(err) {
 		p.session.ReleaseReservation(source.getUnqueuedBytes())
 		p.reportVanished(err)
 		p.entryMutex.Lock()
 		defer p.entryMutex.Unlock()
-		p.vanished[entry.RelativePath] = vanishedFile{identity: entry.GetIdentity()}
+		if o == nil {
+			p.vanished = append(p.vanished, entry.RelativePath)
+		}
 		return
 	}
-	if p.watch != nil && p.mayRepeat && connect.CodeOf(err) == connect.CodeNotFound { // another host has renamed its directory
-		p.hasVanished.Store(true)
+	if p.watch != nil && p.mayRepeat && connect.CodeOf(err) == connect.CodeNotFound { // its directory has been moved
+		p.needsRepeat.Store(true)
 		return
 	}
 	if p.recordFile(source, version.Saved, err); err != nil {
@@ -339,8 +336,9 @@ func (p *pass) recordSent(version sentVersion, err error) {
 	if entry.Mode().IsRegular() {
 		p.warnOfWriter(entry)
 	}
-	p.recordCommit(entry.RelativePath)
-	p.queueRemoval(entry)
+	if o == nil {
+		p.queueRemoval(entry)
+	}
 }
 
 // reportVanished reports that a local entry no longer exists, which is no failure.
@@ -348,31 +346,5 @@ func (p *pass) reportVanished(err error) {
 	if pathErr, hasPath := errors.AsType[*os.PathError](err); hasPath {
 		p.sendNotice(fmt.Sprintf("skipped %s: it was removed or renamed during the upload", pathErr.Path))
 	}
-	p.hasVanished.Store(true)
-}
-
-// reportPlan reports what saveTree would do, and changes nothing.
-func (p *pipeline) reportPlan() (result Result, _ error) {
-	var walkErrs []error
-	var sources []*localsource.Entry
-	for t, err := range p.compareEntries(p.walkTree(&walkErrs), nil) {
-		if err != nil {
-			return result, err
-		}
-		if t.Mode().IsRegular() && t.saved == nil {
-			result.Files, result.Bytes = result.Files+1, result.Bytes+t.Size()
-			p.reportEntry(ActionSave, t.Entry, t.Size())
-		}
-		if p.options.RemoveSource && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) && p.passesRemovalRules(t.Entry, false) {
-			sources = append(sources, t.Entry)
-		}
-	}
-	for _, entry := range p.selectRemovable(sources) {
-		p.reportEntry(ActionRemove, entry, entry.Size())
-	}
-	return result, errors.Join(append(walkErrs, p.tree.CheckMatches())...)
-}
-
-func (p *pipeline) reportEntry(kind string, entry *localsource.Entry, size int64) {
-	p.reportAction(Action{Kind: kind, LocalPath: entry.Path, RemotePath: p.getRemotePath(entry.RelativePath), Size: size})
+	p.needsRepeat.Store(true)
 }

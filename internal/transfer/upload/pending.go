@@ -71,13 +71,16 @@ func (p *pipeline) resumePendingFiles() error {
 		if errors.Is(err, errMismatch) {
 			return false, nil
 		}
-		p.resumed[file.entry.RelativePath] = file
+		p.resumed[remotePath] = file
 		return true, err
 	})
 }
 
 func (p *pipeline) comparePendingFile(remotePath string, content exnode.ContentID) (resumedFile, error) {
 	local, err := p.tree.Lookup(p.getRelativePath(remotePath))
+	if staged, isStaged := exnode.ParseStagedPath(remotePath); isStaged {
+		local, err = p.lookupStagedSource(p.getRelativePath(staged.OutputPath), staged.FinalPath[len(staged.OutputPath):])
+	}
 	if err != nil || !local.Mode().IsRegular() {
 		return resumedFile{}, errMismatch
 	}

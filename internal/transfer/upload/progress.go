@@ -19,8 +19,9 @@ func (p *Progress) add(change Progress) {
 
 // The kinds of action.
 const (
-	ActionSave   = "save"
-	ActionRemove = "remove" // the local file
+	ActionSave    = "save"
+	ActionRemove  = "remove"  // the local file
+	ActionPublish = "publish" // an output, which may be a directory
 )
 
 // Action is something that an upload has done to a regular file, or would do in a dry run.

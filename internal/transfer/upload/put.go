@@ -35,25 +35,24 @@ type put struct {
 
 	// marked has the directories that have a mark and are not known to be closed.
 	marked map[string]bool
-	// The catalog has not been told of these yet.
-	vanished            vanishedFiles
-	vanishedDirectories []string
-	openOutputs         map[string]*openOutput // by relative path
-	// formerPaths has, by its new path, the old one of each renamed file that another upload may have declared.
-	formerPaths map[string]string
-	// leftovers has the unfinished remote directories that had a temporary name at the start. A job may write them again.
-	leftovers map[string]*leftover
-	// unaccounted has the relative paths of the remote files that this Put has declared as such; see unaccounted.go.
-	unaccounted map[string]bool
-	// startVersion is the catalog's revision at the start of the first session.
-	startVersion exnode.Version
-	startTime    time.Time
+	// vanished has the relative paths of the declared entries that a pass did not find again.
+	vanished []string
 	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
-	isCatalogRebuilt bool
-	// supersededVersion, if set, is the last revision that a superseded session saw; see superseded.go.
-	supersededVersion exnode.Version
-	// laterFiles has the relative paths of the files that other uploads have saved since, until the source of a watch has the same content there.
-	laterFiles map[string]bool
+	isCatalogRebuilt, hasLostFiles bool
+
+	outputs     *outputTable
+	isPartial   bool
+	isContested bool
+	keepCount   int
+	// clockOffset is by how much the clock of the source's file system is ahead of this host's.
+	clockOffset time.Duration
+	// remainders has the relative paths of the directories that a killed Put was deleting.
+	remainders []string
+
+	// These are for a source that is one of several parts. The keys of the first two are the names of outputs.
+	sealedPaths, failedOutputs map[string]string
+	lastSealed                 map[seriesKey]groupKey
+	partTimeout                time.Duration
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -62,14 +61,17 @@ type put struct {
 //	compare  the catalog and the depots say what they have of it (compare.go)
 //	declare  the catalog learns that it is missing, and marks its directory (declare.go)
 //	send     the bytes that are missing are stored, and the file is committed (send.go)
+//	publish  an output whose signal is given, and whose files are all staged, gets its name (signals.go, publish.go)
 //	remove   the source goes, after another comparison and on a receipt (remove.go)
 type pipeline struct {
 	*put
 	*operation
-	resumed map[string]resumedFile // by relative path; only the goroutine that sends uses it
-	remover stage[*localsource.Entry]
+	resumed map[string]resumedFile // by remote path; only the goroutine that sends uses it
+	remover stage[removal]
 	// firstWalk, if set, has all entries of the tree, from before the session was opened.
 	firstWalk []*localsource.Entry
+	// hasFinishedRun means that the catalog has been told of the success.
+	hasFinishedRun bool
 }
 
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
@@ -79,6 +81,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	if err != nil {
 		return Result{}, err
 	}
+	state.partTimeout = e.cluster.Timeout
 	var earlier Result // of the sessions that have failed
 	for isWaiting := false; ; isWaiting = true {
 		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
@@ -95,8 +98,8 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 			return result, errors.Join(err, state.removals.getError())
 		}
 		state.isCatalogRebuilt = state.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
-		if p.session != nil && errorkind.IsUploadSuperseded(err) {
-			state.supersededVersion = p.session.GetObservedVersion()
+		if p.session != nil && state.upload.Run != nil && !errorkind.IsCatalogRebuilt(err) {
+			state.upload.Run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
 		}
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)
@@ -109,7 +112,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 
 // hasEndedBelowRoot reports whether err is the end of the upload by a removal, move or abort that has left its root, with its mark.
 func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
-	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted || errors.Is(err, errStillUnfinished) {
+	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted || errors.Is(err, errStillUnfinished) || errors.Is(err, session.ErrContested) {
 		return false
 	} else if errors.Is(err, errDisplaced) {
 		return true
@@ -131,22 +134,27 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 		return nil, err
 	}
 	state := &put{
-		marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{},
-		formerPaths: map[string]string{}, leftovers: map[string]*leftover{}, unaccounted: map[string]bool{}, laterFiles: map[string]bool{}, startTime: time.Now(),
+		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
+		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]groupKey{},
 	}
+	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree
-	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
+	if (needsDirectory || len(options.Outputs) > 0) && destination.IsDirectory && !options.Atomic { // a lone file goes below the root
 		openTree = localsource.OpenContents
 	}
 	if state.tree, err = openTree(localPaths, options.Include, options.Exclude); err != nil {
 		return nil, err
-	} else if options.Partial && !state.tree.IsDirectory() {
-		return nil, newInvalidArgumentError("a partial upload leaves a directory unfinished, but %s is a file and %q does not end in a slash", localPaths[0], destination.Path)
+	} else if needsDirectory && !state.tree.IsDirectory() {
+		return nil, newInvalidArgumentError("a part or a partial upload leaves a directory unfinished, but %s is a file and %q does not end in a slash", localPaths[0], destination.Path)
+	} else if options.Atomic && len(localPaths) > 1 {
+		return nil, newInvalidArgumentError("an atomic upload has %d sources, expected 1", len(localPaths))
+	} else if err := state.declareOutputs(options); err != nil {
+		return nil, err
 	} else if len(localPaths) == 1 && state.tree.HasRootEntry() {
 		state.ownName = localsource.GetOwnName(localPaths[0])
 	}
 	if options.RemoveSource {
-		state.tree.DetectRepeatedDirectories()
+		state.remainders = state.tree.PrepareRemovals()
 	}
 	state.upload = session.Options{Source: identifySources(localPaths, options), Kind: getUploadKind(state.tree.IsDirectory())}
 	if len(options.Include)+len(options.Exclude) > 0 || len(localPaths) > 1 || !state.tree.HasRootEntry() {
@@ -154,9 +162,27 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 		state.upload.Selection = selection[:]
 	}
 	if options.Watch != nil {
-		state.watch = newWatch(state.tree, options)
+		state.watch, state.keepCount = newWatch(state.tree, *options.Watch), *cmp.Or(options.Watch.KeepLast, &state.keepCount)
+		startTime = cmp.Or(options.Watch.StartTime, startTime)
+	}
+	if state.tree.IsDirectory() {
+		state.upload.Run = newRunRequest(options, startTime)
+	}
+	if state.upload.Run != nil && !options.DryRun {
+		state.clockOffset = state.tree.MeasureClockOffset()
 	}
 	return state, nil
+}
+
+// declareOutputs sets p.outputs.
+func (p *put) declareOutputs(options Options) error {
+	rules, err := parseOutputRules(options.Outputs, p.tree.ListRootPaths())
+	watch := *cmp.Or(options.Watch, &WatchOptions{MinAge: defaultMinAge})
+	rules.byAge, rules.hasNamedSources = watch.ByAge, !p.tree.HasRootEntry()
+	if p.outputs = newOutputTable(rules, watch.MinAge); options.Atomic && p.tree.IsDirectory() {
+		p.outputs.addOutput("", "", endRule, "")
+	}
+	return err
 }
 
 // identifySources returns the value by which a repeated Put finds its interrupted upload. It need
@@ -167,6 +193,9 @@ func identifySources(localPaths []string, options Options) []byte {
 	for _, localPath := range localPaths {
 		absolutePath, _ := filepath.Abs(localPath)
 		names = append(names, absolutePath)
+	}
+	if options.PartCount > 0 {
+		names = append(names, fmt.Sprint("part ", options.Part))
 	}
 	if names = append(names, options.Include...); len(options.Exclude) > 0 {
 		names = slices.Concat(names, []string{""}, options.Exclude)
@@ -182,29 +211,21 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	} else if p.options.DryRun {
 		return p.reportPlan()
 	}
-	p.leavesRootOpen, p.startVersion = p.options.Partial, cmp.Or(p.startVersion, p.session.GetOpenVersion())
-	result, err := p.run(func() error {
-		if err := p.resumePendingFiles(); err != nil {
-			return err
-		} else if err := p.declareLostFiles(); err != nil {
-			return err
+	p.leavesRootOpen = p.options.Partial
+	return p.run(func() error {
+		p.updateAttempt()
+		for _, runStep := range []func() error{p.resumePendingFiles, p.declareLostFiles, p.removeRemainders} {
+			if err := runStep(); err != nil {
+				return err
+			}
 		}
 		if p.watch != nil {
 			if err := p.watch.followRun(p); err != nil {
 				return err
 			}
 		}
-		if err := p.saveTree(); err != nil || p.watch == nil || p.getOutcome() != session.Completed {
-			return err
-		}
-		return p.watch.checkOtherHosts()
+		return p.saveTree()
 	})
-	if description := p.describeUnaccounted(func(string) bool { return true }); description != "" && errors.Is(err, errStillUnfinished) {
-		err = fmt.Errorf("%s\n%w", description, err)
-	} else if err == nil && p.watch != nil && (p.leavesRootOpen || p.awaitsStoppedHost) {
-		p.watch.reportUnaccounted(func(string) bool { return true })
-	}
-	return result, err
 }
 
 // openRoot sets the root, and opens the session unless this is a dry run. Most roots are new and have no symbolic
@@ -218,9 +239,11 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	})
 	go getRoot() //nolint:errcheck // the call below gets the same result
 	upload := p.upload
-	upload.GetClosedBits = func(remotePath string) os.FileMode { return p.tree.GetClosedBits(p.getRelativePath(remotePath)) }
+	upload.GetClosedBits = func(remotePath string) os.FileMode {
+		return p.tree.GetClosedBits(p.getRelativePath(getFinalPath(remotePath)))
+	}
 	mayBeNew := func() bool {
-		return p.watch == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
+		return p.watch == nil && p.upload.Run == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
 	}
 	if p.watch != nil {
 		p.cluster.Timeout = watchTimeout
@@ -236,8 +259,6 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 	if p.setRoot(root); err != nil || p.options.DryRun {
 		return err
 	} else if err := p.checkEarlierSessions(); err != nil {
-		return err
-	} else if err := p.checkSupersedingUpload(); err != nil {
 		return err
 	}
 	return p.openSession(upload)

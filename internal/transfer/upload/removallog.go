@@ -51,28 +51,6 @@ func (l *removalLog) getError() error {
 	return errors.Join(l.errs...)
 }
 
-func (l *removalLog) hasFileBelow(directory string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, file := range slices.Backward(l.files) {
-		if exnode.IsWithin(file.relativePath, directory) {
-			return true
-		}
-	}
-	return false
-}
-
-// getLastContents returns the content of the last removed file at each relative path.
-func (l *removalLog) getLastContents() map[string]exnode.ContentID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	contents := map[string]exnode.ContentID{}
-	for _, file := range l.files {
-		contents[file.relativePath] = file.content
-	}
-	return contents
-}
-
 // getTotals counts the removed files, which no later walk finds.
 func (l *removalLog) getTotals() (totals Result) {
 	l.mutex.Lock()
@@ -108,7 +86,7 @@ func (p *pipeline) listLostFiles() iter.Seq2[removedFile, error] {
 func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost []removedFile, _ error) {
 	var paths []string
 	for _, file := range files {
-		paths = append(paths, file.relativePath)
+		paths = append(paths, p.getRemotePath(file.relativePath))
 	}
 	remotes, err := p.statPaths(ctx, paths, false)
 	for index, remote := range remotes {

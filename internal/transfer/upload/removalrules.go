@@ -9,19 +9,18 @@ import (
 
 var errUndetectableWriters = errors.New("the files whose writers cannot be detected, as on a shared file system, on overlayfs or of another user")
 
-// checkRemovalRules returns why a saved source must stay, whatever its content, or nil. hasRunSucceeded means that an until-file says so.
-func (p *pipeline) checkRemovalRules(entry *localsource.Entry, hasRunSucceeded bool) error {
-	// Age alone does not tell a writer that has ended from one that pauses.
-	isFinishedOutput := p.watch == nil && p.options.Partial || p.watch != nil && !p.options.Watch.ByAge
-	if err := entry.CheckNotBehindLink(); err != nil || hasRunSucceeded || isFinishedOutput || entry.CanDetectWriters() {
+// checkRemovalRules returns why a saved source must stay, whatever its content, or nil. isSignaled means that the job has said that
+// the entry is complete. Age alone does not tell a writer that has ended from one that pauses.
+func checkRemovalRules(entry *localsource.Entry, isSignaled bool) error {
+	if err := entry.CheckNotBehindLink(); err != nil || isSignaled || entry.CanDetectWriters() {
 		return err
 	}
 	return errUndetectableWriters
 }
 
 // passesRemovalRules is checkRemovalRules, and sends one notice for each distinct error.
-func (p *pipeline) passesRemovalRules(entry *localsource.Entry, hasRunSucceeded bool) bool {
-	err := p.checkRemovalRules(entry, hasRunSucceeded)
+func (p *pipeline) passesRemovalRules(entry *localsource.Entry, isSignaled bool) bool {
+	err := checkRemovalRules(entry, isSignaled)
 	if errors.Is(err, errUndetectableWriters) {
 		p.sendKeepNotice(err.Error(), fmt.Sprintf(`kept %v, such as %s; once their writers have ended, remove them with "--watch --until-file ." added to the same put`, err, entry.Path))
 	} else if err != nil {

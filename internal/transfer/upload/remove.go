@@ -1,20 +1,22 @@
 package upload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
-	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 )
 
 // maxConcurrentRemovals is enough for their waits to cost little. Each takes a goroutine.
@@ -22,72 +24,109 @@ const maxConcurrentRemovals = 1 << 14
 
 var errNoLongerSaved = errors.New("its saved copy has been removed, replaced or damaged")
 
-// selectRemovable returns those of all saved sources that may go at the end of the upload. After a partial one, the run goes on.
-func (p *pipeline) selectRemovable(saved []*localsource.Entry) []*localsource.Entry {
-	if !p.options.Partial {
-		return saved
-	}
-	tracker := outputs.NewTracker(outputs.Options{MinAge: defaultMinAge, KeepCount: defaultKeepLast})
-	if p.watch != nil {
-		tracker = p.watch.outputs
-	} else {
-		for _, entry := range saved {
-			tracker.RecordChange(outputs.Change{RelativePath: entry.RelativePath, Time: entry.ModTime(), IsNew: true, IsInherited: true})
-		}
-	}
-	removable := slices.Sorted(slices.Values(tracker.ListRemovable()))
-	return slices.DeleteFunc(saved, func(entry *localsource.Entry) bool {
-		_, isRemovable := slices.BinarySearch(removable, tracker.FindOutput(entry.RelativePath))
-		return !isRemovable
-	})
+// removal is a source that goes or stays as a whole: a published output, or else a saved file.
+type removal struct {
+	file   *localsource.Entry
+	output *output
+	marker *localsource.Entry
+	// newestWrite is that of the published version of output. isSignaled is as in checkRemovalRules.
+	newestWrite time.Time
+	isSignaled  bool
 }
 
-// startRemover starts the remove stage, which takes saved sources of finished outputs. onKept is told of each that stays.
-func (p *pipeline) startRemover(onKept func(*localsource.Entry, error)) {
+// keepHandler is told of each removal that fails, and of the entry that has caused that.
+type keepHandler func(r removal, entry *localsource.Entry, err error)
+
+// newRemoval takes a published output.
+func (p *pipeline) newRemoval(o *output) removal {
+	r := removal{output: o, marker: p.readMarker(o), newestWrite: o.newestWrite}
+	r.isSignaled = p.options.Atomic || o.rule.pattern != nil && (p.watch != nil || p.outputs.isComplete(o, runGoesOn))
+	return r
+}
+
+// startRemover starts the remove stage.
+func (p *pipeline) startRemover(onKept keepHandler) {
 	p.remover.maxBatchSize = maxConcurrentRemovals
-	p.remover.processBatch = func(entries []*localsource.Entry) {
-		if err := p.removeSources(entries, onKept); err != nil {
+	p.remover.processBatch = func(removals []removal) {
+		if err := p.removeSources(removals, onKept); err != nil {
 			p.cancel(err)
 		}
 	}
 }
 
+// removeRemainders goes on with the deletions that a kill has interrupted.
+func (p *pipeline) removeRemainders() error {
+	var removals []removal
+	for _, source := range p.remainders {
+		remainder := &output{source: source, name: localsource.GetRemovedName(source)}
+		removals = append(removals, removal{output: remainder, isSignaled: true})
+	}
+	p.remainders = nil
+	return p.removeSources(removals, func(_ removal, entry *localsource.Entry, err error) {
+		p.sendNotice(fmt.Sprintf("kept %s, which an interrupted removal has left: %v", entry.Path, err))
+	})
+}
+
 // removeSources relies on nothing that an earlier stage has found. It reads each entry's status and bytes again,
 // compares them with the catalog and the depots again, and gets a receipt for the content that has matched.
-func (p *pipeline) removeSources(entries []*localsource.Entry, onKept func(*localsource.Entry, error)) error {
-	var removals sync.WaitGroup
-	defer removals.Wait()
+func (p *pipeline) removeSources(removals []removal, onKept keepHandler) error {
+	end, _ := p.readEnd()
+	if end == runFailed {
+		return nil
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
 	compared := make(chan struct{})
 	defer close(compared)
-	for t, err := range p.compareEntries(p.listRemovalCandidates(entries, onKept), rereadAllBytes) {
+	surveyed := make(chan surveyedRemoval, len(removals))
+	var current surveyedRemoval
+	var tasks []task
+	for t, err := range p.compareTasks(p.listRemovalTasks(removals, p.watch != nil && end >= runSucceeded, surveyed, onKept), rereadAllBytes) {
 		if err != nil {
 			return err
+		} else if len(tasks) == 0 {
+			current = <-surveyed
 		}
-		removals.Go(func() {
-			if t.IsHardLinked() { // its removal changes the ctime, which would fail the comparison of another link
+		if tasks = append(tasks, t); len(tasks) < current.entryCount {
+			continue
+		}
+		r, whole := current.removal, tasks
+		running.Go(func() {
+			// The removal of a hard link changes the ctime, which would fail the comparison of another link.
+			if slices.ContainsFunc(whole, func(t task) bool { return !t.IsDir() && t.IsHardLinked() }) {
 				<-compared
 			}
-			if err := p.removeSource(t); err != nil && !localsource.IsAbsent(err) && p.session.Err() == nil {
-				onKept(t.Entry, err)
+			if entry, err := p.removeSource(r, whole); err != nil && !localsource.IsAbsent(err) && p.session.Err() == nil {
+				onKept(r, entry, err)
 			}
 		})
+		tasks = nil
 	}
 	return nil
 }
 
-// listRemovalCandidates yields the current version of each of entries that may go, and has the compare stage hash it.
-func (p *pipeline) listRemovalCandidates(entries []*localsource.Entry, onKept func(*localsource.Entry, error)) iter.Seq[*localsource.Entry] {
-	hasRunSucceeded := p.hasRunSucceeded()
-	return func(yield func(*localsource.Entry) bool) {
-		for _, saved := range entries {
-			switch entry, err := p.tree.Lookup(saved.RelativePath); {
-			case localsource.IsAbsent(err), p.watch != nil && p.watch.untilFile.isEntry(saved):
-			case err != nil:
-				onKept(saved, err)
-			case entry.GetIdentity() != saved.GetIdentity():
-				onKept(saved, localsource.ErrChanged)
-			case p.passesRemovalRules(entry, hasRunSucceeded):
-				if p.removals.candidatePaths.Store(entry.RelativePath, nil); !yield(entry) {
+type surveyedRemoval struct {
+	removal
+	entryCount int
+}
+
+// listRemovalTasks yields the current entries of each removal that may go, after it has sent that to surveyed. The compare stage hashes them.
+func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, surveyed chan<- surveyedRemoval, onKept keepHandler) iter.Seq[task] {
+	return func(yield func(task) bool) {
+		for _, r := range removals {
+			tasks := p.surveyRemoval(r, onKept)
+			mustStay := func(t task) bool {
+				return p.watch != nil && p.watch.untilFile.isEntry(t.Entry) || !p.passesRemovalRules(t.Entry, r.isSignaled || hasRunSucceeded)
+			}
+			if len(tasks) == 0 || slices.ContainsFunc(tasks, mustStay) {
+				continue
+			}
+			surveyed <- surveyedRemoval{r, len(tasks)}
+			for _, t := range tasks {
+				if !t.IsDir() {
+					p.removals.candidatePaths.Store(t.RelativePath, nil)
+				}
+				if !yield(t) {
 					return
 				}
 			}
@@ -95,54 +134,113 @@ func (p *pipeline) listRemovalCandidates(entries []*localsource.Entry, onKept fu
 	}
 }
 
-func (p *pipeline) removeSource(t task) error {
-	isFile := t.Mode().IsRegular()
-	switch {
-	case isFile && t.HasWriter():
-		return localsource.ErrHasWriter
-	case t.saved == nil && isFile && t.CheckUnchanged() != nil:
-		return localsource.ErrChanged
-	case t.saved == nil:
-		return errNoLongerSaved
-	}
-	attributes, err := readAttributes(t.Entry)
-	if err != nil {
-		return err
-	}
-	remotePath, marked := p.getRemotePath(t.RelativePath), attributes
-	marked.SourceFingerprint = fingerprint.MarkForRemoval(t.Fingerprint())
-	if err := p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, marked); connect.CodeOf(err) == connect.CodeAborted {
-		return errNoLongerSaved
-	} else if err != nil {
-		return err
-	}
-	if err := p.unlinkSource(t); err != nil {
-		if !t.saved.isOnlyCopy && (errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed)) {
-			// The source stays, so its next version may replace this one. If the request fails, both are kept.
-			_ = p.session.RequestReceipt(p.ctx, remotePath, t.saved.Content, attributes)
+// surveyRemoval returns nil if the source has vanished, or has been written since it was saved.
+func (p *pipeline) surveyRemoval(r removal, onKept keepHandler) (tasks []task) {
+	if r.output == nil {
+		entry, err := p.tree.Lookup(r.file.RelativePath)
+		if err == nil && entry.GetIdentity() == r.file.GetIdentity() {
+			return []task{{Entry: entry}}
+		} else if !localsource.IsAbsent(err) {
+			onKept(r, r.file, cmp.Or(err, localsource.ErrChanged))
 		}
-		return err
+		return nil
 	}
-	if isFile {
-		p.removals.addFile(removedFile{relativePath: t.RelativePath, content: t.saved.Content, size: t.Size(), isExpiring: !t.saved.isPermanent})
+	for entry, err := range p.tree.EntriesAt(r.output.source) {
+		if err == nil && !entry.IsDir() && !r.newestWrite.IsZero() && entry.WriteTime().After(r.newestWrite) {
+			onKept(r, entry, localsource.ErrChanged)
+			return nil
+		} else if err != nil {
+			if len(tasks) > 0 {
+				onKept(r, tasks[0].Entry, err)
+			}
+			return nil
+		} else if entry.IsSavable() {
+			tasks = append(tasks, r.output.newTask(entry, p.getPublishedPath(r.output)))
+		}
 	}
-	p.removals.candidatePaths.Delete(t.RelativePath)
-	p.reportEntry(ActionRemove, t.Entry, t.Size())
-	return nil
+	return tasks
 }
 
-func (p *pipeline) unlinkSource(t task) error {
-	if err := p.checkRunStatus(); err != nil {
-		return err
+// removeSource takes all entries of r. With an error, it returns the entry that has caused it, if that is known.
+func (p *pipeline) removeSource(r removal, tasks []task) (*localsource.Entry, error) {
+	for _, t := range tasks {
+		switch isFile := t.Mode().IsRegular(); {
+		case isFile && t.HasWriter():
+			return t.Entry, localsource.ErrHasWriter
+		case t.saved == nil && isFile && t.CheckUnchanged() != nil:
+			return t.Entry, localsource.ErrChanged
+		case t.saved == nil:
+			return t.Entry, errNoLongerSaved
+		}
 	}
-	return t.Remove(func(data io.ReaderAt) error {
-		saved := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: t.saved.Content, Size: t.Size()}
-		return p.rereadFile(t.Path, data, p.reader.Extents(p.ctx, listing.Entry{File: saved}))
-	})
+	files := slices.DeleteFunc(slices.Clone(tasks), func(t task) bool { return t.IsDir() })
+	err := p.requestReceipts(files, true)
+	if err == nil {
+		err = p.unlinkSource(r, tasks)
+	}
+	if errors.Is(err, localsource.ErrHasWriter) || errors.Is(err, errRunFailed) {
+		// The source stays, so its next version may replace this one. If the request fails, both are kept.
+		_ = p.requestReceipts(slices.DeleteFunc(files, func(t task) bool { return t.saved.isOnlyCopy }), false)
+	}
+	if err != nil {
+		return tasks[0].Entry, err
+	}
+	for _, t := range files {
+		if t.Mode().IsRegular() {
+			relativePath := p.getRelativePath(p.getTaskPath(t))
+			p.removals.addFile(removedFile{relativePath: relativePath, content: t.saved.Content, size: t.Size(), isExpiring: !t.saved.isPermanent})
+		}
+		p.removals.candidatePaths.Delete(t.RelativePath)
+		p.reportAction(Action{Kind: ActionRemove, LocalPath: t.Path, RemotePath: p.getTaskPath(t), Size: t.Size()})
+	}
+	return nil, nil
+}
+
+// requestReceipts tells the catalog whether the saved copies of files are about to be the only ones.
+func (p *pipeline) requestReceipts(files []task, isRemoved bool) error {
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentSeals)
+	for _, t := range files {
+		requests.Go(func() error {
+			attributes, err := readAttributes(t.Entry)
+			if err != nil {
+				return err
+			} else if isRemoved {
+				attributes.SourceFingerprint = fingerprint.MarkForRemoval(t.Fingerprint())
+			}
+			if err = p.session.RequestReceipt(p.ctx, p.getTaskPath(t), t.saved.Content, attributes); connect.CodeOf(err) == connect.CodeAborted {
+				return errNoLongerSaved
+			}
+			return err
+		})
+	}
+	return requests.Wait()
+}
+
+func (p *pipeline) unlinkSource(r removal, tasks []task) error {
+	if _, err := p.readEnd(); err != nil {
+		return err
+	} else if r.marker != nil && (p.watch == nil || !p.watch.untilFile.isEntry(r.marker)) {
+		if err := r.marker.RemoveMarker(); err != nil {
+			return err
+		}
+	}
+	checkContent := func(index int, data io.ReaderAt) error {
+		saved := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: tasks[index].saved.Content, Size: tasks[index].Size()}
+		return p.rereadFile(tasks[index].Path, data, p.reader.Extents(p.ctx, listing.Entry{File: saved}))
+	}
+	if !tasks[0].IsDir() {
+		return tasks[0].Remove(func(data io.ReaderAt) error { return checkContent(0, data) })
+	}
+	var entries []*localsource.Entry
+	for _, t := range tasks {
+		entries = append(entries, t.Entry)
+	}
+	return localsource.RemoveDirectory(entries, checkContent)
 }
 
 // recordKeptSource takes the reason why a source stays at the end of the upload.
-func (p *pass) recordKeptSource(entry *localsource.Entry, err error) {
+func (p *pass) recordKeptSource(_ removal, entry *localsource.Entry, err error) {
 	switch {
 	case errors.Is(err, errRunFailed):
 	case errors.Is(err, localsource.ErrHasWriter), errors.Is(err, localsource.ErrLeased):

@@ -80,9 +80,9 @@ func (o *operation) countEntry(source *sourceFile, saved session.Saved) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
 	if saved.HasStricterMode {
-		o.stricter.addEntry(source.path)
+		o.stricter.addEntry(getFinalPath(source.path))
 	} else if source.saved == nil && source.attributes.IsPrivate() {
-		o.private.addEntry(source.path)
+		o.private.addEntry(getFinalPath(source.path))
 	}
 	if source.attributes.Type == exnode.TypeFile {
 		o.totals.countFile(1, source.size, o.options.Retention > 0 && !source.isPermanent())
@@ -114,7 +114,7 @@ func (o *operation) reportModes() {
 func (o *operation) recordFileError(path string, err error) {
 	missing, isMissing := errors.AsType[*replicate.NoSourceError](err)
 	if !isMissing {
-		o.recordError(fmt.Errorf("saving %s: %w", path, err))
+		o.recordError(fmt.Errorf("saving %s: %w", getFinalPath(path), err))
 	}
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()

@@ -16,8 +16,8 @@ import (
 // sendRequest is a file or symbolic link for the send stage.
 type sendRequest struct {
 	task
-	// parent, if set, is the declaration for which the commit waits.
-	parent *session.Declaration
+	// declaration, if set, is the last one of the tree, for which the commit waits.
+	declaration *session.Declaration
 	// requiresStableSource makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
 	requiresStableSource bool
 }
@@ -32,14 +32,14 @@ type sentVersion struct {
 
 func (p *pipeline) newSourceFile(t task) (*sourceFile, error) {
 	attributes, err := readAttributes(t.Entry)
-	return &sourceFile{path: p.getRemotePath(t.RelativePath), attributes: attributes, size: t.Size(), comparison: t.comparison, preservesOnlyCopy: true}, err
+	return &sourceFile{path: p.getTaskPath(t), attributes: attributes, size: t.Size(), comparison: t.comparison, preservesOnlyCopy: true}, err
 }
 
 // findRemainder returns what must be sent of a task: what an interrupted upload has not registered, or else what follows its prefix.
 func (p *pipeline) findRemainder(t task) resumedFile {
 	if t.saved != nil {
 		return resumedFile{entry: t.Entry}
-	} else if resumed, isResumed := p.resumed[t.RelativePath]; isResumed {
+	} else if resumed, isResumed := p.resumed[p.getTaskPath(t)]; isResumed {
 		return resumed
 	}
 	return resumedFile{entry: t.Entry, missing: []byteRange{{t.prefix.getLength(), t.Size()}}}
@@ -71,20 +71,20 @@ func (p *pipeline) sendTask(request sendRequest, onDone func(sentVersion, error)
 	if remainder.content != 0 {
 		// No other version may supply the rest, and the pending extents may overlap a prefix.
 		request.Entry, request.prefix = remainder.entry, nil
-		delete(p.resumed, request.RelativePath)
+		delete(p.resumed, p.getTaskPath(request.task))
 	}
 	source, err := p.newSourceFile(request.task)
 	if err != nil {
 		onDone(sentVersion{entry: request.Entry, source: source}, err)
 		return
 	}
-	if source.parent = request.parent; source.attributes.Type == exnode.TypeFile && source.saved == nil {
+	if source.declaration = request.declaration; source.attributes.Type == exnode.TypeFile && source.saved == nil {
 		p.setExtents(source, remainder, request.requiresStableSource)
 	}
 	p.startFile(source, func(saved session.Saved, err error) {
 		version, err := p.retrySend(request, sentVersion{Saved: saved, entry: request.Entry, source: source}, err)
 		if sent := version.source; err == nil && sent.attributes.Type == exnode.TypeFile && sent.saved == nil {
-			p.reportEntry(ActionSave, version.entry, sent.size)
+			p.reportAction(Action{Kind: ActionSave, LocalPath: version.entry.Path, RemotePath: getFinalPath(sent.path), Size: sent.size})
 		}
 		onDone(version, err)
 	})

@@ -105,11 +105,11 @@ func (p *pipeline) saveSnapshot(request sendRequest, earlier sentVersion, reuses
 		return earlier, err
 	}
 	defer file.Close()
-	source, err := p.newSnapshotSource(entry, file, reusesPrefix)
+	source, err := p.newSnapshotSource(entry, earlier.source.path, file, reusesPrefix)
 	if err != nil {
 		return earlier, err
 	}
-	if source.parent = request.parent; request.requiresStableSource {
+	if source.declaration = request.declaration; request.requiresStableSource {
 		source.checkSource = func() error { return checkEntry(request.Entry, true) }
 	}
 	p.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: source.skippedBytes - earlier.source.countedBytes.Load()})
@@ -122,8 +122,8 @@ func (p *pipeline) saveSnapshot(request sendRequest, earlier sentVersion, reuses
 }
 
 // newSnapshotSource makes the first pass over file, which entry has opened.
-func (p *pipeline) newSnapshotSource(entry *localsource.Entry, file *os.File, reusesPrefix bool) (*sourceFile, error) {
-	remotes, err := p.statPaths(p.ctx, []string{entry.RelativePath}, true)
+func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string, file *os.File, reusesPrefix bool) (*sourceFile, error) {
+	remotes, err := p.statPaths(p.ctx, []string{remotePath}, true)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, file *os.File, re
 		return nil, err
 	}
 	source := &sourceFile{
-		path: p.getRemotePath(entry.RelativePath), comparison: comparisons[0],
+		path: remotePath, comparison: comparisons[0],
 		size: taken.size, data: taken.data, extents: taken.listExtents, skippedBytes: prefix.getLength(),
 	}
 	if source.checksums, err = computeMD5(p.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree

@@ -17,8 +17,8 @@ type sourceFile struct {
 	attributes exnode.Attributes
 	size       int64
 	comparison
-	// parent, if set, is the declaration for which the commit waits.
-	parent *session.Declaration
+	// declaration, if set, is the last one of the tree, for which the commit waits.
+	declaration *session.Declaration
 	// preservesOnlyCopy lets a directory displace a remote file whose source was removed, to a numbered name.
 	preservesOnlyCopy bool
 	// sent, if set, collects the digests of extents.

@@ -18,10 +18,6 @@ const (
 	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted, even if an election delays that.
 	maxInterruptionWait = time.Minute
 	uploadPollInterval  = 250 * time.Millisecond
-	// minOutageDelay exceeds the time that the first requests of a watch take without an outage, even with an election.
-	minOutageDelay = 8 * time.Second
-	// catalogTimeResolution is the most by which the catalog understates the age of an upload.
-	catalogTimeResolution = time.Second
 )
 
 var errStillUnfinished = errors.New("is still unfinished")
@@ -43,8 +39,6 @@ func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsRespon
 		}
 		if !isUndecided || time.Now().After(deadline) || wait.Sleep(o.ctx, uploadPollInterval) != nil {
 			return listed, err
-		} else if o.onIdle != nil {
-			o.onIdle()
 		}
 	}
 }
@@ -64,7 +58,10 @@ func getLastRequestTime(upload *pb.UploadInfo) int64 {
 
 // reportUnfinished follows the completion of the upload. A watch answers for its whole run, and so fails if that is still unfinished.
 func (o *operation) reportUnfinished() error {
-	if o.options.Watch != nil {
+	if status := o.session.GetRunStatus(); status.GetState() == pb.RunState_RUN_STATE_OPEN {
+		o.sendNotice(fmt.Sprintf("this part is saved, and %s stays unfinished until %d more have succeeded", o.root, status.GetUnfinishedPartCount()))
+		return nil
+	} else if o.options.Watch != nil {
 		return o.checkFinished()
 	} else if !o.wasUnfinished {
 		return nil
@@ -93,55 +90,4 @@ func (o *operation) checkFinished() error {
 		reason = fmt.Sprintf("entries that an upload has declared are missing, such as %q", missing)
 	}
 	return connect.NewError(connect.CodeAborted, fmt.Errorf("%s %w: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, errStillUnfinished, reason, o.root))
-}
-
-// recordEarlierUploads does nothing after the first session.
-func (w *watch) recordEarlierUploads() error {
-	if w.earlierUploads != nil {
-		return nil
-	}
-	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
-	if err != nil {
-		return err
-	}
-	delay := time.Since(w.startTime)
-	recentIDs, err := w.selectRecentlyOpenedIDs(listed.GetUploads())
-	if err != nil {
-		return err
-	}
-	w.setEarlierUploads(listed.GetUploads(), delay)
-	for _, id := range recentIDs {
-		delete(w.earlierUploads, id)
-	}
-	return nil
-}
-
-// selectRecentlyOpenedIDs returns the other running uploads that were opened or resumed within the time that setEarlierUploads
-// allows. The age of a resumed one, as in a resubmitted job, counts from its first opening.
-func (w *watch) selectRecentlyOpenedIDs(uploads []*pb.UploadInfo) ([]uint64, error) {
-	if w.minAge <= catalogTimeResolution || !slices.ContainsFunc(uploads, w.isOtherActiveUpload) {
-		return nil, nil
-	}
-	changes, err := w.cluster.Files.PollChanges(w.ctx, &pb.PollChangesRequest{Path: []byte(w.root), AgeNanos: int64(w.minAge - catalogTimeResolution)})
-	if isOutage(err) {
-		return nil, err
-	} else if changes.GetPastRevision() == 0 {
-		return nil, nil
-	}
-	return selectUploadIDs(uploads, func(upload *pb.UploadInfo) bool {
-		return w.isOtherActiveUpload(upload) && upload.GetOpenRevision() > changes.GetPastRevision()
-	}), nil
-}
-
-// setEarlierUploads takes the first listing, and the time that the watch has waited for it. After an
-// outage, an upload that still counts as running may have stopped at any time since the watch began.
-// One that also began within w.minAge is another host of this job, even if it stops before its next request.
-func (w *watch) setEarlierUploads(uploads []*pb.UploadInfo, delay time.Duration) {
-	w.earlierUploads = map[uint64]int64{}
-	for _, upload := range uploads {
-		isRecent := time.Duration(upload.GetAgeNanos())+catalogTimeResolution <= w.minAge
-		if delay < minOutageDelay && !isRecent || upload.GetState() != pb.UploadState_UPLOAD_STATE_ACTIVE {
-			w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
-		}
-	}
 }

@@ -10,7 +10,7 @@ import (
 const unlistedPrefix = "./.unlisted-"
 
 // getUnlistedName returns the name that stands for the unread entries of one local directory, so that a walk
-// of another source does not confirm it. No result of getSiblingsName has a leading dot.
+// of another source does not confirm it. No other name of the form "./NAME" has a leading dot.
 func getUnlistedName(directory *localsource.Entry) string {
 	return fmt.Sprint(unlistedPrefix, directory.GetIdentity().Inode)
 }

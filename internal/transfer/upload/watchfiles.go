@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
-	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -38,9 +38,11 @@ func (w *watch) openRootDirectory() error {
 	d := newDeclarations(w.marked)
 	w.addImplicitRoot(d)
 	if root, err := w.tree.Lookup(""); err == nil {
-		if _, err := w.compareBatch(d, []*localsource.Entry{root}); err != nil {
+		compared, err := w.compareAll([]task{{Entry: root}}, nil)
+		if err != nil {
 			return err
 		}
+		w.addTask(d, compared[0], false)
 	}
 	d.addWork("")
 	return w.declareAndOpen(d)
@@ -48,9 +50,6 @@ func (w *watch) openRootDirectory() error {
 
 func (w *watch) declareAndOpen(d *declarations) error {
 	d.openDirectories()
-	for _, directory := range d.ordered {
-		directory.expectMore(w.options.Watch.ByAge)
-	}
 	return w.startDeclarations(d)(w.recordDirectory)
 }
 
@@ -64,88 +63,102 @@ func (w *watch) recordDirectory(source *sourceFile, saved session.Saved, err err
 }
 
 func (w *watch) saveReadyFiles() error {
-	readyByEntry := map[*localsource.Entry]localsource.Ready{}
-	batch := ancestorBatch{tree: w.tree, isListed: map[string]bool{"": true}}
+	readyByEntry, batch := map[*localsource.Entry]localsource.Ready{}, newAncestorBatch(w.tree)
 	for _, ready := range w.scanner.TakeReady(maxQueuedFiles - w.sender.countQueued()) {
-		if batch.addAncestors(ready.RelativePath) {
-			readyByEntry[ready.Entry], batch.entries = ready, append(batch.entries, ready.Entry)
+		if o, isMarker := w.outputs.findOutput(ready.RelativePath, false); isMarker || w.isLeftToLaterStage(ready.RelativePath, o) {
+			w.scanner.Finish(ready, true, 0)
+		} else if w.isBlocked(o) || !batch.addAncestors(ready.RelativePath) {
+			w.scanner.Finish(ready, false, 0)
 		} else {
-			w.scanner.Finish(ready, false, 0)
+			readyByEntry[ready.Entry], batch.tasks = ready, append(batch.tasks, task{Entry: ready.Entry})
 		}
 	}
-	tasks, err := w.compareAndDeclare(&batch)
-	if err != nil {
-		for _, ready := range readyByEntry {
-			w.scanner.Finish(ready, false, 0)
-		}
-		return err
-	}
+	tasks, err := w.compareAndDeclare(batch.tasks)
 	for _, t := range tasks {
-		if ready, isFile := readyByEntry[t.Entry]; isFile && t.isUnchanged() {
-			w.finishSavedFile(ready)
-		} else if isFile {
-			w.sender.addItems(queuedFile{t, ready})
+		if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() {
+			delete(readyByEntry, t.Entry)
+			w.queueReadyFile(queuedFile{t, ready})
 		}
 	}
-	return nil
+	for _, ready := range readyByEntry {
+		w.scanner.Finish(ready, err == nil, 0)
+	}
+	return err
 }
 
-// compareAndDeclare also declares the files that are not ready yet, in each output that has a mark. If
-// the watch is killed, the catalog thus knows what such an output lacks.
-func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
-	d := newDeclarations(w.marked)
-	tasks, err := w.compareBatch(d, batch.entries)
+// isLeftToLaterStage takes a file of o, which may be nil. The last pass saves a temporary name that has no final one, if it still
+// exists. The publish stage compares the files of a part that is sealed.
+func (w *watch) isLeftToLaterStage(relativePath string, o *output) bool {
+	if o == nil {
+		return relativePath != "" && temporaryPattern.MatchString(relativePath)
+	}
+	_, isSealed := w.sealedPaths[o.name]
+	return temporaryPattern.MatchString(o.name) || isSealed && !o.mustStage
+}
+
+// isBlocked reports whether the staged path of o is in use. A temporary name leaves it to an unpublished output with the final name.
+func (w *watch) isBlocked(o *output) bool {
+	if o == nil {
+		return false
+	}
+	final := w.outputs.bySource[o.name]
+	return w.isSealing[o.name] || final != o && w.byState[outputUnsealed][final] && (!final.isCompared || w.outputs.isComplete(final, runGoesOn))
+}
+
+// compareAndDeclare omits the files of outputs that equal the published ones, since those may need no new version.
+func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
+	var ordinary, published, staged []task
+	for _, t := range batch {
+		if o, _ := w.outputs.findOutput(t.RelativePath, t.IsDir()); o == nil {
+			ordinary = append(ordinary, t)
+		} else {
+			published = append(published, o.newTask(t.Entry, w.getPublishedPath(o)))
+		}
+	}
+	ordinary, err := w.compareAll(ordinary, rereadAllBytes)
 	if err != nil {
 		return nil, err
 	}
-	var waitingPaths []string
-	for relativePath := range w.undeclared {
-		waitingPaths = append(waitingPaths, w.scanner.ListWaiting(relativePath)...)
+	for _, t := range ordinary {
+		if source, isPublished := w.findPublishedSource(t); isPublished && w.outputs.bySource[source] == nil {
+			w.outputs.addOutput(source, source, endRule, "")
+			return w.compareAndDeclare(batch)
+		}
 	}
-	batch.entries = nil
-	waitingPaths = slices.DeleteFunc(waitingPaths, func(relativePath string) bool { return !batch.addAncestors(relativePath) })
-	if _, err := w.compareBatch(d, batch.entries); err != nil {
+	if published, err = w.compareAll(published, nil); err != nil {
 		return nil, err
 	}
-	for _, relativePath := range waitingPaths {
-		d.addFile(relativePath, false)
+	hasNewFile := map[*output]bool{}
+	for _, t := range published {
+		if t.IsDir() || !t.hasContent() || t.output.mustStage {
+			staged = append(staged, t.output.newTask(t.Entry, w.getStagedPath(t.output)))
+			hasNewFile[t.output] = hasNewFile[t.output] || !t.IsDir()
+		}
 	}
-	if err := w.declareAndOpen(d); err != nil {
+	if staged, err = w.compareAll(slices.DeleteFunc(staged, func(t task) bool { return !hasNewFile[t.output] }), nil); err != nil {
 		return nil, err
 	}
-	clear(w.undeclared)
-	return tasks, nil
-}
-
-// compareBatch compares entries, and adds them to d.
-func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
-	for t, err := range w.compareEntries(slices.Values(entries), rereadAllBytes) {
-		if err == nil {
-			err = w.checkLaterFile(t)
+	d, tasks := newDeclarations(w.marked), append(ordinary, staged...)
+	for _, t := range tasks {
+		if w.addTask(d, t, false); t.output != nil {
+			err = cmp.Or(err, w.discardOtherType(t))
 		}
-		if err == nil {
-			err = w.checkRewrite(t)
-		}
-		if err != nil {
-			return nil, err
-		}
-		output := outputs.FindDirectoryOutput(t.RelativePath)
-		if output != "" && !w.marked[output] && (!t.hasContent() || t.isMarked) {
-			w.undeclared[output] = true
-			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
-		}
-		w.addTask(d, t, false)
-		w.addReadyFile(d, t.Entry)
-		tasks = append(tasks, t)
+	}
+	if err = cmp.Or(err, w.declareAndOpen(d)); err != nil {
+		return nil, err
 	}
 	return tasks, nil
 }
 
-// ancestorBatch is a list of entries in which each directory precedes its contents.
+// ancestorBatch is a list of tasks in which each directory precedes its contents.
 type ancestorBatch struct {
 	tree     *localsource.Tree
-	entries  []*localsource.Entry
+	tasks    []task
 	isListed map[string]bool // by the relative path of a directory
+}
+
+func newAncestorBatch(tree *localsource.Tree) *ancestorBatch {
+	return &ancestorBatch{tree: tree, isListed: map[string]bool{"": true}}
 }
 
 // addAncestors reports false if one of them has just vanished, which the next scan finds too.
@@ -153,10 +166,35 @@ func (b *ancestorBatch) addAncestors(relativePath string) bool {
 	parentPath := localsource.GetParent(relativePath)
 	if !b.isListed[parentPath] && b.addAncestors(parentPath) {
 		if parent, err := b.tree.Lookup(parentPath); err == nil && parent.IsDir() {
-			b.entries, b.isListed[parentPath] = append(b.entries, parent), true
+			b.tasks, b.isListed[parentPath] = append(b.tasks, task{Entry: parent}), true
 		}
 	}
 	return b.isListed[parentPath]
+}
+
+// queueReadyFile passes a file to the send stage, unless that has an earlier version of it.
+func (w *watch) queueReadyFile(file queuedFile) {
+	remotePath := w.getTaskPath(file.task)
+	if w.isSending[remotePath] {
+		w.scanner.Finish(file.ready, false, 0)
+		return
+	} else if w.isSending[remotePath] = true; file.output != nil {
+		w.sendCounts[file.output.name]++
+	}
+	w.sender.addItems(file)
+}
+
+// finishFile takes the result of the send stage. delay is that of the next attempt.
+func (w *watch) finishFile(file queuedFile, isSaved bool, delay time.Duration) {
+	remotePath := w.getTaskPath(file.task)
+	w.addResult(func() {
+		w.scanner.Finish(file.ready, isSaved, delay)
+		if delete(w.isSending, remotePath); file.output != nil {
+			if w.sendCounts[file.output.name]--; w.sendCounts[file.output.name] == 0 {
+				delete(w.sendCounts, file.output.name)
+			}
+		}
+	})
 }
 
 // sendQueued runs beside the scans, because queueing a large file takes as long as sending it. A file that is refused space holds up no smaller one.
@@ -165,7 +203,7 @@ func (w *watch) sendQueued(files []queuedFile) {
 		if !w.isDraining.Load() && (file.Size() < w.refusedSize || time.Since(w.refusedAt) > refusalDelay) {
 			err := w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
 			if err == nil {
-				w.sendTask(sendRequest{task: file.task, requiresStableSource: true}, func(version sentVersion, err error) { w.recordSent(file.ready, version, err) })
+				w.sendTask(sendRequest{task: file.task, requiresStableSource: true}, func(version sentVersion, err error) { w.recordSent(file, version, err) })
 				continue
 			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
 				w.cancel(err)
@@ -173,16 +211,16 @@ func (w *watch) sendQueued(files []queuedFile) {
 				w.sendNotice(fmt.Sprintf("%s: %v; trying again later", file.Path, err))
 			}
 		}
-		w.addResult(func() { w.scanner.Finish(file.ready, false, refusalDelay) })
+		w.finishFile(file, false, refusalDelay)
 	}
 }
 
-func (w *watch) recordSent(ready localsource.Ready, version sentVersion, err error) {
-	source := version.source
+func (w *watch) recordSent(file queuedFile, version sentVersion, err error) {
+	ready, source := file.ready, version.source
 	if err == nil {
 		w.recordFile(source, version.Saved, nil)
 		if version.entry.GetIdentity() == ready.GetIdentity() {
-			w.addResult(func() { w.finishSavedFile(ready) })
+			w.finishFile(file, true, 0)
 			return
 		}
 		err = localsource.ErrChanged // a resumed version was saved
@@ -196,7 +234,10 @@ func (w *watch) recordSent(ready localsource.Ready, version sentVersion, err err
 		}
 	}
 	delay := w.chooseRetryDelay(ready.Entry, err)
-	w.addResult(func() { w.scanner.Finish(ready, false, delay) })
+	if file.output != nil && isSourceConflict(err) { // its signal may have been given, and the scanner restarts the age of a changed file
+		delay = 0
+	}
+	w.finishFile(file, false, delay)
 }
 
 // chooseRetryDelay reports err unless it is part of a normal run.

@@ -1,160 +1,198 @@
 package upload
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
-	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// This file closes the finished outputs of a watch, and passes their sources to the remove stage.
+// This file passes the complete outputs of a watch to the publish stage, and the published ones to the remove stage.
 
-func (w *watch) finishSavedFile(ready localsource.Ready) {
-	w.scanner.Finish(ready, true, 0)
-	w.hasChanged = true
-	delete(w.removing, w.outputs.FindOutput(ready.RelativePath))
-	if w.options.Watch.ByAge {
-		w.outputs.RecordFinished(ready.RelativePath)
+// maxMarkerChecks bounds the markers that one scan looks for.
+const maxMarkerChecks = 1024
+
+// outputProgress is what a watch remembers of an output. It only saves work, since each stage checks the output again.
+type outputProgress struct {
+	changeCount int
+	// lastScan is the value of watch.scanCount at the last write.
+	lastScan int
+	retryAt  time.Time
+	// mustStage means that the output is a new version, so that even its files that equal the published ones are staged.
+	mustStage bool
+	// These hold until the next change.
+	isExpedited, isCompared bool
+}
+
+// reopenOutput takes an output that has changed.
+func (w *watch) reopenOutput(o *output) {
+	o.changeCount, o.isExpedited, o.isCompared = o.changeCount+1, false, false
+	w.moveOutput(o, outputUnsealed)
+}
+
+func (w *watch) moveOutput(o *output, state outputState) {
+	w.forgetOutput(o)
+	if state != outputPublished || w.options.RemoveSource && !o.newestWrite.IsZero() {
+		w.byState[state][o], w.hasNewPublication = true, w.hasNewPublication || state == outputPublished
 	}
 }
 
-// retryKeptSource has a source that the remove stage has kept compared and saved again, after which it may go.
-func (w *watch) retryKeptSource(entry *localsource.Entry, err error) {
-	delay := w.chooseRetryDelay(entry, err)
-	w.addResult(func() { w.scanner.Retry(entry.RelativePath, delay) })
+func (w *watch) forgetOutput(o *output) {
+	for _, outputs := range w.byState {
+		delete(outputs, o)
+	}
 }
 
-func (w *watch) finishOutputs() error {
-	if !w.hasChanged {
+// readSignals makes the files of each complete output ready, without the wait for the minimum age.
+func (w *watch) readSignals() error {
+	w.updateAttempt()
+	checkCount := 0
+	for o := range w.byState[outputUnsealed] {
+		if o.rule.signal == signalMarker && checkCount < maxMarkerChecks {
+			w.readMarker(o)
+			checkCount++
+		}
+		if !o.isExpedited && (o.rule.signal == signalRename || o.rule.signal == signalMarker) && w.outputs.isComplete(o, runGoesOn) {
+			o.isExpedited = true
+			w.scanner.Expedite(o.source)
+		}
+	}
+	return nil
+}
+
+// isDue reports whether the publish stage should get o. An incomplete output may still equal the published one.
+func (w *watch) isDue(o *output) bool {
+	return (w.outputs.isComplete(o, runGoesOn) && !w.isContested || !o.isCompared && !o.isTemporary() && w.outputs.isUntouched(o)) &&
+		w.sendCounts[o.name] == 0 && !w.isSealing[o.name] && time.Now().After(o.retryAt) && w.scanner.IsSaved(o.source)
+}
+
+func (w *watch) publishOutputs() error {
+	var candidates []*candidate
+	for _, o := range slices.Collect(maps.Keys(w.byState[outputUnsealed])) {
+		if !w.isDue(o) {
+			continue
+		}
+		changeCount := o.changeCount
+		w.scanCount++
+		entries, err := w.surveyOutput(o)
+		if w.scanner.Recheck(o.source); err != nil && !localsource.IsAbsent(err) {
+			w.reportOnce(err)
+			o.retryAt = time.Now().Add(failedEntryDelay)
+		} else if len(entries) > 0 && o.changeCount == changeCount {
+			w.recordSurvey(o, entries)
+			candidates = append(candidates, &candidate{output: o, entries: entries})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *candidate) int { return compareGroups(a.group, b.group) })
+	var queued []queuedOutput
+	for _, c := range candidates {
+		w.readSignal(c, runGoesOn)
+		w.isSealing[c.name], queued = true, append(queued, queuedOutput{c, c.changeCount})
+	}
+	w.publisher.addItems(queued...)
+	return nil
+}
+
+// queuedOutput waits for the publish stage. changeCount is that of the survey.
+type queuedOutput struct {
+	*candidate
+	changeCount int
+}
+
+// sealQueued runs beside the scans.
+func (w *watch) sealQueued(queued []queuedOutput) {
+	var candidates []*candidate
+	for _, q := range queued {
+		candidates = append(candidates, q.candidate)
+	}
+	changed, err := w.findUnchanged(candidates)
+	if err == nil {
+		err = w.sealOutputs(slices.DeleteFunc(changed, func(c *candidate) bool { return !c.isComplete }))
+	}
+	if err != nil {
+		w.cancel(err)
+	}
+	w.addResult(func() {
+		for _, q := range queued {
+			if delete(w.isSealing, q.name); err == nil && q.output.changeCount == q.changeCount {
+				w.recordSealResult(q.candidate)
+			}
+		}
+	})
+}
+
+func (w *watch) recordSealResult(c *candidate) {
+	switch c.isCompared = true; {
+	case errors.Is(c.err, session.ErrContested):
+		w.isContested = true
+		w.reportOnce(errors.Unwrap(w.explainContest(c.err)))
+	case c.err != nil:
+		w.reportOnce(c.err)
+		c.retryAt = time.Now().Add(failedEntryDelay)
+	case c.result != outputUnsealed && (c.isComplete || w.outputs.isUntouched(c.output)):
+		c.mustStage, c.publishedWrite, w.partsUpdatedAt = false, c.newestWrite, time.Time{}
+		w.moveOutput(c.output, c.result)
+		w.recordSealed(c.output)
+	}
+	for _, entry := range c.unstaged {
+		c.mustStage = true
+		w.scanner.Retry(entry.RelativePath, 0)
+	}
+}
+
+// pollParts finds the sealed outputs that other parts have published.
+func (w *watch) pollParts() error {
+	if time.Since(w.partsUpdatedAt) < partPollInterval {
+		return nil
+	} else if err := w.updateParts(); err != nil {
+		return err
+	}
+	w.partsUpdatedAt = time.Now()
+	for o := range w.byState[outputSealed] {
+		if _, isStaged := w.sealedPaths[o.name]; !isStaged {
+			w.moveOutput(o, outputPublished)
+		}
+	}
+	return nil
+}
+
+// removePublished leaves an argument to the last pass, so that a watch that is killed can be run again.
+func (w *watch) removePublished() error {
+	if !w.hasNewPublication || w.mustDeferRemovals() {
 		return nil
 	}
-	w.hasChanged = false
-	if err := w.closeFinishedFiles(); err != nil {
-		return err
+	w.hasNewPublication = false
+	var removals []removal
+	for _, o := range dropNewest(slices.Collect(maps.Keys(w.byState[outputPublished])), w.keepCount) {
+		if w.forgetOutput(o); !w.tree.IsArgument(o.source) {
+			removals = append(removals, w.newRemoval(o))
+		}
 	}
-	if err := w.closeFinishedDirectories(); err != nil || !w.options.RemoveSource || w.mustDeferRemovals() {
-		return err
-	}
-	removable := slices.DeleteFunc(w.outputs.ListRemovable(), func(output string) bool {
-		return w.removing[output] || w.marked[output] || !w.confirmUnchanged(output)
+	w.remover.addItems(removals...)
+	return nil
+}
+
+// retryKeptOutput has an output that the remove stage has kept compared and saved again, after which it may go.
+func (w *watch) retryKeptOutput(r removal, entry *localsource.Entry, err error) {
+	delay := w.chooseRetryDelay(entry, err)
+	w.addResult(func() {
+		if o := r.output; w.outputs.bySource[o.source] == o {
+			w.reopenOutput(o)
+			o.retryAt = time.Now().Add(delay)
+			w.scanner.Retry(entry.RelativePath, delay)
+		}
 	})
-	for _, output := range removable {
-		if w.removing[output] = w.outputs.IsFinished(output); w.removing[output] { // a check may have found a late change in its series
-			if directory, err := w.tree.Lookup(output); err == nil && directory.IsDir() {
-				w.emptiedOutputs[output] = directory.ReadDirectoryIdentity()
-			}
-			// An argument stays until the end, so that a watch that is killed can be run again.
-			w.remover.addItems(slices.DeleteFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool { return entry.IsDir() || entry.IsArgument() })...)
-		}
-	}
-	return nil
 }
 
-// confirmUnchanged reports whether all that is at and below relativePath now has been saved. The scans alone may be late in a large tree.
-func (w *watch) confirmUnchanged(relativePath string) bool {
-	if !w.scanner.IsSaved(relativePath) {
-		return false
-	}
-	w.scanner.Recheck(relativePath)
-	return w.scanner.IsSaved(relativePath)
-}
-
-// listEntriesAt returns nil if any entry at or below relativePath cannot be read.
-func (w *watch) listEntriesAt(relativePath string) (entries []*localsource.Entry) {
-	for entry, err := range w.tree.EntriesAt(relativePath) {
-		if err != nil && !localsource.IsAbsent(err) {
-			return nil
-		} else if err == nil && entry.IsSavable() {
-			entries = append(entries, entry)
+// hasAgingOutput reports whether the signal "next" of an output lacks only the minimum age, which a failed run can still provide.
+func (w *watch) hasAgingOutput() bool {
+	for o := range w.byState[outputUnsealed] {
+		if !o.isTemporary() && w.outputs.hasSuccessor(o) && !w.outputs.isComplete(o, runFailed) {
+			return true
 		}
 	}
-	return entries
-}
-
-// closeFinishedDirectories compares each finished output with the catalog once more, and closes it if all of it is still there.
-func (w *watch) closeFinishedDirectories() error {
-	byAge := w.options.Watch.ByAge
-	findUnit := outputs.FindDirectoryOutput // that is closed at once
-	if byAge {
-		findUnit = func(relativePath string) string { return relativePath }
-	}
-	isWhole := map[string]bool{}
-	w.finished = map[string]bool{}
-	var entries []*localsource.Entry
-	for directory := range w.marked {
-		if found := w.listClosableEntries(directory); len(found) > 0 {
-			entries, isWhole[directory] = append(entries, found...), true
-		}
-	}
-	d := newDeclarations(w.marked)
-	for t, err := range w.compareEntries(slices.Values(entries), func([]exnode.ContentID, int64) int64 { return 0 }) {
-		if err != nil {
-			return err
-		} else if err := w.checkLaterFile(t); err != nil {
-			return err
-		}
-		if w.addTask(d, t, !byAge); !t.IsDir() && t.saved == nil {
-			unit := findUnit(localsource.GetParent(t.RelativePath))
-			isWhole[unit] = isWhole[unit] && t.hasContent()
-			w.scanner.Retry(t.RelativePath, 0)
-		}
-	}
-	if err := w.redeclareRemovedFiles(func(output string) bool { return isWhole[output] }); err != nil {
-		return err
-	} else if err := w.closeWholeUnits(d, isWhole, findUnit); err != nil {
-		return err
-	}
-	w.reportUnaccounted(func(output string) bool { return isWhole[output] })
-	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
-	maps.DeleteFunc(w.openOutputs, func(directory string, _ *openOutput) bool { return isWhole[directory] })
-	return nil
-}
-
-// closeWholeUnits sends d, and closes the directories of each unit that is whole, unless another host may add to it.
-func (w *watch) closeWholeUnits(d *declarations, isWhole map[string]bool, findUnit func(relativePath string) string) (err error) {
-	var hosts []*pb.UploadInfo
-	if len(isWhole) > 0 {
-		if hosts, err = w.listOtherHosts(); err != nil {
-			return err
-		}
-	}
-	w.keepUnknownNames(d, hosts)
-	for directory := range w.marked {
-		if isWhole[findUnit(directory)] && len(hosts) == 0 {
-			d.getDirectory(directory).Expectation = pb.Expectation_EXPECTATION_CLOSED
-		}
-	}
-	err = w.startDeclarations(d)(w.recordDirectory)
-	for output := range isWhole {
-		if err == nil && isWhole[output] && len(hosts) > 0 {
-			err = w.holdOutput(output, w.selectAwaitedIDs(output, hosts))
-		}
-	}
-	return err
-}
-
-// listClosableEntries returns what must be compared before a marked directory is closed, or nil if it stays open.
-func (w *watch) listClosableEntries(directory string) []*localsource.Entry {
-	byAge := w.options.Watch.ByAge
-	switch w.finished[directory] = !byAge && w.outputs.IsFinished(directory); {
-	case w.finished[directory] && w.mayBeInDeletion(directory):
-		w.hasChanged = true
-	case w.finished[directory] && w.confirmUnchanged(directory):
-		return w.listEntriesAt(directory)
-	case byAge && directory != "" && w.scanner.IsSaved(directory):
-		// Its files were finished one by one. Comparing them all after each would take quadratic time.
-		if entry, err := w.tree.Lookup(directory); err == nil {
-			return []*localsource.Entry{entry}
-		}
-	}
-	return nil
-}
-
-// mayBeInDeletion reports whether a file has vanished from an output so recently that the others may follow.
-func (w *watch) mayBeInDeletion(output string) bool {
-	return time.Since(w.getOpenOutput(output).lastDeletionAt) < max(w.options.Watch.MinAge, withdrawalDelay)
+	return false
 }

@@ -76,7 +76,7 @@ func (w *watcher) runJob(ctx context.Context) error {
 			stopWatch = j.startWatch(ctx)
 		}
 	}
-	err = errors.Join(err, os.WriteFile(j.localRoot+".done", nil, 0o600))
+	err = errors.Join(err, os.WriteFile(j.localRoot+".done", []byte("0"), 0o600))
 	stopWatch(w.options.SiteConfigs[0].Timeout)
 	j.checkRemovedSources(ctx, false)
 	return err
@@ -90,6 +90,8 @@ func (j *job) startWatch(ctx context.Context) (stop func(timeout time.Duration))
 		defer close(ended)
 		defer cancel()
 		_, _ = j.client.Put(ctx, j.localRoot, j.remoteRoot, client.PutOptions{
+			// The job is one attempt, however often its watch is restarted.
+			Outputs: []string{"next:plt#"}, Attempt: filepath.Base(j.localRoot),
 			RemoveSource: true, Watch: &client.WatchOptions{MinAge: watchMinAge, UntilFile: j.localRoot + ".done"},
 		})
 	}()
@@ -99,9 +101,11 @@ func (j *job) startWatch(ctx context.Context) (stop func(timeout time.Duration))
 	}
 }
 
+func formatOutputName(step int) string { return fmt.Sprintf("plt%05d", step) }
+
 // runStep appends to the log, rewrites the checkpoint, and writes one output, in place or under a temporary name.
 func (j *job) runStep(ctx context.Context, step int) error {
-	output, isRenamed := fmt.Sprintf("plt%05d", step), j.random.IntN(2) == 0
+	output, isRenamed := formatOutputName(step), j.random.IntN(2) == 0
 	directory := output
 	if isRenamed {
 		directory += ".temp"
@@ -112,11 +116,11 @@ func (j *job) runStep(ctx context.Context, step int) error {
 		time.Sleep(time.Duration(j.random.Int64N(int64(4 * watchMinAge))))
 	}
 	if isRenamed {
-		return errors.Join(err, os.Rename(filepath.Join(j.localRoot, directory), filepath.Join(j.localRoot, output)))
+		err = errors.Join(err, os.Rename(filepath.Join(j.localRoot, directory), filepath.Join(j.localRoot, output)))
 	}
-	if j.random.IntN(3) == 0 {
-		// The output is not finished yet, so the watch can have no valid receipt for its removal.
-		path := output + "/" + outputFileNames[0]
+	if step > 0 && j.random.IntN(3) == 0 {
+		// The last output is at most the newest published one, so the watch can have no valid receipt for its removal.
+		path := formatOutputName(step-1) + "/" + outputFileNames[0]
 		if _, err := j.client.Remove(ctx, j.remoteRoot+"/"+path, client.RemoveOptions{Purge: true}); classifyOutcome(err) == history.Unknown {
 			delete(j.contents, path)
 		}

@@ -38,27 +38,38 @@ func (t *Tree) detectAliases() error {
 	return nil
 }
 
-// DetectRepeatedDirectories makes HasOverlappingSources cover bind mounts, which no path shows. It lists all selected directories, and must precede concurrent use.
-func (t *Tree) DetectRepeatedDirectories() {
-	selected := directoryIndex{paths: map[directoryID][]string{}}
-	for _, source := range t.sources {
-		if root := strings.TrimSuffix(source.path, "/") + "/"; source.isDirectory {
-			selected.addTree(root, func(path string) bool {
-				relativePath := filepath.Join(source.name, path[len(root):])
-				return source.isSelected(relativePath, true) || source.mayContainSelected(relativePath)
-			})
+// PrepareRemovals lists all selected directories, and must precede concurrent use. It makes HasOverlappingSources cover bind
+// mounts, which no path shows. It returns the relative paths of the directories that a killed [RemoveDirectory] was deleting.
+func (t *Tree) PrepareRemovals() (remainders []string) {
+	isSeen := map[directoryID]bool{}
+	var visitDirectory func(s *source, relativePath string)
+	visitDirectory = func(s *source, relativePath string) {
+		localPath, info, err := s.readStatus(relativePath)
+		if err != nil {
+			return // the upload reports it
+		}
+		t.hasOverlap, isSeen[getDirectoryID(info)] = t.hasOverlap || isSeen[getDirectoryID(info)], true
+		children, _ := os.ReadDir(localPath)
+		for _, child := range children {
+			if childPath := filepath.Join(relativePath, child.Name()); child.IsDir() && strings.HasPrefix(child.Name(), deletingPrefix) {
+				remainders = append(remainders, childPath)
+			} else if child.IsDir() && (s.isSelected(childPath, true) || s.mayContainSelected(childPath)) {
+				visitDirectory(s, childPath)
+			}
 		}
 	}
-	index := selected.paths
-	for _, paths := range index {
-		t.hasOverlap = t.hasOverlap || len(paths) > 1
+	for _, source := range t.sources {
+		if source.isDirectory {
+			visitDirectory(source, source.name)
+		}
 	}
 	for _, source := range t.sources {
 		parentPath, _ := filepath.Split(source.path)
-		if parent, err := os.Stat(parentPath + "."); err == nil && !source.isDirectory && index[getDirectoryID(parent)] != nil {
+		if parent, err := os.Stat(parentPath + "."); err == nil && !source.isDirectory && isSeen[getDirectoryID(parent)] {
 			t.hasOverlap = true
 		}
 	}
+	return remainders
 }
 
 // resolvePath returns the absolute form of path, without symbolic links.

@@ -3,7 +3,6 @@ package localsource
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -35,7 +34,7 @@ func TestOverlapIsFoundByInode(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.Rename("mount", "other"))
 		require.NoError(t, os.Symlink(test.target, "mount"))
-		tree.DetectRepeatedDirectories()
+		tree.PrepareRemovals()
 		require.Equal(t, test.expected, tree.HasOverlappingSources(), test)
 	}
 }
@@ -47,34 +46,19 @@ func TestOverlapInAnExcludedDirectoryIsIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll("mount"))
 	require.NoError(t, os.Symlink("run/cache", "mount"))
-	tree.DetectRepeatedDirectories()
+	tree.PrepareRemovals()
 	require.False(t, tree.HasOverlappingSources())
 }
 
-func TestContendedRemovalHoldsNoDescriptorDuringItsWait(t *testing.T) {
-	originalSlots, originalWait := directorySlots, waitForOpens
-	defer func() { directorySlots, waitForOpens = originalSlots, originalWait }()
-	for newPath, expected := range map[string]map[string]string{"run/a": {}, "run/b": {}, "outside": {hiddenPrefix + "state": "run/a/state"}} {
-		t.Chdir(t.TempDir())
-		createFiles(t, "run/a/state")
-		directorySlots = make(chan struct{}, 2)
-		tree := openRoot(t, "run").source.tree
-		tree.indexDirectories(time.Now())
-		_, _, err := tree.directories.acquireDirectory("run")
-		require.NoError(t, err)
-		waitForOpens = func() {
-			require.Len(t, directorySlots, 1)
-			require.NoError(t, unix.Rename("run/a", newPath))
-			require.NoError(t, os.MkdirAll("run/a", 0o755))
-		}
-		entry, err := tree.Lookup("a/state")
-		require.NoError(t, err)
-		if err := entry.Remove(acceptContent); len(expected) > 0 {
-			require.ErrorContains(t, err, hiddenPrefix+"state")
-		} else {
-			require.NoError(t, err)
-		}
-		requireContents(t, newPath, expected)
-		require.Len(t, directorySlots, 1)
-	}
+func TestRemovalFollowsARenameOfItsDirectory(t *testing.T) {
+	originalWait := waitForOpens
+	defer func() { waitForOpens = originalWait }()
+	t.Chdir(t.TempDir())
+	createFiles(t, "run/a/state")
+	waitForOpens = func() { require.NoError(t, os.Rename("run/a", "outside")) }
+	entry, err := openRoot(t, "run").source.tree.Lookup("a/state")
+	require.NoError(t, err)
+	require.NoError(t, entry.Remove(acceptContent))
+	requireContents(t, "outside", map[string]string{})
+	require.Empty(t, directorySlots)
 }

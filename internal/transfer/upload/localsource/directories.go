@@ -2,19 +2,14 @@ package localsource
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/suvela/depotfs/internal/base/budget"
 )
 
 // directorySlots bounds the directories that the removals of the process keep open.
 var directorySlots = make(chan struct{}, max(2, budget.Get().LocalFiles/4))
-
-// maxDirectorySearches allows for another rename during the search for a renamed directory.
-const maxDirectorySearches = 3
 
 // directoryTable lets the concurrent removals in one directory share a descriptor, which follows a rename
 // of that directory. It is safe for concurrent use.
@@ -50,32 +45,6 @@ func (t *directoryTable) acquireDirectory(path string) (*os.Root, directoryID, e
 	}
 	t.shared[id].referenceCount++
 	return t.shared[id].root, id, nil
-}
-
-// isContended reports whether other removals may be waiting for directorySlots.
-func (t *directoryTable) isContended() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.shared) > cap(directorySlots)/2
-}
-
-// reacquireDirectory is acquireDirectory for the directory that was at formerPath, and may have been renamed within the tree.
-func (t *Tree) reacquireDirectory(formerPath string, expected directoryID) (*os.Root, error) {
-	for path, searchCount := formerPath, 0; searchCount <= maxDirectorySearches; searchCount++ {
-		root, id, err := t.directories.acquireDirectory(path)
-		if err == nil && id == expected {
-			return root, nil
-		}
-		if err == nil {
-			t.directories.releaseDirectory(id)
-		} else if !IsAbsent(err) {
-			return nil, err
-		}
-		if paths := t.indexDirectories(time.Now())[expected]; paths != nil {
-			path = paths[0]
-		}
-	}
-	return nil, fmt.Errorf("the directory %q was deleted or moved out of the sources", formerPath)
 }
 
 func (t *directoryTable) releaseDirectory(id directoryID) {

@@ -107,6 +107,14 @@ func (e *Entry) ModTime() time.Time { return e.modTime }
 // ChangeTime is the entry's ctime.
 func (e *Entry) ChangeTime() time.Time { return time.Unix(0, e.version.ChangeTime) }
 
+// WriteTime is when the entry was last written. A chmod or a copy moves only its ctime, and its mtime may be set to any value.
+func (e *Entry) WriteTime() time.Time {
+	return time.Unix(0, min(e.version.ChangeTime, e.version.ModificationTime))
+}
+
+// IsOnSharedFilesystem reports whether a process on another host may write the entry.
+func (e *Entry) IsOnSharedFilesystem() bool { return e.getFilesystem().isShared }
+
 // computeReadDelay returns how long after a stat the first read must wait. Two writes within one
 // timestamp tick share a ctime, so a read within that tick could miss the second one undetected.
 func computeReadDelay(changeTime, now time.Time) time.Duration {

@@ -23,10 +23,3 @@ func refreshStatus(*os.File) {}
 
 // The access control lists of macOS leave the mode as it is.
 func limitModeByACL(_ string, mode os.FileMode) os.FileMode { return mode }
-
-// readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.
-func readBirthTime(path string) int64 {
-	var status unix.Stat_t
-	_ = unix.Lstat(path, &status) // a failure leaves it zero
-	return status.Btim.Nano()
-}

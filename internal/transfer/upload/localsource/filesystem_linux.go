@@ -3,7 +3,6 @@ package localsource
 import (
 	"errors"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -91,13 +90,4 @@ func releaseLease(file *os.File) {
 // refreshStatus makes a network or FUSE filesystem replace its cached status of file. Kernels before 4.11 cannot.
 func refreshStatus(file *os.File) {
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_STATX_FORCE_SYNC|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &unix.Statx_t{})
-}
-
-// readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.
-func readBirthTime(path string) int64 {
-	var status unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }

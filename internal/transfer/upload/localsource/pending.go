@@ -51,6 +51,15 @@ func (s *Scanner) Retry(relativePath string, delay time.Duration) {
 	}
 }
 
+// Expedite makes the unsaved files at and below relativePath ready now.
+func (s *Scanner) Expedite(relativePath string) {
+	for item := range s.walkItems(relativePath) {
+		if item.pending != nil {
+			item.pending.readyAt = time.Now()
+		}
+	}
+}
+
 // IsSaved reports whether relativePath exists, and all that the scanner has seen at and below it has been passed to Finish as saved.
 func (s *Scanner) IsSaved(relativePath string) (isSaved bool) {
 	for item := range s.findItems(relativePath) {
@@ -67,24 +76,6 @@ func (s *Scanner) Recheck(relativePath string) {
 	for item := range s.walkItems(relativePath) {
 		s.checkItem(item, true)
 	}
-}
-
-// ListWaiting returns the relative paths of the files at and below relativePath that are neither saved nor handed out by TakeReady.
-func (s *Scanner) ListWaiting(relativePath string) (relativePaths []string) {
-	for item := range s.walkItems(relativePath) {
-		if item.pending != nil && !item.pending.isActive {
-			relativePaths = append(relativePaths, item.getRelativePath())
-		}
-	}
-	return relativePaths
-}
-
-// ListAllWaiting is ListWaiting for the whole tree.
-func (s *Scanner) ListAllWaiting() (relativePaths []string) {
-	for _, name := range s.tree.ListSourceNames() {
-		relativePaths = append(relativePaths, s.ListWaiting(name)...)
-	}
-	return relativePaths
 }
 
 // findItems yields the item at relativePath of each source that has one.

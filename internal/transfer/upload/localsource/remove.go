@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -44,35 +43,45 @@ func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if directory != nil {
-			tree.directories.releaseDirectory(id)
-		}
-	}()
+	defer tree.directories.releaseDirectory(id)
 	current, err := e.checkRemovable(directory, name, func(*os.File) error { return nil })
 	if err != nil {
 		return err
 	}
 	hiddenName := hiddenPrefix + name
-	if err := hideFile(directory, name, hiddenName); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG) {
-		return e.unlinkHiddenFile(directory, name, name, current, checkContent)
-	} else if err != nil {
+	if err = hideFile(directory, name, hiddenName); err == nil {
+		waitForOpens()
+	} else if hiddenName = name; !needsSpace(err) {
 		return err
 	}
-	if !tree.directories.isContended() {
-		waitForOpens()
-	} else {
-		tree.directories.releaseDirectory(id)
-		waitForOpens()
-		if directory, err = tree.reacquireDirectory(directoryPath, id); err != nil {
-			return fmt.Errorf("after its rename to %s: %w", hiddenName, err)
-		}
+	if err = e.checkHiddenFile(directory, hiddenName, current, checkContent); err == nil {
+		err = unlinkEntry(directory, hiddenName)
 	}
-	return e.unlinkHiddenFile(directory, name, hiddenName, current, checkContent)
+	if err != nil && hiddenName != name {
+		return errors.Join(err, restoreFile(directory, name))
+	}
+	e.recordRemoval(err)
+	return err
 }
 
-// unlinkHiddenFile ends Remove. current is the version that the file had just before it got hiddenName.
-func (e *Entry) unlinkHiddenFile(directory *os.Root, name, hiddenName string, current fileVersion, checkContent func(io.ReaderAt) error) error {
+// needsSpace reports whether a rename has failed for lack of room for the new name.
+func needsSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
+func unlinkEntry(directory *os.Root, name string) error {
+	defer acquireCallSlot()()
+	return directory.Remove(name)
+}
+
+func (e *Entry) recordRemoval(err error) {
+	if err == nil && e.RelativePath == e.source.name {
+		e.source.isRemoved.Store(true)
+	}
+}
+
+// checkHiddenFile is the last check of a file. current is the version that it had just before it was hidden.
+func (e *Entry) checkHiddenFile(directory *os.Root, hiddenName string, current fileVersion, checkContent func(io.ReaderAt) error) error {
 	_, err := e.checkRemovable(directory, hiddenName, func(file *os.File) error {
 		if isLocked(file) {
 			return ErrHasWriter
@@ -81,16 +90,6 @@ func (e *Entry) unlinkHiddenFile(directory *os.Root, name, hiddenName string, cu
 		}
 		return checkContent(file)
 	})
-	if err == nil {
-		release := acquireCallSlot()
-		err = directory.Remove(hiddenName)
-		release()
-	}
-	if err != nil && hiddenName != name {
-		return errors.Join(err, restoreFile(directory, name))
-	} else if err == nil && e.IsArgument() {
-		e.source.isRemoved.Store(true)
-	}
 	return err
 }
 
@@ -122,15 +121,21 @@ func (e *Entry) checkRemovable(directory *os.Root, name string, checkFile func(*
 	}
 }
 
-// isBeingRemoved reports whether a file that a scan has missed was only hidden by Remove. If it is put back, it must not count as a new output.
+// isBeingRemoved reports whether an entry that a scan has missed, or a directory above it, was only hidden for its last check.
 func (i *scanItem) isBeingRemoved() bool {
-	if i.directory != nil || i.parent == nil {
+	if i.parent == nil {
 		return false
 	}
-	return slices.ContainsFunc([]string{hiddenPrefix + i.name, i.name}, func(name string) bool {
+	hasName := func(name string) bool {
 		_, info, err := i.source.readStatus(filepath.Join(i.parent.getRelativePath(), name))
 		return err == nil && getFileVersion(info).getIdentity() == i.version.getIdentity()
-	})
+	}
+	for ancestor := i.parent; ancestor.parent != nil; ancestor = ancestor.parent {
+		if _, _, err := i.source.readStatus(filepath.Join(ancestor.parent.getRelativePath(), hiddenPrefix+ancestor.name)); err == nil {
+			return true
+		}
+	}
+	return hasName(hiddenPrefix+i.name) || hasName(i.name)
 }
 
 // isLocked reports whether a process has a write lock on file, as HDF5 has on every file that it writes. Most shared filesystems
@@ -143,8 +148,12 @@ func isLocked(file *os.File) bool {
 
 // restoreFile gives a hidden file its originalName. If a writer has created another file there, it uses a numbered name.
 func restoreFile(directory *os.Root, originalName string) error {
+	return restoreEntry(directory, hiddenPrefix+originalName, originalName)
+}
+
+func restoreEntry(directory *os.Root, hiddenName, originalName string) error {
 	for number, path := uint64(1), originalName; ; number++ {
-		if err := renameWithoutReplacing(directory, hiddenPrefix+originalName, path); !errors.Is(err, fs.ErrExist) {
+		if err := renameWithoutReplacing(directory, hiddenName, path); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		path = fingerprint.FormatNumberedName(originalName, number)
@@ -176,17 +185,17 @@ func renameWithoutReplacing(directory *os.Root, oldPath, newPath string) error {
 		return directory.Remove(oldPath)
 	case err == nil || errors.Is(linkErr, fs.ErrExist):
 		return fs.ErrExist
-	default: // the filesystem has no hard links, or the file is another user's
+	default: // the filesystem has no hard links, or the entry is a directory or another user's
 		return directory.Rename(oldPath, newPath)
 	}
 }
 
-// RestoreInterruptedRemovals puts back the files that a killed process was removing at or below paths.
+// RestoreInterruptedRemovals puts back the entries that a killed process was checking at or below paths.
 // A process that is still removing one then only keeps it.
 func RestoreInterruptedRemovals(paths []string) error {
 	var errs []error
 	for _, path := range paths {
-		directory, name := filepath.Split(path)
+		directory, name := filepath.Split(strings.TrimRight(path, "/"))
 		if _, err := os.Lstat(directory + hiddenPrefix + name); err == nil {
 			errs = append(errs, restoreFileAt(directory, name))
 		}
@@ -200,12 +209,12 @@ func restoreDirectory(directory string) error {
 	children, _ := os.ReadDir(directory) // the upload reports a directory that it cannot read
 	var errs []error
 	for _, child := range children {
-		if child.IsDir() {
-			errs = append(errs, restoreDirectory(directory+child.Name()+"/"))
-		} else if name, isHidden := strings.CutPrefix(child.Name(), hiddenPrefix); isHidden {
+		if name, isHidden := strings.CutPrefix(child.Name(), hiddenPrefix); isHidden {
 			if err := restoreFileAt(directory, name); !IsAbsent(err) {
 				errs = append(errs, err)
 			}
+		} else if child.IsDir() {
+			errs = append(errs, restoreDirectory(directory+child.Name()+"/"))
 		}
 	}
 	return errors.Join(errs...)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -114,4 +116,58 @@ func TestWalkSkipsAFileThatAnotherProcessIsRemoving(t *testing.T) {
 	tree, err := OpenTree([]string{"run"}, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, []string{""}, listRelativePaths(t, tree))
+}
+
+func listEntries(t *testing.T, tree *Tree, relativePath string) (entries []*Entry) {
+	for entry, err := range tree.EntriesAt(relativePath) {
+		require.NoError(t, err)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func TestDirectoryGoesOrStaysAsAWhole(t *testing.T) {
+	const hidden = "run/" + hiddenPrefix + "plt1"
+	originalWait := waitForOpens
+	defer func() { waitForOpens = originalWait }()
+	whole := []string{"", "plt1", "plt1/a", "plt1/level", "plt1/level/b"}
+	for name, test := range map[string]struct {
+		before, whileHidden []string // the files that are written
+		expected            []string
+	}{
+		"unchanged":     {expected: []string{""}},
+		"excluded file": {before: []string{"run/plt1/level/excluded"}, expected: []string{"", "plt1", "plt1/level", "plt1/level/excluded"}},
+		"written late":  {whileHidden: []string{hidden + "/level/b"}, expected: whole},
+		"added late":    {whileHidden: []string{hidden + "/level/c"}, expected: append(whole[:5:5], "plt1/level/c")},
+		"created again": {whileHidden: []string{"run/plt1/new"}, expected: []string{"", "plt1", "plt1/new"}},
+	} {
+		t.Chdir(t.TempDir())
+		createFiles(t, append(test.before, "run/plt1/a", "run/plt1/level/b")...)
+		tree, err := OpenTree([]string{"run"}, nil, []string{"excluded"})
+		require.NoError(t, err)
+		waitForOpens = func() {
+			require.NoDirExists(t, "run/plt1")
+			time.Sleep(fineTimestampResolution)
+			createFiles(t, test.whileHidden...)
+		}
+		if err := RemoveDirectory(listEntries(t, tree, "plt1"), func(int, io.ReaderAt) error { return nil }); err != nil {
+			require.ErrorIs(t, err, ErrChanged)
+		}
+		require.ElementsMatch(t, test.expected, listRelativePaths(t, openRoot(t, "run").source.tree), name)
+		hiddenPaths, _ := filepath.Glob("run/.*")
+		require.Empty(t, hiddenPaths, name)
+	}
+}
+
+func TestOnlyAWholeDirectoryIsRestoredAfterAKill(t *testing.T) {
+	t.Chdir(t.TempDir())
+	createFiles(t, "run/"+hiddenPrefix+"plt1/a", "run/"+deletingPrefix+"7-plt-2/rest")
+	require.NoError(t, RestoreInterruptedRemovals([]string{"run"}))
+	tree := openRoot(t, "run").source.tree
+	require.Equal(t, []string{"", "plt1", "plt1/a"}, listRelativePaths(t, tree))
+	remainders := tree.PrepareRemovals()
+	require.Len(t, remainders, 1)
+	require.Equal(t, "plt-2", GetRemovedName(remainders[0]))
+	require.NoError(t, RemoveDirectory(listEntries(t, tree, remainders[0]), func(int, io.ReaderAt) error { return nil }))
+	require.NoDirExists(t, "run/"+remainders[0])
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/clock"
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 const (
@@ -45,24 +44,22 @@ type Scanner struct {
 	tree    *Tree
 	options ScanOptions
 
-	roots              map[*source]*scanItem
+	roots map[*source]*scanItem
+	// New outputs appear in directories. files has the other entries, so that no number of outputs delays that.
 	directories, files itemSet
 	pending            []*scanItem // in order of discovery
 	isFirstScanDone    bool
 	cost               int // of all checks so far
-	// renames and newEntries have what is gone and what is new since the last Scan.
-	renames    *RenameFinder
-	newEntries []*Entry
 }
 
 // ScanOptions are the options of a [Scanner].
 type ScanOptions struct {
 	// MinAge is how long an entry must stay unchanged before it is ready.
 	MinAge time.Duration
-	// OnChange is called for each file or symbolic link that is new, or whose size or modification time has changed.
-	OnChange func(entry *Entry, isNew bool)
+	// OnChange is called for each entry that is new or has changed. It reports whether the entry is in an output.
+	OnChange func(entry *Entry) (isInOutput bool)
 	// OnGone is called for each entry that no longer exists, and for a directory after its contents.
-	OnGone func(relativePath string, identity fingerprint.Identity, isDirectory bool)
+	OnGone func(relativePath string, isDirectory bool)
 	// OnError receives the reasons why entries cannot be read. It may get the same one many times.
 	OnError func(error)
 }
@@ -99,7 +96,7 @@ type Ready struct {
 	item *scanItem
 }
 
-// itemSet is all directories, or all other entries.
+// itemSet is the directories outside outputs, or all other entries.
 type itemSet struct {
 	all    []*scanItem
 	cursor int
@@ -109,7 +106,7 @@ type itemSet struct {
 
 // NewScanner returns a scanner to which every entry of the tree is new.
 func (t *Tree) NewScanner(options ScanOptions) *Scanner {
-	return &Scanner{tree: t, options: options, roots: map[*source]*scanItem{}, renames: NewRenameFinder()}
+	return &Scanner{tree: t, options: options, roots: map[*source]*scanItem{}}
 }
 
 func (i *scanItem) getRelativePath() string {
@@ -123,8 +120,8 @@ func (i *scanItem) getRelativePath() string {
 	}
 }
 
-// Scan looks for changes. It returns the renames among them, whose files it has also reported as gone and as new.
-func (s *Scanner) Scan() []Rename {
+// Scan looks for changes.
+func (s *Scanner) Scan() {
 	for _, source := range s.tree.sources {
 		if root := s.roots[source]; root != nil && !root.isGone {
 			s.checkItem(root, false)
@@ -150,24 +147,6 @@ func (s *Scanner) Scan() []Rename {
 			s.checkItem(item, false)
 		}
 	}
-	return s.takeRenames()
-}
-
-// takeRenames makes the files that were renamed ready at once, since a writer renames what it has finished.
-func (s *Scanner) takeRenames() []Rename {
-	for _, entry := range s.newEntries {
-		s.renames.AddNew(entry)
-	}
-	renames := s.renames.TakeRenames()
-	s.renames, s.newEntries = NewRenameFinder(), nil
-	for _, rename := range renames {
-		for item := range s.walkItems(rename.NewPath) {
-			if item.pending != nil && rename.ObsoleteInode == 0 {
-				item.pending.readyAt = time.Now()
-			}
-		}
-	}
-	return renames
 }
 
 // sweep checks the next items of set, each at most once.
@@ -216,7 +195,7 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 	}
 	hasChanged := entry.version != item.version
 	if hasChanged {
-		s.recordChange(item, entry, false)
+		s.recordChange(item, entry)
 	}
 	if directory := item.directory; directory != nil {
 		isOverdue := !directory.relistAt.IsZero() && time.Now().After(directory.relistAt)
@@ -227,8 +206,7 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 	return entry
 }
 
-// replaceItem takes the entry that is now at the item's path, or nil. It checks the
-// parent too, so that both sides of a rename of any ancestor are found by the same Scan.
+// replaceItem takes the entry that is now at the item's path, or nil. It checks the parent too, which may be what has changed.
 func (s *Scanner) replaceItem(item *scanItem, successor *Entry) {
 	s.removeItem(item)
 	if item.parent != nil {
@@ -290,25 +268,27 @@ func (s *Scanner) addItem(parent *scanItem, entry *Entry) *scanItem {
 	if !entry.IsSavable() || !entry.source.isSelected(entry.RelativePath, entry.IsDir()) && (!entry.IsDir() || !entry.source.mayContainSelected(entry.RelativePath)) {
 		return nil
 	}
-	item, set := &scanItem{parent: parent, name: strings.Clone(path.Base(entry.RelativePath)), source: entry.source}, &s.files
+	item := &scanItem{parent: parent, name: strings.Clone(path.Base(entry.RelativePath)), source: entry.source}
 	if entry.IsDir() {
-		item.directory, set = &directoryState{relativePath: entry.RelativePath, children: map[string]*scanItem{}}, &s.directories
-	}
-	if set.all = append(set.all, item); s.isFirstScanDone {
-		s.newEntries = append(s.newEntries, entry)
+		item.directory = &directoryState{relativePath: entry.RelativePath, children: map[string]*scanItem{}}
 	}
 	if parent != nil {
 		parent.directory.children[item.name] = item
 	}
-	s.recordChange(item, entry, true)
+	set := s.recordChange(item, entry)
+	set.all = append(set.all, item)
 	if entry.IsDir() {
 		s.listDirectory(item, entry, true)
 	}
 	return item
 }
 
-func (s *Scanner) recordChange(item *scanItem, entry *Entry, isNew bool) {
-	set := &s.directories
+// recordChange returns the set to which item belongs.
+func (s *Scanner) recordChange(item *scanItem, entry *Entry) *itemSet {
+	set := &s.files
+	if !s.options.OnChange(entry) && entry.IsDir() {
+		set = &s.directories
+	}
 	if !entry.IsDir() {
 		// Age is measured on this host's clock, since a file server's may differ, except where no such skew could matter.
 		readyAt := time.Now().Add(s.options.MinAge)
@@ -316,15 +296,13 @@ func (s *Scanner) recordChange(item *scanItem, entry *Entry, isNew bool) {
 			readyAt = time.Now()
 		}
 		s.makePending(item, readyAt)
-		if set = &s.files; isNew || entry.GetIdentity() != item.version.getIdentity() {
-			s.options.OnChange(entry, isNew)
-		}
 	}
 	item.version = entry.version
 	if s.isFirstScanDone {
 		set.recent = append(slices.DeleteFunc(set.recent, func(other *scanItem) bool { return other == item || other.isGone }), item)
 		set.recent = set.recent[max(0, len(set.recent)-recentItemCount):]
 	}
+	return set
 }
 
 func (s *Scanner) removeItem(item *scanItem) {
@@ -341,9 +319,8 @@ func (s *Scanner) removeItem(item *scanItem) {
 			s.removeItem(child)
 		}
 	}
-	s.renames.AddGone(relativePath, item.version.getIdentity(), item.version.ChangeTime, item.directory != nil)
 	if item.pending != nil {
 		s.settleItem(item)
 	}
-	s.options.OnGone(relativePath, item.version.getIdentity(), item.directory != nil)
+	s.options.OnGone(relativePath, item.directory != nil)
 }

@@ -1,18 +1,16 @@
 package localsource
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // scanFixture saves whatever its scanner finds ready.
@@ -29,12 +27,12 @@ func newScanFixture(t *testing.T, minAge time.Duration) *scanFixture {
 	f := &scanFixture{saved: map[string]string{}, isKnown: map[string]bool{}}
 	f.Scanner = tree.NewScanner(ScanOptions{
 		MinAge: minAge, OnError: func(err error) { t.Error(err) },
-		OnChange: func(entry *Entry, isNew bool) {
-			require.NotEqual(t, isNew, f.isKnown[entry.RelativePath], entry.Path)
+		OnChange: func(entry *Entry) bool {
 			f.isKnown[entry.RelativePath] = true
+			return strings.HasPrefix(entry.RelativePath, "output")
 		},
-		OnGone: func(relativePath string, _ fingerprint.Identity, isDirectory bool) {
-			require.NotEqual(t, isDirectory, f.isKnown[relativePath])
+		OnGone: func(relativePath string, _ bool) {
+			require.True(t, f.isKnown[relativePath])
 			delete(f.isKnown, relativePath)
 		},
 	})
@@ -98,7 +96,6 @@ func TestScannerEndsWithTheLastVersionOfEveryFile(t *testing.T) {
 			}
 			f.scanFor(10*time.Second, func() {})
 
-			require.Empty(t, f.ListAllWaiting(), "seed %d", seed)
 			for entry, err := range f.tree.Entries() {
 				require.NoError(t, err)
 				require.True(t, f.IsSaved(entry.RelativePath), "seed %d: %s", seed, entry.Path)
@@ -134,49 +131,16 @@ func TestIdleScanCostsNoMoreInALargeTreeAndFindsANewFile(t *testing.T) {
 	require.Contains(t, saveReady(), "7/new")
 }
 
-func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
-	grow := func(path string) error { return os.WriteFile(path, make([]byte, 1000), 0o644) }
-	for name, test := range map[string]struct {
-		change   func() error
-		expected []Rename
-	}{
-		"directory":         {func() error { return os.Rename("chk1", "old") }, []Rename{{OldPath: "chk1", NewPath: "old"}}},
-		"file moved inside": {func() error { return os.Rename("out.tmp", "chk1/level/out") }, []Rename{{OldPath: "out.tmp", NewPath: "chk1/level/out"}}},
-		"file written until its rename": {
-			func() error { return errors.Join(grow("out.tmp"), os.Rename("out.tmp", "out")) }, []Rename{{OldPath: "out.tmp", NewPath: "out"}},
-		},
-		"directory written until it replaces another": {
-			func() error {
-				return errors.Join(grow("chk1.temp/level/data"), os.Rename("chk1", "chk1.old.7"), os.Rename("chk1.temp", "chk1"))
-			},
-			[]Rename{{OldPath: "chk1", NewPath: "chk1.old.7"}, {OldPath: "chk1.temp", NewPath: "chk1"}},
-		},
-		"exchanged": {
-			func() error {
-				return errors.Join(os.Rename("chk1", "x"), os.Rename("chk1.temp", "chk1"), os.Rename("x", "chk1.temp"))
-			}, nil,
-		},
-		"backup removed before the next version": {func() error { return errors.Join(os.Remove("state.bak"), grow("state")) }, nil},
-		"backup rotated": {
-			func() error {
-				return errors.Join(os.Remove("chk1.bak"), os.Rename("chk1", "chk1.bak"), os.Mkdir("chk1", 0o755))
-			}, []Rename{{OldPath: "chk1", NewPath: "chk1.bak"}},
-		},
-		"removed and created": {
-			func() error {
-				return errors.Join(os.RemoveAll("chk1"), os.MkdirAll("chk2/level", 0o755), grow("chk2/level/data"))
-			}, nil,
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newScanFixture(t, time.Hour)
-			createFiles(t, "chk1/level/data", "chk1.temp/level/data", "out.tmp", "state.bak")
-			require.NoError(t, os.Mkdir("chk1.bak", 0o755))
-			require.Empty(t, f.Scan())
-			time.Sleep(fineTimestampResolution)
-			require.NoError(t, test.change())
-			require.Equal(t, test.expected, f.Scan())
-			require.Len(t, f.TakeReady(10), len(test.expected))
-		})
+func TestOutputsNeitherSlowAScanNorDelayANewOne(t *testing.T) {
+	f := newScanFixture(t, 0)
+	createFiles(t, "plots/first")
+	for index := range 2 * directorySweepBudget {
+		require.NoError(t, os.MkdirAll(fmt.Sprint("outputs/", index), 0o755))
 	}
+	f.scanFor(2*ScanInterval, func() {})
+	initialCost := f.cost
+	createFiles(t, "plots/second")
+	f.scanFor(ScanInterval, func() {})
+	require.Contains(t, f.saved, "plots/second")
+	require.Less(t, f.cost-initialCost, 5*fileSweepBudget)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -29,11 +30,12 @@ type Tree struct {
 
 	filesystems sync.Map // by device number
 	// writers has the files with a writable descriptor, and mappings those with a shared writable mapping.
-	writers        writerTable
-	mappings       mappingTable
-	directories    directoryTable
-	directoryIndex directoryIndex
-	hasOverlap     bool
+	writers     writerTable
+	mappings    mappingTable
+	directories directoryTable
+	// hasWholeSeconds means that the ctime of a source has no fraction.
+	hasWholeSeconds bool
+	hasOverlap      bool
 }
 
 // source is one path that the user has named. Only there is a symbolic link followed.
@@ -68,6 +70,7 @@ func openTree(paths, includes, excludes []string, requiresDirectory bool) (*Tree
 		if !info.IsDir() && !info.Mode().IsRegular() {
 			return nil, fmt.Errorf(`%s is neither a regular file nor a directory; to save a pipe, make it standard input and pass "-"`, localPath)
 		}
+		t.hasWholeSeconds = t.hasWholeSeconds || getFileVersion(info).ChangeTime%int64(time.Second) == 0
 		added := &source{tree: t, path: localPath, isDirectory: info.IsDir()}
 		if len(paths) > 1 || requiresDirectory && !info.IsDir() {
 			added.name = GetOwnName(localPath)
@@ -151,8 +154,21 @@ func (t *Tree) Lookup(relativePath string) (entry *Entry, err error) {
 	return entry, err
 }
 
-// IsArgument reports whether the entry is one of the paths that the tree was opened with.
-func (e *Entry) IsArgument() bool { return e.RelativePath == e.source.name }
+// FindFile returns the regular file at relativePath, even if the patterns leave it out, or nil.
+func (t *Tree) FindFile(relativePath string) *Entry {
+	for _, source := range t.findSources(relativePath) {
+		if entry, err := source.statEntry(relativePath); err == nil && entry.mode.IsRegular() {
+			return entry
+		}
+	}
+	return nil
+}
+
+// IsArgument reports whether relativePath is that of one of the paths that the tree was opened with.
+func (t *Tree) IsArgument(relativePath string) bool { return t.byName[relativePath] != nil }
+
+// ListRootPaths returns the spellings of the sources with which a pattern may begin.
+func (t *Tree) ListRootPaths() []string { return t.filter.Arguments.RootPaths }
 
 // CheckSources fails if one of the paths that the tree was opened with no longer exists.
 func (t *Tree) CheckSources() error {

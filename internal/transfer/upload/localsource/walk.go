@@ -137,7 +137,7 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	var paths []string
 	for _, name := range names {
-		if child := path.Join(parentPath, name); !strings.HasPrefix(name, hiddenPrefix) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
+		if child := path.Join(parentPath, name); !isHiddenName(name) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
 			paths = append(paths, child)
 		}
 	}

@@ -39,7 +39,8 @@ func (d *Declaration) Wait() (Saved, error) {
 	return d.saved, d.err
 }
 
-func (d *Declaration) isEmpty() bool {
+// IsEmpty reports whether the declaration needs no request.
+func (d *Declaration) IsEmpty() bool {
 	return d.Commit == nil && len(d.Names)+len(d.ConfirmedNames)+len(d.WithdrawnNames) == 0 && d.Expectation == 0 && !d.IsComplete && !d.HasUnknownNames
 }
 
@@ -64,7 +65,7 @@ func (d *Declaration) takeUpdate(nameLimit int) (_ *pb.FileUpdate, nameCount int
 
 // StartDeclarations takes over declarations, and has them applied in order.
 func (s *Session) StartDeclarations(declarations []*Declaration) {
-	declarations = slices.DeleteFunc(slices.Clone(declarations), (*Declaration).isEmpty)
+	declarations = slices.DeleteFunc(slices.Clone(declarations), (*Declaration).IsEmpty)
 	for _, declaration := range declarations {
 		declaration.applied = make(chan struct{})
 		s.completion.addUpdate()

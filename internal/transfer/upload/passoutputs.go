@@ -1,0 +1,229 @@
+package upload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// This file takes the outputs that a pass finds through staging, publication and the removal of their sources.
+
+// foundOutputs has the outputs of one walk.
+type foundOutputs struct {
+	bySource map[string]*candidate
+	ordered  []*candidate
+	// hasUndeclared means that one of them is published, but named by no flag.
+	hasUndeclared bool
+}
+
+// findAncestor returns the output that is at or above relativePath, or nil.
+func (f *foundOutputs) findAncestor(relativePath string) *output {
+	for ; f.bySource[relativePath] == nil; relativePath = localsource.GetParent(relativePath) {
+		if relativePath == "" {
+			return nil
+		}
+	}
+	return f.bySource[relativePath].output
+}
+
+// listTasks yields the tasks that compare entries with the paths at which readers find them. Markers are not saved.
+func (p *pipeline) listTasks(entries iter.Seq[*localsource.Entry]) iter.Seq[task] {
+	return func(yield func(task) bool) {
+		for entry := range entries {
+			t := task{Entry: entry}
+			o, isMarker := p.outputs.findOutput(entry.RelativePath, entry.IsDir())
+			if o != nil {
+				t = o.newTask(entry, p.getPublishedPath(o))
+			}
+			if !isMarker && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// collectOutput takes the results of the compare stage in the order of the walk, and reports false for one that is in no output.
+// A published output is replaced as a whole, even if no flag names it.
+func (p *pipeline) collectOutput(found *foundOutputs, t task) bool {
+	o := t.output
+	if found.hasUndeclared {
+		o = cmp.Or(found.findAncestor(t.RelativePath), o)
+	}
+	if source, isPublished := p.findPublishedSource(t); isPublished && o == nil {
+		o, found.hasUndeclared = &output{source: source, name: source, rule: endRule, group: &outputGroup{}}, true
+	} else if o == nil {
+		return false
+	}
+	c := found.bySource[o.source]
+	if c == nil {
+		c = &candidate{output: o}
+		found.bySource[o.source], found.ordered = c, append(found.ordered, c)
+	}
+	t.output = c.output
+	c.entries, c.compared = append(c.entries, t.Entry), append(c.compared, t)
+	return true
+}
+
+// findChangedOutputs follows the walk. It reads the signals, and returns the outputs that must be staged.
+func (p *pipeline) findChangedOutputs(found *foundOutputs, end runEnd) ([]*candidate, error) {
+	for _, c := range found.ordered {
+		p.recordSurvey(c.output, c.entries)
+	}
+	for _, c := range found.ordered {
+		p.readSignal(c, end)
+	}
+	return p.findUnchanged(found.ordered)
+}
+
+// planOutputs is planTask for the entries of outputs.
+func (p *pass) planOutputs() error {
+	changed, err := p.findChangedOutputs(&p.found, p.end)
+	if err != nil {
+		return err
+	}
+	for _, c := range p.found.ordered {
+		for _, t := range c.compared {
+			if c.result == outputPublished && c.source == c.name && p.options.PartCount < 2 {
+				p.planTask(t) // for its attributes and replicas
+			} else if c.result != outputUnsealed {
+				p.recordUnchanged(t)
+			}
+		}
+		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
+	}
+	// NAME and NAME.tmp are staged at one path, so the latter waits for the next pass.
+	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
+	isStaged := map[string]bool{}
+	for _, c := range changed {
+		if c.isTemporary() && p.session.GetRunStatus() == nil {
+			p.sendNotice(fmt.Sprintf("skipped %s: an output with a temporary name is never published", c.entries[0].Path))
+		} else if !isStaged[c.name] {
+			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
+				p.declarations.addFile(c.name, false) // so that only its publication finishes the tree
+			}
+		} else if p.needsRepeat.Store(true); !p.mayRepeat {
+			p.sendNotice(fmt.Sprintf("skipped %s: another incomplete version of it is staged", c.entries[0].Path))
+		}
+	}
+	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadAllBytes)
+	for _, t := range slices.Concat(compared...) {
+		if err == nil {
+			err = p.discardOtherType(t)
+			p.planTask(t)
+		}
+	}
+	return err
+}
+
+// publishOutputs follows the commits. It surveys each staged output again, and seals those that are complete.
+func (p *pass) publishOutputs() error {
+	var surveyed, complete []*candidate
+	for _, c := range p.staged {
+		entries, err := p.surveyOutput(c.output)
+		if len(entries) > 0 {
+			c.entries, surveyed = entries, append(surveyed, c)
+			p.recordSurvey(c.output, entries)
+		} else if err == nil || localsource.IsAbsent(err) {
+			p.vanished = append(p.vanished, c.name)
+			p.needsRepeat.Store(true)
+		} // otherwise the walk has reported the same error
+	}
+	for _, c := range surveyed {
+		if p.readSignal(c, p.end); c.isComplete {
+			complete = append(complete, c)
+		}
+	}
+	if err := p.sealOutputs(complete); err != nil {
+		return err
+	}
+	for _, c := range p.found.ordered {
+		switch {
+		case c.result != outputUnsealed:
+			p.recordSealed(c.output)
+		case errors.Is(c.err, session.ErrContested): // endRun reports it
+		case c.err != nil:
+			p.recordError(c.err)
+		case len(c.unstaged) > 0:
+			p.retryOutput(c)
+		}
+	}
+	err := p.updateParts()
+	for name, failure := range p.failedOutputs {
+		if c := p.found.bySource[name]; c == nil || c.err == nil {
+			p.recordError(connect.NewError(connect.CodeAborted, fmt.Errorf("publishing %s: %s", p.getRemotePath(name), failure)))
+		}
+	}
+	return err
+}
+
+// retryOutput takes an output whose staged version is not that of its source.
+func (p *pass) retryOutput(c *candidate) {
+	if p.needsRepeat.Store(true); !p.mayRepeat {
+		p.recordError(fmt.Errorf("%s is not published: %w", p.getPublishedPath(c.output), localsource.ErrChanged))
+	}
+}
+
+// listRemovableOutputs returns the outputs whose sources may go. Unless isRunClosed, those of each flag's newest ones stay.
+func (p *pipeline) listRemovableOutputs(found *foundOutputs, isRunClosed bool) (removals []removal) {
+	var published []*output
+	for _, c := range found.ordered {
+		_, awaitsParts := p.sealedPaths[c.name]
+		isPublished := c.result == outputPublished || c.result == outputSealed && !awaitsParts || p.options.DryRun && c.isComplete
+		if isPublished && !c.isTemporary() && !c.newestWrite.IsZero() && (c.isComplete || p.watch != nil && p.outputs.isUntouched(c.output)) {
+			published = append(published, c.output)
+		}
+	}
+	if !isRunClosed {
+		published = dropNewest(published, p.keepCount)
+	}
+	for _, o := range published {
+		removals = append(removals, p.newRemoval(o))
+	}
+	return removals
+}
+
+// reportPlan reports what saveTree would do, and changes nothing.
+func (p *pipeline) reportPlan() (result Result, _ error) {
+	var walkErrs []error
+	found, removed := foundOutputs{bySource: map[string]*candidate{}}, []*localsource.Entry{}
+	planFile := func(t task, isSent, isRemoved, isSignaled bool) {
+		if t.Mode().IsRegular() && isSent {
+			result.Files, result.Bytes = result.Files+1, result.Bytes+t.Size()
+			p.reportAction(Action{Kind: ActionSave, LocalPath: t.Path, RemotePath: p.getTaskPath(t), Size: t.Size()})
+		}
+		if p.options.RemoveSource && isRemoved && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) && p.passesRemovalRules(t.Entry, isSignaled) {
+			removed = append(removed, t.Entry)
+		}
+	}
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), nil) {
+		if err != nil {
+			return result, err
+		} else if !p.collectOutput(&found, t) {
+			planFile(t, t.saved == nil, !p.isPartial, false)
+		}
+	}
+	end, _ := p.readEnd()
+	if _, err := p.findChangedOutputs(&found, end); err != nil {
+		return result, err
+	}
+	removals := map[*output]removal{}
+	for _, r := range p.listRemovableOutputs(&found, !p.isPartial) {
+		removals[r.output] = r
+	}
+	for _, c := range found.ordered {
+		for _, t := range c.compared {
+			planFile(t, t.saved == nil || c.result == outputUnsealed, removals[c.output].output != nil, removals[c.output].isSignaled)
+		}
+	}
+	for _, entry := range removed {
+		p.reportAction(Action{Kind: ActionRemove, LocalPath: entry.Path, RemotePath: p.getRemotePath(entry.RelativePath), Size: entry.Size()})
+	}
+	return result, errors.Join(append(walkErrs, p.tree.CheckMatches())...)
+}

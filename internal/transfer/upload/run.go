@@ -1,0 +1,166 @@
+package upload
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// This file opens and closes the run of a Put, and does what its part owes to the other parts.
+
+const (
+	maxPartCount       = 1 << 14
+	maxAttemptIDLength = 128
+	partPollInterval   = 500 * time.Millisecond
+)
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
+
+// newRunRequest returns nil for a Put that has no run.
+func newRunRequest(options Options, startTime time.Time) *pb.RunRequest {
+	switch {
+	case options.Watch != nil || options.PartCount > 0:
+		return &pb.RunRequest{
+			AttemptId: []byte(cmp.Or(options.Attempt, rand.Text())), Part: uint32(options.Part), PartCount: uint32(options.PartCount),
+			StartTimeUnixNanos: startTime.UnixNano(), IsWatch: options.Watch != nil, IsPartial: options.Partial,
+		}
+	case options.Partial:
+		return &pb.RunRequest{}
+	default:
+		return nil
+	}
+}
+
+// updateAttempt applies the last status of the run. Another client of the attempt may have begun earlier.
+func (p *pipeline) updateAttempt() {
+	status := p.session.GetRunStatus()
+	if p.watch != nil && status != nil {
+		p.outputs.attemptStart = p.tree.ConvertTime(time.Unix(0, status.GetStartTimeUnixNanos()).Add(p.clockOffset))
+		p.outputs.distrustsEarlierParts = p.options.PartCount > 1 && status.GetHasEarlierAttempt()
+	}
+}
+
+// updateParts sets p.sealedPaths, and seals as empty each output that this part lacks and has passed.
+func (p *pipeline) updateParts() error {
+	if p.options.PartCount < 2 {
+		return nil
+	}
+	staged, err := p.session.ListStagedOutputs(p.ctx)
+	if err != nil {
+		return err
+	}
+	clear(p.sealedPaths)
+	var seals errgroup.Group
+	seals.SetLimit(maxConcurrentSeals)
+	for _, listed := range staged {
+		name, state := p.getRelativePath(string(listed.GetPath())), listed.GetState()
+		if state == pb.OutputState_OUTPUT_STATE_FAILED {
+			p.failedOutputs[name] = listed.GetFailure()
+		}
+		if state != pb.OutputState_OUTPUT_STATE_STAGED {
+			p.sealedPaths[name] = string(listed.GetSealedPath())
+		}
+		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() && p.hasPassed(name) {
+			seals.Go(func() error {
+				_, err := p.session.Seal(p.ctx, string(listed.GetPath()), session.Part{IsIdentical: p.isIdenticalToSource})
+				return err
+			})
+		}
+	}
+	if err := seals.Wait(); !errors.Is(err, session.ErrContested) {
+		return err
+	}
+	return nil
+}
+
+// recordSealed takes an output that is sealed or published as it is.
+func (p *pipeline) recordSealed(o *output) {
+	if key := o.group.key; p.options.PartCount > 1 && p.outputs.isFromAttempt(o) {
+		p.lastSealed[key.seriesKey] = key
+	}
+}
+
+// hasPassed reports whether this part lacks the output name, and has sealed a later match of the same flag. Two
+// names without a counter have an order only if they differ in nothing but numbers.
+func (p *pipeline) hasPassed(name string) bool {
+	rule, counter := p.outputs.matchName(name, true)
+	last, hasSealed := p.lastSealed[seriesKey{rule, localsource.GetParent(name)}]
+	if _, err := p.lookupStagedSource(name, ""); !hasSealed || !localsource.IsAbsent(err) {
+		return false
+	} else if counter != "" {
+		order := compareNumbers(last.counter, counter)
+		return order > 0 || order == 0 && rule.signal == signalNext // that signal completes a whole group
+	}
+	return slices.Equal(numberPattern.Split(name, -1), numberPattern.Split(last.name, -1)) &&
+		slices.CompareFunc(numberPattern.FindAllString(last.name, -1), numberPattern.FindAllString(name, -1), compareNumbers) > 0
+}
+
+// checkUncontested waits until an earlier attempt is known to be dead or live, and fails if the run has another live watch.
+func (p *pipeline) checkUncontested() error {
+	for len(p.upload.Run.GetAttemptId()) > 0 {
+		if _, err := p.session.ListStagedOutputs(p.ctx); err != nil { // it updates the status
+			return err
+		} else if state := p.session.GetRunStatus().GetState(); state == pb.RunState_RUN_STATE_CONTESTED {
+			return p.explainContest(session.ErrContested)
+		} else if state != pb.RunState_RUN_STATE_WAITING {
+			break
+		} else if err := wait.Sleep(p.ctx, uploadPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explainContest returns any other error as it is.
+func (p *pipeline) explainContest(err error) error {
+	if !errors.Is(err, session.ErrContested) {
+		return err
+	}
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("%w, %s, so this one only stages its outputs; "+
+		"give the hosts of one job --part I/N --attempt ID", session.ErrContested, p.root))
+}
+
+// finishRun reports the success of this part, if there is a run, and names what its closing has left.
+func (p *pipeline) finishRun() error {
+	if p.session.GetRunStatus() == nil {
+		return nil
+	}
+	closure, err := p.session.FinishRun(p.ctx)
+	p.hasFinishedRun = err == nil
+	if closure.GetIncompleteCount() > 0 {
+		p.sendNotice(fmt.Sprintf("%d of the outputs were never completed, and stay as %q", closure.GetIncompleteCount(), closure.GetIncompletePaths()))
+	}
+	if closure.GetDroppedCount() > 0 {
+		p.sendNotice(fmt.Sprintf("%d of the entries that an earlier job declared were never saved: %q", closure.GetDroppedCount(), closure.GetDroppedPaths()))
+	}
+	return p.explainContest(err)
+}
+
+func (p *pipeline) isRunOpen() bool {
+	return p.session.GetRunStatus().GetState() == pb.RunState_RUN_STATE_OPEN
+}
+
+// waitForOtherParts returns once the run is closed, no other upload is saving it, or the timeout has passed.
+func (p *pipeline) waitForOtherParts() error {
+	for deadline := time.Now().Add(p.partTimeout); ; {
+		listed, err := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)})
+		if err = cmp.Or(err, p.updateParts()); err != nil || !p.isRunOpen() || time.Now().After(deadline) ||
+			!slices.ContainsFunc(listed.GetUploads(), p.isOtherActiveUpload) {
+			return err
+		} else if err := wait.Sleep(p.ctx, partPollInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package upload
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+// This file reads the signals of outputs from the times of their entries. It makes no request.
+
+// runEnd is what the caller has said about the end of the run.
+type runEnd int
+
+const (
+	runGoesOn runEnd = iota
+	runFailed
+	// runSucceeded completes what was written since the attempt began.
+	runSucceeded
+	// runIsComplete completes all that exists.
+	runIsComplete
+)
+
+// output is a local file or directory that is published as a whole. Its paths are relative.
+type output struct {
+	// source is its local path, and name the one at which it is published. Like rule and group, they never change.
+	source, name string
+	rule         *outputRule
+	group        *outputGroup
+
+	// These are of the file system's clock. The write times are those of files, and oldestWrite is exact only after a survey.
+	oldestWrite, newestWrite, newestChange, markerWrite time.Time
+	// publishedWrite is newestWrite as of the last time that the output equalled the published one.
+	publishedWrite time.Time
+	// hasLostFile means that a file has vanished since the last write, as it does while the output is deleted.
+	hasLostFile bool
+	outputProgress
+}
+
+// outputGroup is one rule's outputs in one directory with one counter. Without a counter, it is one output.
+type outputGroup struct {
+	key         groupKey
+	memberCount int
+	newestWrite time.Time
+	changedAt   time.Time // by the clock of this host
+}
+
+type seriesKey struct {
+	rule      *outputRule
+	directory string
+}
+
+type groupKey struct {
+	seriesKey
+	counter, name string // one is empty
+}
+
+// compareGroups orders groups by their last writes. Within one tick of the file system's clock, the counters decide.
+func compareGroups(a, b *outputGroup) int {
+	return cmp.Or(a.newestWrite.Compare(b.newestWrite), compareNumbers(a.key.counter+a.key.name, b.key.counter+b.key.name))
+}
+
+func compareNumbers(a, b string) int {
+	a, b = strings.TrimLeft(a, "0"), strings.TrimLeft(b, "0")
+	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+}
+
+// outputTable has the outputs that exist in a tree. It is not safe for concurrent use.
+type outputTable struct {
+	outputRules
+	minAge time.Duration
+	// attemptStart is of the file system's clock. What was written before it may be what a killed job has left.
+	attemptStart time.Time
+	// distrustsEarlierParts means that an earlier attempt may have left parts of an output on hosts that this one lacks.
+	distrustsEarlierParts bool
+
+	bySource map[string]*output
+	groups   map[groupKey]*outputGroup
+	latest   map[seriesKey]*outputGroup // of the rule "next"
+}
+
+func newOutputTable(rules outputRules, minAge time.Duration) *outputTable {
+	return &outputTable{
+		outputRules: rules, minAge: minAge,
+		bySource: map[string]*output{}, groups: map[groupKey]*outputGroup{}, latest: map[seriesKey]*outputGroup{},
+	}
+}
+
+// findOutput returns the outermost output that an entry is or lies in, or nil. isMarker means that it is the marker of one.
+func (t *outputTable) findOutput(relativePath string, isDirectory bool) (_ *output, isMarker bool) {
+	if root := t.bySource[""]; root != nil || relativePath == "" || t.isEmpty() && len(t.bySource) == 0 {
+		return root, false
+	}
+	for end := range len(relativePath) + 1 {
+		if end < len(relativePath) && relativePath[end] != '/' {
+			continue
+		}
+		source, isSourceDirectory := relativePath[:end], isDirectory || end < len(relativePath)
+		if known := t.bySource[source]; known != nil {
+			return known, false
+		} else if !isSourceDirectory && t.isMarker(source) {
+			return nil, true
+		}
+		name := trimTemporarySuffix(source)
+		if rule, counter := t.matchName(name, isSourceDirectory); rule != nil {
+			return t.addOutput(source, name, rule, counter), false
+		}
+	}
+	return nil, false
+}
+
+func (t *outputTable) addOutput(source, name string, rule *outputRule, counter string) *output {
+	key := groupKey{seriesKey: seriesKey{rule, localsource.GetParent(name)}, counter: counter}
+	if counter == "" {
+		key.name = name
+	}
+	if t.groups[key] == nil {
+		t.groups[key] = &outputGroup{key: key}
+	}
+	t.groups[key].memberCount++
+	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key]}
+	return t.bySource[source]
+}
+
+func (t *outputTable) removeOutput(o *output) {
+	delete(t.bySource, o.source)
+	if o.group.memberCount--; o.group.memberCount == 0 {
+		delete(t.groups, o.group.key)
+	}
+}
+
+// recordEntry takes a version of an entry of o. If that is new, it was changed at changedAt or earlier, by the clock of this host.
+func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt time.Time) {
+	if entry.ChangeTime().After(o.newestChange) {
+		if o.newestChange = entry.ChangeTime(); changedAt.After(o.group.changedAt) {
+			o.group.changedAt = changedAt
+		}
+	}
+	if entry.IsDir() || !entry.WriteTime().After(o.newestWrite) {
+		return
+	}
+	o.oldestWrite, o.newestWrite, o.hasLostFile = entry.WriteTime(), entry.WriteTime(), false
+	if o.newestWrite.After(o.group.newestWrite) {
+		o.group.newestWrite = o.newestWrite
+	}
+	series := o.group.key.seriesKey
+	if o.rule.signal == signalNext && (t.latest[series] == nil || compareGroups(o.group, t.latest[series]) >= 0) {
+		t.latest[series] = o.group
+	}
+}
+
+// recordSurvey takes all entries of o, of which the first is o itself. getChangeTime returns changedAt for recordEntry.
+func (t *outputTable) recordSurvey(o *output, entries []*localsource.Entry, getChangeTime func(*localsource.Entry) time.Time) {
+	oldest := entries[0]
+	for _, entry := range entries {
+		if t.recordEntry(o, entry, getChangeTime(entry)); !entry.IsDir() && (oldest.IsDir() || entry.WriteTime().Before(oldest.WriteTime())) {
+			oldest = entry
+		}
+	}
+	o.oldestWrite = oldest.WriteTime()
+}
+
+func (o *output) isTemporary() bool { return temporaryPattern.MatchString(o.source) }
+
+// isFromAttempt reports whether every file of o was written since the attempt began.
+func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Before(t.attemptStart) }
+
+// isUntouched reports whether no file of o was written since the attempt began, or since o equalled the published output.
+func (t *outputTable) isUntouched(o *output) bool {
+	return o.newestWrite.Before(t.attemptStart) || !o.newestWrite.After(o.publishedWrite)
+}
+
+// hasSuccessor reports whether the signal "next" lacks only the minimum age.
+func (t *outputTable) hasSuccessor(o *output) bool {
+	latest := t.latest[o.group.key.seriesKey]
+	return latest != nil && latest.key != o.group.key && compareGroups(latest, o.group) > 0 && t.isFromAttempt(o)
+}
+
+func (t *outputTable) isComplete(o *output, end runEnd) bool {
+	isQuiet := time.Since(o.group.changedAt) >= t.minAge
+	switch {
+	case o.isTemporary():
+		return false
+	case end == runIsComplete, end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
+		return true
+	case t.distrustsEarlierParts && !t.isFromAttempt(o) && end != runSucceeded:
+		return false
+	}
+	switch o.rule.signal {
+	case signalRename:
+		return !o.hasLostFile
+	case signalMarker:
+		return !o.markerWrite.IsZero() && !o.markerWrite.Before(o.newestChange)
+	case signalNext:
+		return isQuiet && t.hasSuccessor(o)
+	default:
+		return isQuiet && o.rule.signal == signalAge
+	}
+}
+
+// dropNewest returns published without the members of each rule's newest keepCount groups, and without the outputs of no flag.
+func dropNewest(published []*output, keepCount int) []*output {
+	slices.SortFunc(published, func(a, b *output) int { return compareGroups(b.group, a.group) })
+	kept := map[*outputRule][]*outputGroup{}
+	return slices.DeleteFunc(published, func(o *output) bool {
+		if len(kept[o.rule]) < keepCount && !slices.Contains(kept[o.rule], o.group) {
+			kept[o.rule] = append(kept[o.rule], o.group)
+		}
+		return o.rule == endRule || slices.Contains(kept[o.rule], o.group)
+	})
+}

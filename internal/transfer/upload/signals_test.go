@@ -1,0 +1,118 @@
+package upload
+
+import (
+	"errors"
+	"os"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+)
+
+func newTestTable(t *testing.T, flags ...string) *outputTable {
+	rules, err := parseOutputRules(flags, nil)
+	require.NoError(t, err)
+	return newOutputTable(rules, 0)
+}
+
+func TestOutermostMatchIsTheOutput(t *testing.T) {
+	table := newTestTable(t, "rename:plt*", "marker:chk#", "next:rho/#.*")
+	for relativePath, expected := range map[string]string{
+		"s15/plt1/plt2/data": "s15/plt1", "plt1.temp/Header": "plt1", "plt1.tmp.7": "plt1.tmp.7", "chk1.tmp": "chk1", "rho/3.0.1": "rho/3.0.1",
+		"chk1.done": "marker", "chk1/chk2.done": "chk1", "plt1.done": "plt1.done", "chk1.old": "none", "rho/.zarray": "none",
+	} {
+		actual := "none"
+		if o, isMarker := table.findOutput(relativePath, false); isMarker {
+			actual = "marker"
+		} else if o != nil {
+			actual = o.name
+		}
+		require.Equal(t, expected, actual, relativePath)
+	}
+	for _, flag := range []string{"plt*", "rename", "rename:", "age:*", "next:plt*", "next:step#/data", "marker:[", "rename:##"} {
+		_, err := parseOutputRules([]string{flag}, nil)
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), flag)
+	}
+}
+
+// In each case the files are written in order, and the attempt begins at "|".
+func TestSignalsCompleteOutputs(t *testing.T) {
+	for _, test := range []struct {
+		flag, writes string
+		end          runEnd
+		expected     string
+	}{
+		{"rename:plt*", "plt1 | plt2/a plt3.temp/a plt4.tmp.9 plt5.temperature", runFailed, "plt1 plt2 plt5.temperature"},
+		{"rename:plt*", "| plt3.temp/a", runIsComplete, ""},
+		{"marker:c#", "c1/a c1.done | c2.done c2/a c3/a c3.done c3/b c4/a c4.done c5", runGoesOn, "c1 c4"},
+		{"marker:c#", "c1/a | c2/a", runSucceeded, "c2"},
+		{"next:r*.#", "| r0.1 r1.1 r0.2 other/r0.3", runGoesOn, "r0.1 r1.1"},
+		{"next:r*.#", "| r0.1 r0.2 r1.1", runGoesOn, "r0.2"},
+		{"next:c#", "| c0 c1 c0", runGoesOn, "c1"},
+		{"next:c#", "c1 c2 c3/old | c3/new c4 c5", runGoesOn, "c4"},
+		{"next:c#", "c1 c2 c3/old | c2 c3/new c4", runSucceeded, "c2 c4"},
+		{"next:c#", "c1 c2 |", runIsComplete, "c1 c2"},
+	} {
+		directory, start := t.TempDir(), time.Time{}
+		for name := range strings.FieldsSeq(test.writes) {
+			if time.Sleep(25 * time.Millisecond); name == "|" {
+				start = time.Now()
+			} else {
+				require.NoError(t, errors.Join(os.MkdirAll(path.Dir(directory+"/"+name), 0o755), os.WriteFile(directory+"/"+name, []byte(name), 0o644)))
+			}
+		}
+		state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{test.flag}, Watch: &WatchOptions{}})
+		require.NoError(t, err)
+		p, found := &pipeline{put: state, operation: &operation{}}, foundOutputs{bySource: map[string]*candidate{}}
+		p.outputs.attemptStart = start
+		for task := range p.listTasks(p.walkTree(new([]error))) {
+			p.collectOutput(&found, task)
+		}
+		for _, c := range found.ordered {
+			p.recordSurvey(c.output, c.entries)
+		}
+		var complete []string
+		for _, c := range found.ordered {
+			if p.outputs.isComplete(c.output, test.end) {
+				complete = append(complete, c.name)
+			}
+		}
+		require.ElementsMatch(t, strings.Fields(test.expected), complete, "%+v", test)
+	}
+}
+
+func TestNewestGroupsOfEachFlagAreKept(t *testing.T) {
+	table := newTestTable(t, "rename:a*.#", "rename:b#")
+	var published []*output
+	for index, name := range []string{"b9", "a0.1", "a1.1", "b1", "a0.2", "a1.2"} {
+		o, _ := table.findOutput(name, false)
+		o.group.newestWrite, published = time.Unix(int64(index), 0), append(published, o)
+	}
+	var removable []string
+	for _, o := range dropNewest(published, 1) {
+		removable = append(removable, o.name)
+	}
+	require.ElementsMatch(t, []string{"b9", "a0.1", "a1.1"}, removable)
+}
+
+func TestHintsFitTheNamesThatAWatchSees(t *testing.T) {
+	for paths, expected := range map[string]string{
+		"s15 s15/plt00010.temp s15/plt00010.temp/Level_0 s15/plt00010.temp/Level_0/Cell_D_00000": "pass --output 'rename:plt#'",
+		"sedov.log sedov_hdf5_chk_0000":                   "pass --output 'next:sedov_hdf5_chk_#'",
+		"B.block0.out1.00000.vtk B.block1.out1.00000.vtk": "pass --output 'next:B.block*.out1.#.vtk'",
+		"step1 step1.done step2":                          "pass --output 'marker:step#'",
+		"restart.h5 inputs.3d":                            "or --by-age",
+	} {
+		hints := outputHints{series: map[string]*hintSeries{}}
+		for relativePath := range strings.FieldsSeq(paths) {
+			hints.recordPath(relativePath)
+		}
+		notice := hints.takeNotice(false)
+		require.True(t, strings.HasSuffix(notice, expected), notice)
+		hints.recordPath("notes")
+		require.Empty(t, hints.takeNotice(false))
+	}
+}
