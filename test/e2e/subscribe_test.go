@@ -263,7 +263,7 @@ func testSubscriptionRefusals(t *testing.T, user harness.User) {
 	require.Contains(t, user.Run(s.arguments...).RequireExitCode(1).Stdout, "another subscription")
 	s.stopProcess(syscall.SIGINT).RequireExitCode(0)
 	require.Contains(t, user.Run("subscribe", "/other", s.localDirectory).RequireExitCode(2).Stderr, `subscribed to "/refusals"`)
-	for content, expected := range map[string]string{`{"version": 2, "backlog": 1}`: "has version 2, expected 1", `{"version": 1`: "end of JSON"} {
+	for content, expected := range map[string]string{`{"version": 3, "backlog": 1}`: "has version 3, expected 1 to 2", `{"version": 1`: "end of JSON"} {
 		require.NoError(t, os.WriteFile(s.localDirectory+"/.depotfs-subscription/position.json", []byte(content), 0o600))
 		require.Contains(t, user.Run("subscribe", "/refusals", s.localDirectory).RequireExitCode(1).Stderr, expected)
 	}

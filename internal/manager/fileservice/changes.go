@@ -25,9 +25,13 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 		return nil, err
 	}
 	view.Close()
+	isRelevant := func(change catalog.Change) bool {
+		tree, isStaged := locateStagedChange(change, root)
+		return tree != "" && request.GetIncludeStaged() || !isStaged && affectsTree(change, root)
+	}
 	view, err = s.waitForView(ctx, request.GetWaitNanos(), func(view *catalog.View) bool {
 		changes, isKnown := view.ListChanges(after)
-		if after == 0 || !isKnown || slices.ContainsFunc(changes, func(change catalog.Change) bool { return affectsTree(change, root) }) {
+		if after == 0 || !isKnown || slices.ContainsFunc(changes, isRelevant) {
 			return true
 		}
 		after = view.Revision()
@@ -44,7 +48,7 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 		response.PastRevision, response.IsPastRevisionExact = uint64(revision), isExact
 	}
 	feed := newChangeFeed(page, root, response)
-	feed.outermostWatchRoot = string(request.GetOutermostWatchRoot())
+	feed.includesStaged = request.GetIncludeStaged()
 	if err = feed.countUploads(); err == nil {
 		err = feed.addChangesAfter(after)
 	}

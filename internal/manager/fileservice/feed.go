@@ -12,11 +12,10 @@ import (
 // changeFeed builds a PollChanges response, in which each file appears once.
 type changeFeed struct {
 	*page
-	root     string
-	names    nameFilter
-	response *pb.PollChangesResponse
-	// outermostWatchRoot is as in [pb.PollChangesRequest].
-	outermostWatchRoot string
+	root           string
+	names          nameFilter
+	response       *pb.PollChangesResponse
+	includesStaged bool
 
 	savedPaths   map[string]bool
 	pendingFiles map[exnode.ContentID]*pb.File // nil for a content that is no longer pending
@@ -37,7 +36,7 @@ func (f *changeFeed) countUploads() error {
 	if err != nil {
 		return err
 	}
-	_, exists, err := f.access.GetEntry(f.root)
+	root, exists, err := f.access.GetEntry(f.root)
 	if err != nil {
 		return err
 	}
@@ -46,7 +45,7 @@ func (f *changeFeed) countUploads() error {
 			return err
 		}
 		if !slices.ContainsFunc(marks, func(mark catalog.Mark) bool { return mark.Upload == upload.ID }) {
-			mayAdd, err := f.mayAddWithoutMark(upload, exists)
+			mayAdd, err := f.mayAddWithoutMark(upload, exists, root.GetOutputPath() != "")
 			if mayAdd && err == nil {
 				mayAdd, err = f.view.MayOwnerWriteRoot(upload)
 			}
@@ -68,10 +67,10 @@ func (f *changeFeed) countUploads() error {
 }
 
 // mayAddWithoutMark reports whether the tree is waiting for an upload that has saved nothing in it so far.
-func (f *changeFeed) mayAddWithoutMark(upload catalog.Upload, rootExists bool) (bool, error) {
+func (f *changeFeed) mayAddWithoutMark(upload catalog.Upload, rootExists, isPublished bool) (bool, error) {
 	switch isBelowRoot := exnode.IsWithin(upload.Root, f.root); {
 	case !upload.Interrupted && !isBelowRoot && rootExists:
-		if f.outermostWatchRoot == "" || !exnode.IsWithin(f.root, upload.Root) || !exnode.IsWithin(upload.Root, f.outermostWatchRoot) {
+		if isPublished || !exnode.IsWithin(f.root, upload.Root) {
 			return false, nil
 		}
 		return f.view.IsWatch(upload)
@@ -99,10 +98,13 @@ func (f *changeFeed) addChangesAfter(after catalog.Revision) error {
 	}
 	f.response.Removals = listRemovals(f.access, f.root, changes)
 	for _, change := range changes {
-		if !affectsTree(change, f.root) {
-			continue
+		var err error
+		if tree, isStaged := locateStagedChange(change, f.root); tree != "" && f.includesStaged {
+			err = f.addStagedChange(change, tree)
+		} else if !isStaged && affectsTree(change, f.root) {
+			err = f.addChange(change)
 		}
-		if err := f.addChange(change); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -153,6 +155,11 @@ func (f *changeFeed) addSavedPath(entryPath string) error {
 	if err := f.addSavedPath(path.Dir(entryPath)); err != nil {
 		return err
 	}
+	return f.addPresentEntry(entryPath)
+}
+
+func (f *changeFeed) addPresentEntry(entryPath string) error {
+	f.savedPaths[entryPath] = true
 	entry, found, err := f.access.GetEntry(entryPath)
 	if !found {
 		return err

@@ -61,7 +61,7 @@ func (s *Service) ListPending(ctx context.Context, request *pb.ListPendingReques
 		if upload.ID > cursor.upload {
 			cursor = pendingCursor{upload: upload.ID}
 		}
-		if err := page.addPendingFiles(response, root, cursor); err != nil {
+		if err := page.addPendingFiles(response, root, cursor, selected != 0 || request.GetIncludeStaged()); err != nil {
 			return nil, err
 		}
 		if page.isFull() {
@@ -73,12 +73,13 @@ func (s *Service) ListPending(ctx context.Context, request *pb.ListPendingReques
 }
 
 // addPendingFiles adds the files of one upload, and sets the next cursor if that fills the page.
-func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cursor pendingCursor) error {
+func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cursor pendingCursor, includesStaged bool) error {
 	for content, err := range p.view.ScanPending(cursor.upload, cursor.path) {
 		if err != nil {
 			return err
 		}
-		if !exnode.IsWithin(content.Path, root) {
+		staged, isStaged := exnode.ParseStagedPath(content.Path)
+		if isStaged && !includesStaged || !exnode.IsWithin(content.Path, root) && !(isStaged && exnode.IsWithin(staged.FinalPath, root)) {
 			continue
 		}
 		if isReadable, err := p.mayReadPending(content); err != nil {

@@ -57,6 +57,12 @@ func describeRemoval(names pastNames, index int, hadNewData bool) *pb.Removal {
 		Path: []byte(visible), IsDirectory: removed.IsDirectory || isHidden, IsApproximate: isHidden,
 		Revision: uint64(change.Revision), Version: uint64(removed.Version), IsIncomplete: hadNewData && !removed.IsWithdrawal || removed.WasUnfinished,
 	}
+	if !isHidden {
+		removal.IsReplacement = removed.IsReplacement
+		if !exnode.IsWithin(names.present.root, change.Path) {
+			removal.OutputPath = []byte(removed.OutputPath)
+		}
+	}
 	if removed.Destination == "" || !exnode.IsWithin(removed.Destination, names.present.root) {
 		return removal
 	}
@@ -75,7 +81,7 @@ func findRemovalsOfNewData(root string, changes []catalog.Change) (indexes, arri
 	containsNewData, hasArrived := map[string]bool{}, map[string]bool{}
 	for index, change := range changes {
 		switch {
-		case !affectsTree(change, root):
+		case !affectsTree(change, root) || exnode.IsStagedPath(change.Path):
 		case change.HasNewData || change.Kind == catalog.TreeArrived:
 			hasArrived[change.Path] = true
 			for ancestor := change.Path; !containsNewData[ancestor]; ancestor = path.Dir(ancestor) {

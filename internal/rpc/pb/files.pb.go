@@ -691,10 +691,12 @@ func (x *ListExtentsResponse) GetMore() bool {
 
 // ListPendingRequest lists the unsaved files at or below path, with their first extents.
 type ListPendingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	UploadId      uint64                 `protobuf:"varint,2,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // if set, only this upload's files
-	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Path     []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	UploadId uint64                 `protobuf:"varint,2,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // if set, only this upload's files
+	Cursor   []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Also list the staged files that will be published there, under their staged paths. upload_id implies it.
+	IncludeStaged bool `protobuf:"varint,130,opt,name=include_staged,json=includeStaged,proto3" json:"include_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *ListPendingRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ListPendingRequest) GetIncludeStaged() bool {
+	if x != nil {
+		return x.IncludeStaged
+	}
+	return false
 }
 
 type ListPendingResponse struct {
@@ -810,6 +819,111 @@ func (x *ListPendingResponse) GetNextCursor() []byte {
 	return nil
 }
 
+// ListStagedTreesRequest finds the staged paths whose trees hold what will be published at or below path.
+type ListStagedTreesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStagedTreesRequest) Reset() {
+	*x = ListStagedTreesRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStagedTreesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStagedTreesRequest) ProtoMessage() {}
+
+func (x *ListStagedTreesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStagedTreesRequest.ProtoReflect.Descriptor instead.
+func (*ListStagedTreesRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListStagedTreesRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ListStagedTreesRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ListStagedTreesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	NextCursor    []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStagedTreesResponse) Reset() {
+	*x = ListStagedTreesResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStagedTreesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStagedTreesResponse) ProtoMessage() {}
+
+func (x *ListStagedTreesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStagedTreesResponse.ProtoReflect.Descriptor instead.
+func (*ListStagedTreesResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListStagedTreesResponse) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ListStagedTreesResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 // PollChangesRequest waits up to wait_nanos for a change at or below path,
 // which need not exist, or for an upload there to open, close or be interrupted.
 type PollChangesRequest struct {
@@ -817,16 +931,15 @@ type PollChangesRequest struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with path in changed_trees
 	WaitNanos     int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	// If set, a directory above path. A running watch whose root is between the two counts as an active upload.
-	OutermostWatchRoot []byte `protobuf:"bytes,10,opt,name=outermost_watch_root,json=outermostWatchRoot,proto3" json:"outermost_watch_root,omitempty"`
-	AgeNanos           int64  `protobuf:"varint,11,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"` // if positive, asks for past_revision
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	AgeNanos      int64                  `protobuf:"varint,11,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`                 // if positive, asks for past_revision
+	IncludeStaged bool                   `protobuf:"varint,130,opt,name=include_staged,json=includeStaged,proto3" json:"include_staged,omitempty"` // files then has those that will be published at or below path, under their staged paths
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollChangesRequest) Reset() {
 	*x = PollChangesRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +951,7 @@ func (x *PollChangesRequest) String() string {
 func (*PollChangesRequest) ProtoMessage() {}
 
 func (x *PollChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +964,7 @@ func (x *PollChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChangesRequest.ProtoReflect.Descriptor instead.
 func (*PollChangesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PollChangesRequest) GetPath() []byte {
@@ -875,18 +988,18 @@ func (x *PollChangesRequest) GetWaitNanos() int64 {
 	return 0
 }
 
-func (x *PollChangesRequest) GetOutermostWatchRoot() []byte {
-	if x != nil {
-		return x.OutermostWatchRoot
-	}
-	return nil
-}
-
 func (x *PollChangesRequest) GetAgeNanos() int64 {
 	if x != nil {
 		return x.AgeNanos
 	}
 	return 0
+}
+
+func (x *PollChangesRequest) GetIncludeStaged() bool {
+	if x != nil {
+		return x.IncludeStaged
+	}
+	return false
 }
 
 // PollChangesResponse describes the changes after after_revision, and names only what a recursive listing would show.
@@ -901,24 +1014,25 @@ type PollChangesResponse struct {
 	Files  []*File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	Depots []*Depot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
 	// The uploads that may still add to path, as of revision. An upload of
-	// a tree above path counts only if path is missing or has its mark, or by outermost_watch_root.
+	// a tree above path counts only if path is missing or has its mark, or if it is a watch and path is in no published output.
 	ActiveUploads      uint32            `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
 	InterruptedUploads uint32            `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"` // those that left path unfinished and are not active
 	WriterSites        []string          `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"`                       // of the active uploads; followers spare their uplinks
 	Unfinished         []*UnfinishedMark `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`                                            // the uploads that the two counts above include
 	Removals           []*Removal        `protobuf:"bytes,9,rep,name=removals,proto3" json:"removals,omitempty"`                                                // in order of revision
 	// An entry may have become readable, or have disappeared, without being in this response.
-	RecheckRequired     bool   `protobuf:"varint,10,opt,name=recheck_required,json=recheckRequired,proto3" json:"recheck_required,omitempty"`
-	PastRevision        uint64 `protobuf:"varint,11,opt,name=past_revision,json=pastRevision,proto3" json:"past_revision,omitempty"`                          // the revision of age_nanos ago
-	IsPastRevisionExact bool   `protobuf:"varint,12,opt,name=is_past_revision_exact,json=isPastRevisionExact,proto3" json:"is_past_revision_exact,omitempty"` // otherwise the change log is too short, and past_revision may be later
-	RestoredRevision    uint64 `protobuf:"varint,13,opt,name=restored_revision,json=restoredRevision,proto3" json:"restored_revision,omitempty"`              // if a restore or recovery has discarded after_revision, the one that the catalog went back to
+	RecheckRequired     bool     `protobuf:"varint,10,opt,name=recheck_required,json=recheckRequired,proto3" json:"recheck_required,omitempty"`
+	PastRevision        uint64   `protobuf:"varint,11,opt,name=past_revision,json=pastRevision,proto3" json:"past_revision,omitempty"`                          // the revision of age_nanos ago
+	IsPastRevisionExact bool     `protobuf:"varint,12,opt,name=is_past_revision_exact,json=isPastRevisionExact,proto3" json:"is_past_revision_exact,omitempty"` // otherwise the change log is too short, and past_revision may be later
+	RestoredRevision    uint64   `protobuf:"varint,13,opt,name=restored_revision,json=restoredRevision,proto3" json:"restored_revision,omitempty"`              // if a restore or recovery has discarded after_revision, the one that the catalog went back to
+	StagedTrees         [][]byte `protobuf:"bytes,130,rep,name=staged_trees,json=stagedTrees,proto3" json:"staged_trees,omitempty"`                             // with include_staged, like changed_trees
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PollChangesResponse) Reset() {
 	*x = PollChangesResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1044,7 @@ func (x *PollChangesResponse) String() string {
 func (*PollChangesResponse) ProtoMessage() {}
 
 func (x *PollChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1057,7 @@ func (x *PollChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChangesResponse.ProtoReflect.Descriptor instead.
 func (*PollChangesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PollChangesResponse) GetRevision() uint64 {
@@ -1037,6 +1151,13 @@ func (x *PollChangesResponse) GetRestoredRevision() uint64 {
 	return 0
 }
 
+func (x *PollChangesResponse) GetStagedTrees() [][]byte {
+	if x != nil {
+		return x.StagedTrees
+	}
+	return nil
+}
+
 // Removal says that an entry was removed, expired or moved. The removal of an ancestor has the path of the request.
 type Removal struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,14 +1172,16 @@ type Removal struct {
 	IsApproximate bool `protobuf:"varint,7,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
 	IsMerge       bool `protobuf:"varint,8,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"` // the directory at destination existed, and has gained the entries
 	// It was moved, and had not been moved to path after after_revision. So File.relative_link_revision tells which of its entries are new.
-	WasInPlace    bool `protobuf:"varint,9,opt,name=was_in_place,json=wasInPlace,proto3" json:"was_in_place,omitempty"`
+	WasInPlace    bool   `protobuf:"varint,9,opt,name=was_in_place,json=wasInPlace,proto3" json:"was_in_place,omitempty"`
+	IsReplacement bool   `protobuf:"varint,130,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"` // a published output has taken its path
+	OutputPath    []byte `protobuf:"bytes,131,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`           // the published output that it was inside, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1193,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1206,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Removal) GetPath() []byte {
@@ -1149,6 +1272,20 @@ func (x *Removal) GetWasInPlace() bool {
 	return false
 }
 
+func (x *Removal) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
+func (x *Removal) GetOutputPath() []byte {
+	if x != nil {
+		return x.OutputPath
+	}
+	return nil
+}
+
 // CacheScope is the entries of a directory, or with is_tree those of all its descendants too.
 type CacheScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,7 +1297,7 @@ type CacheScope struct {
 
 func (x *CacheScope) Reset() {
 	*x = CacheScope{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1309,7 @@ func (x *CacheScope) String() string {
 func (*CacheScope) ProtoMessage() {}
 
 func (x *CacheScope) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1322,7 @@ func (x *CacheScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheScope.ProtoReflect.Descriptor instead.
 func (*CacheScope) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CacheScope) GetPath() []byte {
@@ -1220,7 +1357,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1369,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1382,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevalidateRequest) GetPath() []byte {
@@ -1301,7 +1438,7 @@ type RevalidateResponse struct {
 
 func (x *RevalidateResponse) Reset() {
 	*x = RevalidateResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1450,7 @@ func (x *RevalidateResponse) String() string {
 func (*RevalidateResponse) ProtoMessage() {}
 
 func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1463,7 @@ func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateResponse.ProtoReflect.Descriptor instead.
 func (*RevalidateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevalidateResponse) GetRevision() uint64 {
@@ -1364,7 +1501,7 @@ type MakeDirectoryRequest struct {
 
 func (x *MakeDirectoryRequest) Reset() {
 	*x = MakeDirectoryRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1513,7 @@ func (x *MakeDirectoryRequest) String() string {
 func (*MakeDirectoryRequest) ProtoMessage() {}
 
 func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1526,7 @@ func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MakeDirectoryRequest) GetRequestId() []byte {
@@ -1436,7 +1573,7 @@ type MakeDirectoryResponse struct {
 
 func (x *MakeDirectoryResponse) Reset() {
 	*x = MakeDirectoryResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1585,7 @@ func (x *MakeDirectoryResponse) String() string {
 func (*MakeDirectoryResponse) ProtoMessage() {}
 
 func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1598,7 @@ func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MakeDirectoryResponse) GetCreated() bool {
@@ -1488,7 +1625,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1637,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1650,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveRequest) GetRequestId() []byte {
@@ -1570,7 +1707,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1719,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1732,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveResponse) GetEntries() int64 {
@@ -1645,7 +1782,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1794,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1807,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveRequest) GetRequestId() []byte {
@@ -1755,7 +1892,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1904,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1917,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveResponse) GetEntries() int64 {
@@ -1829,7 +1966,7 @@ type ChangeAccessRequest struct {
 
 func (x *ChangeAccessRequest) Reset() {
 	*x = ChangeAccessRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1978,7 @@ func (x *ChangeAccessRequest) String() string {
 func (*ChangeAccessRequest) ProtoMessage() {}
 
 func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1991,7 @@ func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessRequest.ProtoReflect.Descriptor instead.
 func (*ChangeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeAccessRequest) GetRequestId() []byte {
@@ -1918,7 +2055,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2067,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2080,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ModeChange) GetClearBits() uint32 {
@@ -1979,7 +2116,7 @@ type ChangeAccessResponse struct {
 
 func (x *ChangeAccessResponse) Reset() {
 	*x = ChangeAccessResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2128,7 @@ func (x *ChangeAccessResponse) String() string {
 func (*ChangeAccessResponse) ProtoMessage() {}
 
 func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2141,7 @@ func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessResponse.ProtoReflect.Descriptor instead.
 func (*ChangeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeAccessResponse) GetEntries() int64 {
@@ -2047,7 +2184,7 @@ type SetChecksumsRequest struct {
 
 func (x *SetChecksumsRequest) Reset() {
 	*x = SetChecksumsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2196,7 @@ func (x *SetChecksumsRequest) String() string {
 func (*SetChecksumsRequest) ProtoMessage() {}
 
 func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2209,7 @@ func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetChecksumsRequest) GetRequestId() []byte {
@@ -2098,7 +2235,7 @@ type SetChecksumsResponse struct {
 
 func (x *SetChecksumsResponse) Reset() {
 	*x = SetChecksumsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2247,7 @@ func (x *SetChecksumsResponse) String() string {
 func (*SetChecksumsResponse) ProtoMessage() {}
 
 func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2260,7 @@ func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*SetChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetChecksumsResponse) GetStoredItems() int64 {
@@ -2154,7 +2291,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2303,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2316,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrashItem) GetId() uint64 {
@@ -2265,7 +2402,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2414,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2427,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTrashRequest) GetPath() []byte {
@@ -2328,7 +2465,7 @@ type ListTrashResponse struct {
 
 func (x *ListTrashResponse) Reset() {
 	*x = ListTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2477,7 @@ func (x *ListTrashResponse) String() string {
 func (*ListTrashResponse) ProtoMessage() {}
 
 func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2490,7 @@ func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashResponse.ProtoReflect.Descriptor instead.
 func (*ListTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTrashResponse) GetItems() []*TrashItem {
@@ -2406,7 +2543,7 @@ type RestoreTrashRequest struct {
 
 func (x *RestoreTrashRequest) Reset() {
 	*x = RestoreTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2555,7 @@ func (x *RestoreTrashRequest) String() string {
 func (*RestoreTrashRequest) ProtoMessage() {}
 
 func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2568,7 @@ func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreTrashRequest) GetRequestId() []byte {
@@ -2501,7 +2638,7 @@ type RemovalInterval struct {
 
 func (x *RemovalInterval) Reset() {
 	*x = RemovalInterval{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2650,7 @@ func (x *RemovalInterval) String() string {
 func (*RemovalInterval) ProtoMessage() {}
 
 func (x *RemovalInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2663,7 @@ func (x *RemovalInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalInterval.ProtoReflect.Descriptor instead.
 func (*RemovalInterval) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemovalInterval) GetAfterRevision() uint64 {
@@ -2554,7 +2691,7 @@ type TreeRestore struct {
 
 func (x *TreeRestore) Reset() {
 	*x = TreeRestore{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2703,7 @@ func (x *TreeRestore) String() string {
 func (*TreeRestore) ProtoMessage() {}
 
 func (x *TreeRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2716,7 @@ func (x *TreeRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRestore.ProtoReflect.Descriptor instead.
 func (*TreeRestore) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TreeRestore) GetSource() []byte {
@@ -2607,7 +2744,7 @@ type OpenRestore struct {
 
 func (x *OpenRestore) Reset() {
 	*x = OpenRestore{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2756,7 @@ func (x *OpenRestore) String() string {
 func (*OpenRestore) ProtoMessage() {}
 
 func (x *OpenRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2769,7 @@ func (x *OpenRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRestore.ProtoReflect.Descriptor instead.
 func (*OpenRestore) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OpenRestore) GetUploadId() uint64 {
@@ -2668,7 +2805,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2817,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2830,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{34}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FinishRestoreRequest) GetRequestId() []byte {
@@ -2734,7 +2871,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2883,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2896,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{35}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FinishRestoreResponse) GetNextCursor() []byte {
@@ -2787,7 +2924,7 @@ type ReleasePathsRequest struct {
 
 func (x *ReleasePathsRequest) Reset() {
 	*x = ReleasePathsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	mi := &file_depotfs_v1_files_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2936,7 @@ func (x *ReleasePathsRequest) String() string {
 func (*ReleasePathsRequest) ProtoMessage() {}
 
 func (x *ReleasePathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	mi := &file_depotfs_v1_files_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2949,7 @@ func (x *ReleasePathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasePathsRequest.ProtoReflect.Descriptor instead.
 func (*ReleasePathsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{36}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReleasePathsRequest) GetRequestId() []byte {
@@ -2847,7 +2984,7 @@ type ReleasePathsResponse struct {
 
 func (x *ReleasePathsResponse) Reset() {
 	*x = ReleasePathsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[37]
+	mi := &file_depotfs_v1_files_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2996,7 @@ func (x *ReleasePathsResponse) String() string {
 func (*ReleasePathsResponse) ProtoMessage() {}
 
 func (x *ReleasePathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[37]
+	mi := &file_depotfs_v1_files_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3009,7 @@ func (x *ReleasePathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasePathsResponse.ProtoReflect.Descriptor instead.
 func (*ReleasePathsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{37}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReleasePathsResponse) GetReleasedCount() int64 {
@@ -2908,7 +3045,7 @@ type RestoreTrashResponse struct {
 
 func (x *RestoreTrashResponse) Reset() {
 	*x = RestoreTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[38]
+	mi := &file_depotfs_v1_files_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3057,7 @@ func (x *RestoreTrashResponse) String() string {
 func (*RestoreTrashResponse) ProtoMessage() {}
 
 func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[38]
+	mi := &file_depotfs_v1_files_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3070,7 @@ func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{38}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RestoreTrashResponse) GetEntries() int64 {
@@ -2976,7 +3113,7 @@ type EmptyTrashRequest struct {
 
 func (x *EmptyTrashRequest) Reset() {
 	*x = EmptyTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[39]
+	mi := &file_depotfs_v1_files_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3125,7 @@ func (x *EmptyTrashRequest) String() string {
 func (*EmptyTrashRequest) ProtoMessage() {}
 
 func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[39]
+	mi := &file_depotfs_v1_files_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3138,7 @@ func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
 func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{39}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EmptyTrashRequest) GetRequestId() []byte {
@@ -3037,7 +3174,7 @@ type EmptyTrashResponse struct {
 
 func (x *EmptyTrashResponse) Reset() {
 	*x = EmptyTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[40]
+	mi := &file_depotfs_v1_files_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3186,7 @@ func (x *EmptyTrashResponse) String() string {
 func (*EmptyTrashResponse) ProtoMessage() {}
 
 func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[40]
+	mi := &file_depotfs_v1_files_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3199,7 @@ func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
 func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{40}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EmptyTrashResponse) GetEntries() int64 {
@@ -3103,7 +3240,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[41]
+	mi := &file_depotfs_v1_files_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3252,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[41]
+	mi := &file_depotfs_v1_files_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3292,7 @@ type SetChecksumsRequest_Item struct {
 
 func (x *SetChecksumsRequest_Item) Reset() {
 	*x = SetChecksumsRequest_Item{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[42]
+	mi := &file_depotfs_v1_files_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3304,7 @@ func (x *SetChecksumsRequest_Item) String() string {
 func (*SetChecksumsRequest_Item) ProtoMessage() {}
 
 func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[42]
+	mi := &file_depotfs_v1_files_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3317,7 @@ func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest_Item.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25, 0}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *SetChecksumsRequest_Item) GetContentId() uint64 {
@@ -3261,24 +3398,32 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x13ListExtentsResponse\x12,\n" +
 	"\aextents\x18\x01 \x03(\v2\x12.depotfs.v1.ExtentR\aextents\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"]\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x85\x01\n" +
 	"\x12ListPendingRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\x04R\buploadId\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x89\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12&\n" +
+	"\x0einclude_staged\x18\x82\x01 \x01(\bR\rincludeStaged\"\x89\x01\n" +
 	"\x13ListPendingResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\xbd\x01\n" +
+	"nextCursor\"D\n" +
+	"\x16ListStagedTreesRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"P\n" +
+	"\x17ListStagedTreesResponse\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\"\xb9\x01\n" +
 	"\x12PollChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x120\n" +
-	"\x14outermost_watch_root\x18\n" +
-	" \x01(\fR\x12outermostWatchRoot\x12\x1b\n" +
-	"\tage_nanos\x18\v \x01(\x03R\bageNanos\"\xc3\x04\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x12\x1b\n" +
+	"\tage_nanos\x18\v \x01(\x03R\bageNanos\x12&\n" +
+	"\x0einclude_staged\x18\x82\x01 \x01(\bR\rincludeStagedJ\x04\b\n" +
+	"\x10\v\"\xe7\x04\n" +
 	"\x13PollChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rchanged_trees\x18\x02 \x03(\fR\fchangedTrees\x12&\n" +
@@ -3295,7 +3440,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	" \x01(\bR\x0frecheckRequired\x12#\n" +
 	"\rpast_revision\x18\v \x01(\x04R\fpastRevision\x123\n" +
 	"\x16is_past_revision_exact\x18\f \x01(\bR\x13isPastRevisionExact\x12+\n" +
-	"\x11restored_revision\x18\r \x01(\x04R\x10restoredRevision\"\xa1\x02\n" +
+	"\x11restored_revision\x18\r \x01(\x04R\x10restoredRevision\x12\"\n" +
+	"\fstaged_trees\x18\x82\x01 \x03(\fR\vstagedTrees\"\xeb\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12 \n" +
@@ -3306,7 +3452,10 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0eis_approximate\x18\a \x01(\bR\risApproximate\x12\x19\n" +
 	"\bis_merge\x18\b \x01(\bR\aisMerge\x12 \n" +
 	"\fwas_in_place\x18\t \x01(\bR\n" +
-	"wasInPlace\"9\n" +
+	"wasInPlace\x12&\n" +
+	"\x0eis_replacement\x18\x82\x01 \x01(\bR\risReplacement\x12 \n" +
+	"\voutput_path\x18\x83\x01 \x01(\fR\n" +
+	"outputPath\"9\n" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +
@@ -3485,8 +3634,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
 	"nextCursor\x12\x1d\n" +
 	"\n" +
-	"kept_items\x18\x04 \x01(\x03R\tkeptItems2\xd8\n" +
-	"\n" +
+	"kept_items\x18\x04 \x01(\x03R\tkeptItems2\xb4\v\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
@@ -3494,7 +3642,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"StreamList\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse0\x01\x12N\n" +
 	"\vListExtents\x12\x1e.depotfs.v1.ListExtentsRequest\x1a\x1f.depotfs.v1.ListExtentsResponse\x12N\n" +
-	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
+	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12Z\n" +
+	"\x0fListStagedTrees\x12\".depotfs.v1.ListStagedTreesRequest\x1a#.depotfs.v1.ListStagedTreesResponse\x12N\n" +
 	"\vPollChanges\x12\x1e.depotfs.v1.PollChangesRequest\x1a\x1f.depotfs.v1.PollChangesResponse\x12K\n" +
 	"\n" +
 	"Revalidate\x12\x1d.depotfs.v1.RevalidateRequest\x1a\x1e.depotfs.v1.RevalidateResponse\x12T\n" +
@@ -3522,7 +3671,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -3534,118 +3683,122 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*ListExtentsResponse)(nil),        // 7: depotfs.v1.ListExtentsResponse
 	(*ListPendingRequest)(nil),         // 8: depotfs.v1.ListPendingRequest
 	(*ListPendingResponse)(nil),        // 9: depotfs.v1.ListPendingResponse
-	(*PollChangesRequest)(nil),         // 10: depotfs.v1.PollChangesRequest
-	(*PollChangesResponse)(nil),        // 11: depotfs.v1.PollChangesResponse
-	(*Removal)(nil),                    // 12: depotfs.v1.Removal
-	(*CacheScope)(nil),                 // 13: depotfs.v1.CacheScope
-	(*RevalidateRequest)(nil),          // 14: depotfs.v1.RevalidateRequest
-	(*RevalidateResponse)(nil),         // 15: depotfs.v1.RevalidateResponse
-	(*MakeDirectoryRequest)(nil),       // 16: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil),      // 17: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),                // 18: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),               // 19: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),              // 20: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),             // 21: depotfs.v1.RemoveResponse
-	(*ChangeAccessRequest)(nil),        // 22: depotfs.v1.ChangeAccessRequest
-	(*ModeChange)(nil),                 // 23: depotfs.v1.ModeChange
-	(*ChangeAccessResponse)(nil),       // 24: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsRequest)(nil),        // 25: depotfs.v1.SetChecksumsRequest
-	(*SetChecksumsResponse)(nil),       // 26: depotfs.v1.SetChecksumsResponse
-	(*TrashItem)(nil),                  // 27: depotfs.v1.TrashItem
-	(*ListTrashRequest)(nil),           // 28: depotfs.v1.ListTrashRequest
-	(*ListTrashResponse)(nil),          // 29: depotfs.v1.ListTrashResponse
-	(*RestoreTrashRequest)(nil),        // 30: depotfs.v1.RestoreTrashRequest
-	(*RemovalInterval)(nil),            // 31: depotfs.v1.RemovalInterval
-	(*TreeRestore)(nil),                // 32: depotfs.v1.TreeRestore
-	(*OpenRestore)(nil),                // 33: depotfs.v1.OpenRestore
-	(*FinishRestoreRequest)(nil),       // 34: depotfs.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),      // 35: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsRequest)(nil),        // 36: depotfs.v1.ReleasePathsRequest
-	(*ReleasePathsResponse)(nil),       // 37: depotfs.v1.ReleasePathsResponse
-	(*RestoreTrashResponse)(nil),       // 38: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashRequest)(nil),          // 39: depotfs.v1.EmptyTrashRequest
-	(*EmptyTrashResponse)(nil),         // 40: depotfs.v1.EmptyTrashResponse
-	(*StatBatchRequest_ByteRange)(nil), // 41: depotfs.v1.StatBatchRequest.ByteRange
-	(*SetChecksumsRequest_Item)(nil),   // 42: depotfs.v1.SetChecksumsRequest.Item
-	nil,                                // 43: depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
-	(*File)(nil),                       // 44: depotfs.v1.File
-	(*Depot)(nil),                      // 45: depotfs.v1.Depot
-	(*Extent)(nil),                     // 46: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 47: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 48: depotfs.v1.Attributes
-	(FileType)(0),                      // 49: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 50: depotfs.v1.Checksums
+	(*ListStagedTreesRequest)(nil),     // 10: depotfs.v1.ListStagedTreesRequest
+	(*ListStagedTreesResponse)(nil),    // 11: depotfs.v1.ListStagedTreesResponse
+	(*PollChangesRequest)(nil),         // 12: depotfs.v1.PollChangesRequest
+	(*PollChangesResponse)(nil),        // 13: depotfs.v1.PollChangesResponse
+	(*Removal)(nil),                    // 14: depotfs.v1.Removal
+	(*CacheScope)(nil),                 // 15: depotfs.v1.CacheScope
+	(*RevalidateRequest)(nil),          // 16: depotfs.v1.RevalidateRequest
+	(*RevalidateResponse)(nil),         // 17: depotfs.v1.RevalidateResponse
+	(*MakeDirectoryRequest)(nil),       // 18: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil),      // 19: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),                // 20: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),               // 21: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),              // 22: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),             // 23: depotfs.v1.RemoveResponse
+	(*ChangeAccessRequest)(nil),        // 24: depotfs.v1.ChangeAccessRequest
+	(*ModeChange)(nil),                 // 25: depotfs.v1.ModeChange
+	(*ChangeAccessResponse)(nil),       // 26: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsRequest)(nil),        // 27: depotfs.v1.SetChecksumsRequest
+	(*SetChecksumsResponse)(nil),       // 28: depotfs.v1.SetChecksumsResponse
+	(*TrashItem)(nil),                  // 29: depotfs.v1.TrashItem
+	(*ListTrashRequest)(nil),           // 30: depotfs.v1.ListTrashRequest
+	(*ListTrashResponse)(nil),          // 31: depotfs.v1.ListTrashResponse
+	(*RestoreTrashRequest)(nil),        // 32: depotfs.v1.RestoreTrashRequest
+	(*RemovalInterval)(nil),            // 33: depotfs.v1.RemovalInterval
+	(*TreeRestore)(nil),                // 34: depotfs.v1.TreeRestore
+	(*OpenRestore)(nil),                // 35: depotfs.v1.OpenRestore
+	(*FinishRestoreRequest)(nil),       // 36: depotfs.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),      // 37: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsRequest)(nil),        // 38: depotfs.v1.ReleasePathsRequest
+	(*ReleasePathsResponse)(nil),       // 39: depotfs.v1.ReleasePathsResponse
+	(*RestoreTrashResponse)(nil),       // 40: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 41: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 42: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 43: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 44: depotfs.v1.SetChecksumsRequest.Item
+	nil,                                // 45: depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	(*File)(nil),                       // 46: depotfs.v1.File
+	(*Depot)(nil),                      // 47: depotfs.v1.Depot
+	(*Extent)(nil),                     // 48: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 49: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 50: depotfs.v1.Attributes
+	(FileType)(0),                      // 51: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 52: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	44, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	45, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	41, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	44, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	45, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	44, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	44, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	45, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	44, // 8: depotfs.v1.ListResponse.unfinished_ancestors:type_name -> depotfs.v1.File
-	46, // 9: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	45, // 10: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	44, // 11: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	45, // 12: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	44, // 13: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
-	45, // 14: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
-	47, // 15: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	12, // 16: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
-	13, // 17: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
-	13, // 18: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	48, // 19: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	49, // 20: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	23, // 21: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	42, // 22: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	44, // 23: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	31, // 24: depotfs.v1.TrashItem.begun_removal:type_name -> depotfs.v1.RemovalInterval
-	27, // 25: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	43, // 26: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
-	33, // 27: depotfs.v1.ListTrashResponse.open_restores:type_name -> depotfs.v1.OpenRestore
-	32, // 28: depotfs.v1.RestoreTrashRequest.tree:type_name -> depotfs.v1.TreeRestore
-	31, // 29: depotfs.v1.TreeRestore.interval:type_name -> depotfs.v1.RemovalInterval
-	50, // 30: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	46, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	47, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	43, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	46, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	47, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	46, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	46, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	47, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	46, // 8: depotfs.v1.ListResponse.unfinished_ancestors:type_name -> depotfs.v1.File
+	48, // 9: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	47, // 10: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	46, // 11: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	47, // 12: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	46, // 13: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
+	47, // 14: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
+	49, // 15: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	14, // 16: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
+	15, // 17: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
+	15, // 18: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
+	50, // 19: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	51, // 20: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	25, // 21: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	44, // 22: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	46, // 23: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	33, // 24: depotfs.v1.TrashItem.begun_removal:type_name -> depotfs.v1.RemovalInterval
+	29, // 25: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	45, // 26: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	35, // 27: depotfs.v1.ListTrashResponse.open_restores:type_name -> depotfs.v1.OpenRestore
+	34, // 28: depotfs.v1.RestoreTrashRequest.tree:type_name -> depotfs.v1.TreeRestore
+	33, // 29: depotfs.v1.TreeRestore.interval:type_name -> depotfs.v1.RemovalInterval
+	52, // 30: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
 	0,  // 31: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
 	2,  // 32: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
 	4,  // 33: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
 	4,  // 34: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
 	6,  // 35: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
 	8,  // 36: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 37: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
-	14, // 38: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	16, // 39: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	18, // 40: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	20, // 41: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	22, // 42: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	25, // 43: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	28, // 44: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	30, // 45: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	34, // 46: depotfs.v1.FileService.FinishRestore:input_type -> depotfs.v1.FinishRestoreRequest
-	36, // 47: depotfs.v1.FileService.ReleasePaths:input_type -> depotfs.v1.ReleasePathsRequest
-	39, // 48: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 49: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 50: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 51: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 52: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 53: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 54: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 55: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
-	15, // 56: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	17, // 57: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	19, // 58: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	21, // 59: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	24, // 60: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	26, // 61: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	29, // 62: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	38, // 63: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	35, // 64: depotfs.v1.FileService.FinishRestore:output_type -> depotfs.v1.FinishRestoreResponse
-	37, // 65: depotfs.v1.FileService.ReleasePaths:output_type -> depotfs.v1.ReleasePathsResponse
-	40, // 66: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
+	10, // 37: depotfs.v1.FileService.ListStagedTrees:input_type -> depotfs.v1.ListStagedTreesRequest
+	12, // 38: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
+	16, // 39: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	18, // 40: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	20, // 41: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	22, // 42: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	24, // 43: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	27, // 44: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	30, // 45: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	32, // 46: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	36, // 47: depotfs.v1.FileService.FinishRestore:input_type -> depotfs.v1.FinishRestoreRequest
+	38, // 48: depotfs.v1.FileService.ReleasePaths:input_type -> depotfs.v1.ReleasePathsRequest
+	41, // 49: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 50: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 51: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 52: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 53: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 54: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 55: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 56: depotfs.v1.FileService.ListStagedTrees:output_type -> depotfs.v1.ListStagedTreesResponse
+	13, // 57: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
+	17, // 58: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	19, // 59: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	21, // 60: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	23, // 61: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	26, // 62: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	28, // 63: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	31, // 64: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	40, // 65: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	37, // 66: depotfs.v1.FileService.FinishRestore:output_type -> depotfs.v1.FinishRestoreResponse
+	39, // 67: depotfs.v1.FileService.ReleasePaths:output_type -> depotfs.v1.ReleasePathsResponse
+	42, // 68: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	50, // [50:69] is the sub-list for method output_type
+	31, // [31:50] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -3657,14 +3810,14 @@ func file_depotfs_v1_files_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_files_proto_msgTypes[22].OneofWrappers = []any{}
+	file_depotfs_v1_files_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1159,8 +1159,9 @@ type Tree struct {
 	Unfinished []*UnfinishedMark `protobuf:"bytes,5,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// When a direct child last arrived or left, by a manager's wall clock. It is zero if a tree upload
 	// made that change within its root, because that saves the directory's modification time too.
-	NameChangeTimeUnixNanos int64 `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"`
-	HasUncountedEntries     bool  `protobuf:"varint,50,opt,name=has_uncounted_entries,json=hasUncountedEntries,proto3" json:"has_uncounted_entries,omitempty"` // a subdirectory that the caller may not list has entries
+	NameChangeTimeUnixNanos int64  `protobuf:"fixed64,20,opt,name=name_change_time_unix_nanos,json=nameChangeTimeUnixNanos,proto3" json:"name_change_time_unix_nanos,omitempty"`
+	HasUncountedEntries     bool   `protobuf:"varint,50,opt,name=has_uncounted_entries,json=hasUncountedEntries,proto3" json:"has_uncounted_entries,omitempty"` // a subdirectory that the caller may not list has entries
+	LastRemoval             uint64 `protobuf:"varint,130,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`                          // nothing has left the tree after this revision
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1242,6 +1243,13 @@ func (x *Tree) GetHasUncountedEntries() bool {
 		return x.HasUncountedEntries
 	}
 	return false
+}
+
+func (x *Tree) GetLastRemoval() uint64 {
+	if x != nil {
+		return x.LastRemoval
+	}
+	return 0
 }
 
 // UnfinishedMark names an upload that has not finished a tree. It outlives the upload.
@@ -1468,7 +1476,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18) \x01(\x10R\x19accessChangeTimeUnixNanos\x124\n" +
 	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\x12,\n" +
-	"\x12output_path_length\x18d \x01(\rR\x10outputPathLength\"\x9c\x02\n" +
+	"\x12output_path_length\x18d \x01(\rR\x10outputPathLength\"\xc0\x02\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1478,7 +1486,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"unfinished\x18\x05 \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
 	"unfinished\x12<\n" +
 	"\x1bname_change_time_unix_nanos\x18\x14 \x01(\x10R\x17nameChangeTimeUnixNanos\x122\n" +
-	"\x15has_uncounted_entries\x182 \x01(\bR\x13hasUncountedEntries\"\x8f\x01\n" +
+	"\x15has_uncounted_entries\x182 \x01(\bR\x13hasUncountedEntries\x12\"\n" +
+	"\flast_removal\x18\x82\x01 \x01(\x04R\vlastRemoval\"\x8f\x01\n" +
 	"\x0eUnfinishedMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +

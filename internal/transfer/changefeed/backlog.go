@@ -3,6 +3,7 @@ package changefeed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -24,8 +25,12 @@ const (
 	postponementDelay = 3 * time.Second
 )
 
-// ErrPostponed is the result of a delivery that was not begun. It is offered again soon, however often that happens.
-var ErrPostponed = errors.New("the delivery is postponed")
+var (
+	// ErrPostponed is the result of a delivery that was not begun. It is offered again soon, however often that happens.
+	ErrPostponed = errors.New("the delivery is postponed")
+	// ErrAbandoned is the result of a delivery that has failed, and is not to be repeated.
+	ErrAbandoned = errors.New("the delivery is abandoned")
+)
 
 // item is an entry of the backlog. Feed.mutex guards it.
 type item struct {
@@ -40,7 +45,9 @@ type item struct {
 	failureCount  int
 	unreadableErr error
 	hasLoss       bool // a loss in this unreadable directory has been reported
-	isReported    bool // the consumer has been given unreadableErr
+	// blockingErr is set while the unit is unfinished, or has an entry that its last delivery could not read.
+	blockingErr error
+	isReported  bool // the consumer has been given unreadableErr
 }
 
 // Delivery is a unit that is readable and finished.
@@ -48,26 +55,25 @@ type Delivery struct {
 	listing.Entry
 	// ResolvedPath is Path with the symlinks in the root followed.
 	ResolvedPath string
-	// After is a revision up to which the unit has been delivered before.
-	After    exnode.Version
-	item     *item
-	revision exnode.Version // of the feed at the start
+	// Previous is the record of the last delivery at Path, which may have been renamed since. It is zero if there is none.
+	Previous Record
+	// Digest is complete for a file or a symlink. For a directory, the consumer must add each selected entry.
+	Digest *Digest
+	// IsIncomplete means that undelivered data has left the directory, and nothing has been saved there since.
+	IsIncomplete bool
+	item         *item
+	revision     exnode.Version // of the feed at the start
 }
-
-// IsRepeated reports whether the unit has no content that an earlier delivery lacked.
-func (d Delivery) IsRepeated() bool { return max(d.LinkRevision, d.Tree.Version) <= d.After }
 
 // admitEntries admits the entries of a scan, or of a poll if scan is nil. It returns them
 // without those that it leaves to another scan. The caller holds the mutex.
 func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (admitted []entry) {
 	for _, e := range entries {
-		if e.isPending {
-			admitted = append(admitted, e)
-		} else if f.findScan(e.Path) == scan && !f.isHidden(e.Path) {
-			if scan != nil {
-				after = f.getScanStart(e, scan)
+		if !e.isListed() || f.findScan(e.Path) == scan && !f.isHidden(e.Path) {
+			if e.unit = f.findEntryUnit(e); e.isListed() && e.LinkRevision <= f.revision {
+				f.admitEntry(e, after)
+				f.updateLoss(e, after)
 			}
-			f.admitEntry(e, after)
 			admitted = append(admitted, e)
 		}
 	}
@@ -76,39 +82,35 @@ func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (
 
 // admitEntry adds to the backlog what an entry has that was saved after a revision. The caller holds the mutex.
 func (f *Feed) admitEntry(e entry, after exnode.Version) {
-	if e.linkRevision > f.revision {
-		return
-	}
 	if known := f.backlog[e.Path]; known != nil && !e.Unreadable {
-		if known.IsUnreadable && e.isDirectory() {
-			f.queueScan(e.Path, min(after, known.After))
+		after = min(after, known.After)
+		if e.isDirectory() && (known.IsUnreadable || e.unit == "") { // it has been opened, or is no longer a published output
+			f.queueScan(e.Path, after)
 			f.scheduleRechecks(e.Path)
 		}
-		if known.IsUnreadable && e.isDirectory() && !known.isRunning || f.consumer.FindUnit(e.Path, e.isDirectory()) != e.Path {
+		if e.isDirectory() && !known.IsUnreadable && e.unit == "" && e.LinkRevision > after {
+			f.vacancies[e.Path] = e.LinkRevision // a copy is that of its predecessor
+		}
+		if known.IsUnreadable && e.isDirectory() && !known.isRunning || e.unit != e.Path {
 			delete(f.backlog, e.Path)
 		}
-		after, known.dueAt, known.IsUnreadable, known.isReported = min(after, known.After), time.Now(), false, false
+		known.dueAt, known.IsUnreadable, known.isReported = time.Now(), false, false
 	}
 	if e.Unreadable && e.isDirectory() && f.consumer.IsRequired(e.Path, true) {
 		f.addUnreadable(e.Path, after, listing.NewUnreadableError(e.File))
 		return
 	}
-	unit := f.consumer.FindUnit(e.Path, e.isDirectory())
-	if unit == "" && e.isDirectory() {
+	if e.isDirectory() && (e.unit == "" || e.unit == f.root && e.Path == f.root) {
 		f.inferVacancy(e, after)
 	}
-	wasMoved := unit != "" && f.wasDeliveredAndMoved(e, after)
-	if wasMoved {
-		after = e.linkRevision
-	}
-	if unit == "" || e.linkRevision <= after && !f.consumer.NeedsAgain(unit, wasMoved) {
+	if e.unit == "" || !f.consumer.IsSelected(e.Path, e.isDirectory()) || e.LinkRevision <= after && !f.consumer.FollowsAttributes() {
 		return
 	}
 	if e.Unreadable {
 		f.addUnreadable(e.Path, after, listing.NewUnreadableError(e.File))
 	} else {
-		added := f.addItem(unit, after)
-		added.dueAt, added.hasChanged = time.Now(), true
+		added := f.addItem(e.unit, after)
+		added.dueAt, added.hasChanged, added.blockingErr = time.Now(), true, nil
 	}
 }
 
@@ -132,19 +134,31 @@ func (f *Feed) addUnreadable(itemPath string, after exnode.Version, err error) {
 // isDeliverable reports whether an entry waits in the backlog, and is finished and unchanged since the feed's revision. The caller holds the mutex.
 func (f *Feed) isDeliverable(e entry) bool {
 	waiting := f.backlog[e.Path]
-	return waiting != nil && !waiting.isRunning && !waiting.IsUnreadable && max(e.linkRevision, e.Tree.Version) <= f.revision && (!e.isDirectory() || len(e.Tree.Unfinished) == 0)
+	if waiting == nil || waiting.isRunning || waiting.IsUnreadable || e.LinkRevision > f.revision {
+		return false
+	}
+	// The names and contents in a published output never change.
+	return !e.isDirectory() || len(e.Tree.Unfinished) == 0 && (e.OutputPath != "" || e.Tree.Version <= f.revision)
 }
 
 func (f *Feed) startDelivery(ctx context.Context, e entry) {
-	isPathFree := f.retireVacated(e.Path)
-	f.mutex.Lock()
-	started := f.backlog[e.Path]
-	if ctx.Err() != nil || !f.isDeliverable(e) {
-		f.mutex.Unlock()
+	var isDeliverable bool
+	if f.withLock(func() { isDeliverable = f.isDeliverable(e) }); ctx.Err() != nil || !isDeliverable {
 		return
 	}
-	started.isRunning, started.hasChanged, started.dueAt = true, false, time.Time{}
-	delivery := Delivery{Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), item: started, revision: f.revision, After: started.After}
+	isPathFree := f.freePath(e) && (e.Path != f.root || f.retireVacated(f.root))
+	f.mutex.Lock()
+	started := f.backlog[e.Path]
+	started.isRunning, started.hasChanged, started.dueAt, started.blockingErr = true, false, time.Time{}, nil
+	delivery := Delivery{
+		Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), Previous: f.records.getRecord(e.Path), Digest: new(Digest),
+		IsIncomplete: started.LossRevision != 0 && e.isDirectory(), item: started, revision: f.revision,
+	}
+	if !e.isDirectory() {
+		delivery.Digest.AddEntry(e.Path, e.File)
+	} else if isPathFree && !delivery.IsIncomplete {
+		f.deleteVacancies(e.Path) // the delivery replaces the copy as a whole
+	}
 	f.mutex.Unlock()
 	if isPathFree {
 		f.consumer.StartDelivery(ctx, delivery)
@@ -158,17 +172,23 @@ func (f *Feed) FinishDelivery(delivery Delivery, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	finished := delivery.item
-	finished.isRunning = false
-	switch {
-	case err == nil && !finished.hasChanged && f.backlog[delivery.Path] == finished:
+	if finished.isRunning = false; err == nil {
+		f.records.setRecord(delivery.Path, Record{LinkRevision: delivery.LinkRevision, Digest: *delivery.Digest})
+	}
+	switch isFinal := err == nil || errors.Is(err, ErrAbandoned); {
+	case isFinal && !finished.hasChanged && f.backlog[delivery.Path] == finished:
 		delete(f.backlog, delivery.Path)
-	case err == nil:
+	case isFinal:
 		finished.After, finished.failureCount = delivery.revision, 0
+		finished.dueAt = time.Now()
 	case errors.Is(err, context.Canceled):
 		finished.dueAt = time.Now()
 	case errors.Is(err, ErrPostponed):
 		finished.dueAt = time.Now().Add(postponementDelay)
-	case finished.dueAt.IsZero() && connect.CodeOf(err) != connect.CodePermissionDenied:
+	case !finished.dueAt.IsZero():
+	case connect.CodeOf(err) == connect.CodePermissionDenied:
+		finished.blockingErr = fmt.Errorf("%q is not delivered: %w", delivery.Path, err)
+	default:
 		finished.dueAt = time.Now().Add(wait.ComputeBackoff(minRetryDelay, finished.failureCount, maxRetryDelay))
 		finished.failureCount++
 	}
@@ -253,8 +273,11 @@ func (f *Feed) recheckEntry(ctx context.Context, e entry) {
 			if !checked.isReported {
 				checked.isReported, unreportedErr = true, checked.unreadableErr
 			}
-		} else {
+		} else if e.unit = f.findEntryUnit(e); e.LinkRevision <= f.revision {
 			f.admitEntry(e, checked.After)
+		}
+		if e.isDirectory() && len(e.Tree.Unfinished) > 0 {
+			checked.blockingErr = fmt.Errorf("%q is not delivered, because it is marked as unfinished by %v", e.Path, e.Tree.Unfinished)
 		}
 		if checked.wasAbsent = false; !f.isDeliverable(e) {
 			checked.dueAt = time.Time{}
@@ -275,7 +298,7 @@ func (f *Feed) recheckAbsentPath(itemPath string) {
 	})
 	if isLost {
 		f.consumer.DiscardUnit(itemPath)
-		f.reportLoss(itemPath, false, f.revision)
+		f.consumer.ReportLoss(itemPath, false)
 	}
 }
 
@@ -295,9 +318,9 @@ func (f *Feed) isBeingDelivered(unit string) bool {
 // IsIdle reports whether the consumer has no delivery running.
 func (f *Feed) IsIdle() bool { return !f.hasItem(func(i *item) bool { return i.isRunning }) }
 
-// IsCurrent reports whether all that is readable has been delivered, and every loss reported. It belongs to the goroutine of Poll.
+// IsCurrent reports whether all that is readable and finished has been delivered, and every loss reported. It belongs to the goroutine of Poll.
 func (f *Feed) IsCurrent() bool {
-	return len(f.spans)+len(f.scans) == 0 && !f.hasItem(func(i *item) bool { return !i.IsUnreadable })
+	return len(f.spans)+len(f.scans) == 0 && !f.hasItem(func(i *item) bool { return !i.IsUnreadable && (i.blockingErr == nil || !i.dueAt.IsZero()) })
 }
 
 func (f *Feed) hasItem(matches func(*item) bool) bool {
@@ -306,13 +329,15 @@ func (f *Feed) hasItem(matches func(*item) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(f.backlog)), matches)
 }
 
-// ListUnreadable returns an error for each entry that is unreadable at present, in order of path.
-func (f *Feed) ListUnreadable() (errs []error) {
+// ListBlocked returns an error for each entry that is unreadable or unfinished at present, in order of path.
+func (f *Feed) ListBlocked() (errs []error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, itemPath := range slices.Sorted(maps.Keys(f.backlog)) {
 		if item := f.backlog[itemPath]; item.IsUnreadable {
 			errs = append(errs, item.unreadableErr)
+		} else if item.blockingErr != nil {
+			errs = append(errs, item.blockingErr)
 		}
 	}
 	return errs

@@ -1,10 +1,10 @@
 // Package changefeed passes what is saved in a remote tree to a consumer, once, at a cost that follows what is new.
 //
-// A [Feed] remembers no delivered file. It has one invariant: whatever was saved up to its revision has been
-// delivered, or is in its backlog, or lies ahead of the cursor of one of its scans. Whatever was saved later is
-// left to the next poll, even if a listing shows it already. A [Position] stores that state.
+// A [Feed] has one invariant: whatever was saved up to its revision has been delivered, or is in its backlog, or lies ahead of the
+// cursor of one of its scans. Whatever was saved later is left to the next poll, even if a listing shows it already. A rename or
+// a restore of the catalog makes old data look new, so it also has a [Record] of each delivered unit. A [Position] stores that state.
 //
-// The unit of delivery is a file, or a directory that is delivered only when no upload has marked it as unfinished.
+// The unit of delivery is a published output, a file, or a directory that is delivered only when no upload has marked it as unfinished.
 package changefeed
 
 import (
@@ -28,10 +28,12 @@ const MaxPollWait = 5 * time.Second
 type Selector interface {
 	// IsRequired reports whether the entry is selected, or is a directory that may hold something that is.
 	IsRequired(path string, isDirectory bool) bool
-	// FindUnit returns the path of the unit that the entry is or belongs to, or "".
+	// IsSelected reports whether the entry itself is.
+	IsSelected(path string, isDirectory bool) bool
+	// FindUnit returns the path of the unit that the entry is or belongs to outside a published output, or "".
 	FindUnit(path string, isDirectory bool) string
-	// NeedsAgain reports whether to repeat a delivered unit that has been moved, or else has new attributes.
-	NeedsAgain(unit string, wasMoved bool) bool
+	// FollowsAttributes reports whether new attributes alone cause another delivery.
+	FollowsAttributes() bool
 	// GetPatterns returns the patterns by which a manager may shorten a listing.
 	GetPatterns() listing.Options
 }
@@ -45,8 +47,7 @@ type Consumer interface {
 	AddDirectory(context.Context, listing.Entry)
 	// StartDelivery must lead to one call of [Feed.FinishDelivery]. A path has one delivery at a time.
 	StartDelivery(context.Context, Delivery)
-	// Prefetch offers a saved file of a directory unit, or the new extents of a pending file. No delivery of such a directory is running.
-	Prefetch(ctx context.Context, entry listing.Entry, isPending bool)
+	Prefetch(context.Context, Offer)
 	// WaitForDeliveries returns once every delivery has been finished.
 	WaitForDeliveries()
 	// MoveCopy reports whether the copy now has at the destination exactly what it had at the source.
@@ -74,6 +75,8 @@ type Move struct {
 	// IsOutdated means that the copy must not get the new name. That of a file may hold an older
 	// content, and that of a directory may hold entries that were removed before.
 	IsOutdated bool
+	// IsReplacement means that a published output has taken the source's path, and that the destination keeps its predecessor.
+	IsReplacement bool
 }
 
 // Feed follows one tree. One goroutine calls Poll, and any may call the other methods.
@@ -93,9 +96,11 @@ type Feed struct {
 	keptVacancyCount int // by the last pruneVacancies
 
 	mutex           sync.Mutex
-	resolvedRoot    string                  // root, with its symlinks followed when it was first seen
-	awaitsRoot      bool                    // nothing has been seen at resolvedRoot yet
-	moves           map[string]followedMove // of the present poll, by destination
+	records         *recordTree
+	lacksRecords    bool           // see Position
+	resolvedRoot    string         // root, with its symlinks followed when it was first seen
+	awaitsRoot      bool           // nothing has been seen at resolvedRoot yet
+	moves           []FollowedMove // of the present poll
 	revision        exnode.Version
 	history         History
 	backlog         map[string]*item
@@ -110,7 +115,7 @@ type Feed struct {
 // New returns a feed of the canonical path root. The zero position starts with everything that exists.
 func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
 	f := &Feed{
-		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]followedMove{}, vacancies: map[string]exnode.Version{},
+		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: position.Moves, vacancies: map[string]exnode.Version{},
 		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals, awaitsRoot: position.AwaitsRoot, retirementRetryTimes: map[string]time.Time{},
 		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, history: position.History, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
@@ -120,11 +125,9 @@ func New(files pbconnect.FileServiceClient, root string, position Position) *Fee
 	for _, scan := range position.Scans {
 		f.scans[string(scan.Path)] = &scan
 	}
-	for _, move := range position.Moves {
-		f.moves[string(move.Destination)] = followedMove{
-			source: string(move.Source), after: move.After, revision: move.Revision, hasNewData: move.HasNewData, innerRevision: move.InnerRevision,
-		}
-	}
+	var hasValidLog bool
+	f.records, hasValidLog = loadRecords(position.Records)
+	f.lacksRecords = position.LacksRecords || !hasValidLog
 	for _, vacancy := range position.Vacancies {
 		f.vacancies[string(vacancy.Path)] = vacancy.Revision
 	}
@@ -157,6 +160,13 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	if err != nil {
 		return Status{}, err
 	}
+	if f.lacksRecords && response.GetRestoredRevision() == 0 { // a restore brings back entries that may never have been delivered
+		if err := f.recordBaseline(ctx, response.GetRemovals()); err != nil {
+			return Status{}, err
+		}
+	}
+	f.withLock(func() { f.lacksRecords = false })
+	after := f.revision
 	consumer.SetWriterSites(pbconv.ConvertStrings[exnode.Site](response.GetWriterSites()))
 	if err := f.applyChanges(ctx, response); err != nil {
 		return Status{}, err
@@ -164,16 +174,20 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	if err := f.runScans(ctx); err != nil {
 		return Status{}, err
 	}
-	if (response.GetRecheckRequired() || !f.hasPolled) && response.GetActiveUploads() > 0 {
-		if err := f.prefetchPending(ctx); err != nil {
-			return Status{}, err
-		}
+	err = f.recheckBacklog(ctx) // what is complete goes first
+	if err == nil && (response.GetRecheckRequired() || !f.hasPolled) && response.GetActiveUploads() > 0 {
+		err = f.prefetchExisting(ctx)
+	} else if err == nil {
+		err = f.prefetchStaged(ctx, response.GetStagedTrees(), after)
+	}
+	if err != nil {
+		return Status{}, err
 	}
 	f.hasPolled = true
 	return Status{
 		EntryCount: f.entryCount, Marks: pbconv.DecodeMarks(response.GetUnfinished()),
 		ActiveUploads: int(response.GetActiveUploads()), InterruptedUploads: int(response.GetInterruptedUploads()),
-	}, f.recheckBacklog(ctx)
+	}, nil
 }
 
 func (f *Feed) requestChanges(ctx context.Context, wait time.Duration) (*pb.PollChangesResponse, error) {
@@ -201,7 +215,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 		position := f.GetPosition()
 		f.withLock(func() { f.lastConsistent = &position })
 	}
-	f.applyRemovals(response.GetRemovals(), exnode.Version(response.GetRevision()))
+	f.applyRemovals(response.GetRemovals())
 	f.withLock(func() {
 		after := f.revision
 		f.history.recordPoll(after, response)
@@ -222,57 +236,47 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 
 // dispatchEntry passes an entry on. It leaves a directory unit to recheckBacklog, which runs once all its entries have been admitted.
 func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) {
-	if !e.isPending {
+	if e.isListed() {
 		f.entryCount++
+		f.reportDeselectedUnit(e)
 	}
-	if !f.retireVacated(e.Path) {
+	if !f.freePath(e) {
 		return
 	}
-	f.reportDeselectedUnit(e)
-	switch unit := f.consumer.FindUnit(e.Path, e.isDirectory()); {
+	switch {
 	case e.Unreadable || ctx.Err() != nil:
-	case unit == "" && e.isDirectory():
+	case !e.isListed():
+		if allowsPrefetch {
+			f.offerEntry(ctx, e)
+		}
+	case e.unit == "" && e.isDirectory():
+		f.withLock(func() { f.records.setRecord(e.Path, Record{LinkRevision: e.LinkRevision}) })
 		f.consumer.AddDirectory(ctx, e.Entry)
-	case unit == "" || e.isDirectory():
-	case unit == e.Path && !e.isPending:
+	case e.unit == e.Path && !e.isDirectory():
 		f.startDelivery(ctx, e)
-	case !e.isPending && f.isDelivered(e, unit): // no delivery would take over what is prefetched
-		f.consumer.DiscardUnit(unit)
-	case unit != e.Path && f.isBeingDelivered(unit): // a prefetch would overwrite files that the delivery has verified
-	case allowsPrefetch && len(e.FirstExtents) > 0:
-		f.consumer.Prefetch(ctx, e.Entry, e.isPending)
+	case e.unit == "" || e.isDirectory() || e.OutputPath != "":
+	case f.isDelivered(e): // no delivery would take over what is prefetched
+		f.consumer.DiscardUnit(e.unit)
+	case allowsPrefetch:
+		f.offerEntry(ctx, e)
 	}
 }
 
 // isDelivered reports whether a saved entry brings its unit nothing new, as when only its attributes or replicas have changed.
-func (f *Feed) isDelivered(e entry, unit string) bool {
+func (f *Feed) isDelivered(e entry) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return e.linkRevision <= f.revision && f.backlog[unit] == nil
-}
-
-// prefetchPending offers the extents that were registered before the changes that the feed knows.
-func (f *Feed) prefetchPending(ctx context.Context) error {
-	for request := (&pb.ListPendingRequest{Path: []byte(f.resolvedRoot)}); ; {
-		page, err := f.reader.Files.ListPending(ctx, request)
-		if err != nil {
-			return err
-		}
-		entries, err := f.decodeEntries(page.GetFiles(), page.GetDepots())
-		for _, entry := range entries {
-			f.dispatchEntry(ctx, entry, true)
-		}
-		if request.Cursor = page.GetNextCursor(); err != nil || len(request.Cursor) == 0 {
-			return err
-		}
-	}
+	return e.LinkRevision <= f.revision && f.backlog[e.unit] == nil
 }
 
 type entry struct {
 	listing.Entry
-	linkRevision, relativeLinkRevision exnode.Version
-	isPending                          bool
+	relativeLinkRevision, lastRemoval exnode.Version
+	isPending, isStaged               bool
+	unit                              string // set by admitEntries
 }
+
+func (e entry) isListed() bool { return !e.isPending && !e.isStaged }
 
 func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
 
@@ -280,16 +284,21 @@ func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
 func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []entry, _ error) {
 	depotTable := pbconv.NewDepotTable(depots)
 	for _, file := range files {
-		if !exnode.IsWithin(string(file.GetPath()), f.resolvedRoot) {
-			continue
-		}
 		decoded, err := listing.DecodeEntry(file, depotTable, time.Now())
 		if err != nil {
 			return nil, err
 		}
-		decoded.Path = f.decodePath(file.GetPath())
+		staged, isStaged := exnode.ParseStagedPath(decoded.Path)
+		if isStaged = isStaged && !exnode.IsStagedPath(f.resolvedRoot); isStaged {
+			decoded.Path, decoded.OutputPath = staged.FinalPath, staged.OutputPath
+		}
+		if decoded.Path == "" || !exnode.IsWithin(decoded.Path, f.resolvedRoot) {
+			continue
+		}
+		decoded.Path, decoded.OutputPath = f.decodePath([]byte(decoded.Path)), f.decodeOutputPath(decoded.OutputPath)
 		entries = append(entries, entry{
-			Entry: decoded, linkRevision: decoded.LinkRevision, relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), isPending: file.GetPending(),
+			Entry: decoded, isPending: file.GetPending(), isStaged: isStaged,
+			relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), lastRemoval: exnode.Version(file.GetTree().GetLastRemoval()),
 		})
 	}
 	return entries, nil

@@ -38,14 +38,15 @@ func TestNewOutputCostsTheSameInALargeRun(t *testing.T) {
 		f := newFixture(t)
 		f.saveRun(outputCount, 20)
 		f.pollOnce()
-		baseRevision := f.GetView().Revision()
+		f.feed.ConfirmStored(f.feed.GetPosition().Records)
 		f.messageBytes = 0
 		f.saveOutput("/run/new", 20, f.pollOnce)
 		f.pollOnce()
 		f.pollOnce()
 		require.Len(t, f.copies, 20*(outputCount+1))
-		history := History{BaseRevision: baseRevision, LastChange: f.GetView().Revision()}
-		require.Equal(t, Position{ResolvedRoot: "/run", Revision: f.GetView().Revision(), History: history}, f.feed.GetPosition())
+		position, revision := f.feed.GetPosition(), f.GetView().Revision()
+		require.Less(t, len(position.Records.Tail), 21*64, "only the new output's records are left to store")
+		require.Equal(t, Position{ResolvedRoot: "/run", Revision: revision, Records: position.Records, History: History{LastChange: revision}}, position)
 		return f.messageBytes
 	}
 	require.InEpsilon(t, measureBytes(0), measureBytes(100), 0.1)

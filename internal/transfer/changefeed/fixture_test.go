@@ -103,6 +103,7 @@ func (f *fixture) restartFeed() {
 	require.NoError(f.t, err)
 	var position Position
 	require.NoError(f.t, json.Unmarshal(encoded, &position))
+	position.Records.Tail = f.feed.GetPosition().Records.Tail
 	f.feed = New(f.files, "/run", position)
 }
 
@@ -117,20 +118,21 @@ func (f *fixture) FindUnit(entryPath string, isDirectory bool) string {
 	return entryPath
 }
 
-func (*fixture) NeedsAgain(string, bool) bool                  { return false }
-func (*fixture) GetPatterns() listing.Options                  { return listing.Options{} }
-func (*fixture) SetWriterSites([]exnode.Site)                  {}
-func (*fixture) AddDirectory(context.Context, listing.Entry)   {}
-func (*fixture) Prefetch(context.Context, listing.Entry, bool) {}
-func (*fixture) WaitForDeliveries()                            {}
-func (*fixture) ReportRestore()                                {}
-func (*fixture) DiscardUnit(string)                            {}
-func (f *fixture) ReportLoss(lostPath string, _ bool)          { f.losses = append(f.losses, lostPath) }
-func (f *fixture) ReportUnreadable(err error)                  { f.unreadable = append(f.unreadable, err) }
+func (f *fixture) IsSelected(entryPath string, _ bool) bool  { return f.IsRequired(entryPath, false) }
+func (*fixture) FollowsAttributes() bool                     { return false }
+func (*fixture) GetPatterns() listing.Options                { return listing.Options{} }
+func (*fixture) SetWriterSites([]exnode.Site)                {}
+func (*fixture) AddDirectory(context.Context, listing.Entry) {}
+func (*fixture) Prefetch(context.Context, Offer)             {}
+func (*fixture) WaitForDeliveries()                          {}
+func (*fixture) ReportRestore()                              {}
+func (*fixture) DiscardUnit(string)                          {}
+func (f *fixture) ReportLoss(lostPath string, _ bool)        { f.losses = append(f.losses, lostPath) }
+func (f *fixture) ReportUnreadable(err error)                { f.unreadable = append(f.unreadable, err) }
 
 func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	err := f.beforeDelivery(delivery)
-	if err == nil {
+	if err == nil && *delivery.Digest != delivery.Previous.Digest {
 		f.copies[delivery.Path] = delivery.Content
 		f.delivered[delivery.Content]++
 	}

@@ -18,18 +18,18 @@ type Position struct {
 	Vacancies       []Vacancy      `json:"vacancies,omitempty"`
 	UnnamedRemovals []Path         `json:"unnamed_removals,omitempty"`
 	AwaitsRoot      bool           `json:"awaits_root,omitempty"`
-	Moves           []StoredMove   `json:"moves,omitempty"`
+	Moves           []FollowedMove `json:"moves,omitempty"`
+	Records         RecordLog      `json:"records"`
+	// LacksRecords makes the next poll create the records of what was delivered or skipped up to Revision.
+	LacksRecords bool `json:"lacks_records,omitempty"`
 	History
 }
 
-// StoredMove is a rename that the copy has followed, and whose destination may still be in a Scan.
-type StoredMove struct {
-	Source        Path           `json:"source"`
-	Destination   Path           `json:"destination"`
-	After         exnode.Version `json:"after"`
-	Revision      exnode.Version `json:"revision"`
-	HasNewData    bool           `json:"new_data,omitempty"`
-	InnerRevision exnode.Version `json:"inner_revision,omitempty"`
+// FollowedMove is a rename that the copy has followed, of a directory with data that the feed had not seen.
+type FollowedMove struct {
+	Source      Path           `json:"source"`
+	Destination Path           `json:"destination"`
+	Revision    exnode.Version `json:"revision"`
 }
 
 // Item is an undelivered unit, or an unreadable entry.
@@ -38,6 +38,8 @@ type Item struct {
 	// After is a revision up to which everything at Path has been delivered.
 	After        exnode.Version `json:"after"`
 	IsUnreadable bool           `json:"unreadable,omitempty"`
+	// LossRevision is that of the last removal of undelivered data from a directory unit, unless data has been saved there since.
+	LossRevision exnode.Version `json:"loss_revision,omitempty"`
 }
 
 // Scan is an unfinished listing of what has changed in a tree after a revision.
@@ -46,8 +48,6 @@ type Scan struct {
 	After exnode.Version `json:"after"`
 	// Cursor is the manager's sort key up to which the entries have been admitted.
 	Cursor Path `json:"cursor"`
-	// DeliveredRevision is set after a restore. A unit that was saved up to it is repeated only if it still has a copy.
-	DeliveredRevision exnode.Version `json:"delivered_revision,omitempty"`
 }
 
 // Span is the range of the manager's sort keys that one page of a scan has listed at a revision. It
@@ -63,10 +63,10 @@ type Span struct {
 // Path is percent-encoded in JSON, which cannot hold the names that are not valid UTF-8.
 type Path string
 
+func (p Path) escape() string { return (&url.URL{Path: string(p)}).EscapedPath() }
+
 // MarshalText implements [encoding.TextMarshaler].
-func (p Path) MarshalText() ([]byte, error) {
-	return []byte((&url.URL{Path: string(p)}).EscapedPath()), nil
-}
+func (p Path) MarshalText() ([]byte, error) { return []byte(p.escape()), nil }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (p *Path) UnmarshalText(text []byte) error {
@@ -83,7 +83,7 @@ func (f *Feed) GetPosition() Position {
 		return *f.lastConsistent
 	}
 	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans, Vacancies: f.listLatestVacancies(), UnnamedRemovals: f.unnamedRemovals}
-	position.History = f.history
+	position.History, position.Records, position.LacksRecords = f.history, f.records.log, f.lacksRecords
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
 	}
@@ -91,9 +91,7 @@ func (f *Feed) GetPosition() Position {
 		position.Scans = append(position.Scans, *scan)
 	}
 	if position.AwaitsRoot = f.awaitsRoot; len(f.scans) > 0 {
-		for destination, move := range f.moves {
-			position.Moves = append(position.Moves, StoredMove{Path(move.source), Path(destination), move.after, move.revision, move.hasNewData, move.innerRevision})
-		}
+		position.Moves = f.moves
 	}
 	return position
 }
@@ -106,6 +104,9 @@ func (p Position) Validate(root string) error {
 	}
 	for _, scan := range p.Scans {
 		paths = append(paths, scan.Path)
+	}
+	for _, move := range p.Moves {
+		paths = append(paths, move.Source, move.Destination)
 	}
 	for _, path := range paths {
 		if exnode.ValidatePath(string(path)) != nil || !exnode.IsWithin(string(path), root) || p.ResolvedRoot == "" {

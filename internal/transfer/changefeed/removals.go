@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"bytes"
-	"cmp"
 	"path"
 	"slices"
 	"time"
@@ -12,41 +11,38 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// followedMove is a rename that the consumer has repeated. At revision after, the feed knew everything in its source.
-type followedMove struct {
-	source          string
-	after, revision exnode.Version
-	hasNewData      bool // the source gained entries between the two revisions
-	// innerRevision is set if the rename was at that revision, and revision is that of a later one of a directory above it.
-	innerRevision exnode.Version
-}
-
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
-func (f *Feed) applyRemovals(removals []*pb.Removal, pollRevision exnode.Version) {
-	f.withLock(func() { clear(f.moves) })
+func (f *Feed) applyRemovals(removals []*pb.Removal) {
+	f.withLock(func() { f.moves = nil })
 	unnamedVacancies := f.listUnnamedVacancies()
 	f.setUnnamedRemovals(removals)
 	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
-		earlierMoves := f.takeMoves(source, removal)
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 			continue
+		case removal.GetIsReplacement():
+			// What is replaced is no loss, and the successor needs what is prefetched.
+			isIncomplete = len(f.takeItems(source, removal.GetIsDirectory())) > 0 || isIncomplete
+			if len(removal.GetDestination()) > 0 {
+				f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies))
+			}
+			f.withLock(func() { f.records.deleteTree(source) })
 		case len(removal.GetDestination()) > 0:
-			if f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies), earlierMoves) {
+			if f.followMove(source, removal, isIncomplete, overlapsAnyTree(source, unnamedVacancies)) {
 				continue
 			}
 		case removal.GetIsApproximate():
 			f.withLock(func() { f.scheduleRechecks(source) })
 			if isIncomplete || f.tookPartOfUnit(removal) {
-				f.reportLoss(source, true, pollRevision)
+				f.consumer.ReportLoss(source, true)
 			}
 			continue
 		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
-			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
+			f.discardItems(source, removal.GetIsDirectory()) // what is replaced is no loss
 		default:
-			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
-				f.reportLoss(source, false, exnode.Version(removal.GetRevision()))
+			if undelivered := f.discardItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
+				f.reportLoss(removal)
 			}
 		}
 		if removal.GetIsDirectory() {
@@ -87,119 +83,44 @@ func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 	}
 }
 
-// followMove reports whether the consumer has moved its copy. Unless the feed can tell what that lacks,
-// the destination is left to be delivered as new. No delivery may be running.
-func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool, earlierMoves map[string]followedMove) bool {
+// followMove reports whether the consumer has moved its copy. Everything at the destination
+// is then offered again, with the records that it had at the source. No delivery may be running.
+func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOutdated bool) bool {
 	destination, isDirectory, revision := f.decodePath(removal.GetDestination()), removal.GetIsDirectory(), exnode.Version(removal.GetRevision())
-	move, wasInPlace := followedMove{source: source, after: f.revision, revision: revision, hasNewData: isIncomplete}, removal.GetWasInPlace()
-	if formerPath, hasNewData := f.traceSource(source, removal, earlierMoves); formerPath != "" && f.knowsSource(removal) {
-		move.source, move.hasNewData, isIncomplete, wasInPlace = formerPath, hasNewData, hasNewData, true
-	}
 	isMoved := f.retireVacated(path.Dir(destination)) && f.findVacancy(source) == "" && f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(Move{
-		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory,
+		Source: source, Destination: destination, Revision: revision, IsDirectory: isDirectory, IsReplacement: removal.GetIsReplacement(),
 		IsOutdated: isOutdated || removal.GetIsMerge() || f.overlapsUnnamedRemoval(source) || f.overlapsUnnamedRemoval(destination) ||
 			!isDirectory && (isIncomplete || f.backlog[source] != nil),
 	})
-	undelivered := f.takeItems(source, isDirectory)
-	f.reportDeselectedMove(removal, isIncomplete, undelivered)
+	undelivered := f.discardItems(source, isDirectory)
+	if !removal.GetIsReplacement() {
+		f.reportDeselectedMove(removal, isIncomplete, undelivered)
+	}
 	if isMoved && (isDirectory || f.findVacancy(destination) != "") {
 		f.moveVacancies(source, destination)
 	} else if isDirectory && !removal.GetIsMerge() {
 		f.copyVacancies(source, destination)
 	}
-	if !isMoved || isIncomplete && (!wasInPlace || !f.knowsSource(removal)) {
-		return isMoved
-	}
-	f.withLock(func() {
-		f.moves[destination] = move
-		for innerPath, inner := range earlierMoves {
-			if innerPath != source && !inner.hasNewData {
-				inner.innerRevision, inner.revision = cmp.Or(inner.innerRevision, inner.revision), revision
-				f.moves[listing.ReplaceRoot(innerPath, source, destination)] = inner
-			}
-		}
-		for _, item := range undelivered {
-			item.Path, item.dueAt, item.wasAbsent = Path(listing.ReplaceRoot(string(item.Path), source, destination)), time.Now(), false
-			f.backlog[string(item.Path)] = item
-		}
-	})
-	return true
-}
-
-// traceSource returns the path that source had at the feed's revision, if followed moves have brought it from there, or else "".
-// A manager takes all that they have brought for new data.
-func (f *Feed) traceSource(source string, removal *pb.Removal, earlierMoves map[string]followedMove) (formerPath string, hasNewData bool) {
-	version := exnode.Version(removal.GetVersion())
-	if earlier, found := earlierMoves[source]; found && earlier.innerRevision == 0 {
-		return earlier.source, earlier.hasNewData || version > earlier.revision
-	} else if found {
-		return "", false
-	}
-	outer, formerPath := f.findMove(entry{Entry: listing.Entry{File: exnode.File{Path: source}}, linkRevision: version})
-	if outer.hasNewData || outer.innerRevision != 0 {
-		return "", false
-	}
-	return formerPath, false
-}
-
-// takeMoves removes the followed moves whose destinations a removal has taken from their paths, and returns them.
-func (f *Feed) takeMoves(source string, removal *pb.Removal) map[string]followedMove {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	taken := map[string]followedMove{}
-	if removal.GetIsApproximate() { // no later move that overlaps it is followed
-		return taken
-	} else if removal.GetIsDirectory() {
-		for destination, move := range f.moves {
-			if exnode.IsWithin(destination, source) {
-				taken[destination] = move
-			}
+	for _, item := range undelivered {
+		if newPath := listing.ReplaceRoot(string(item.Path), source, destination); item.LossRevision != 0 && f.consumer.IsRequired(newPath, true) {
+			item.Path, item.dueAt, item.wasAbsent, f.backlog[newPath] = Path(newPath), time.Now(), false, item
 		}
-	} else if move, found := f.moves[source]; found {
-		taken[source] = move
 	}
-	for destination := range taken {
-		delete(f.moves, destination)
+	if isMoved {
+		f.records.moveTree(source, destination)
+	} else if f.records.deleteTree(source); !removal.GetIsMerge() {
+		f.records.deleteTree(destination) // the consumer may have retired either copy
 	}
-	return taken
-}
-
-// knowsSource reports whether the feed knows all that the path of removal had at the feed's revision.
-func (f *Feed) knowsSource(removal *pb.Removal) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.findUnreadable(f.decodePath(removal.GetPath())) == nil && !f.wasMissedByScan(removal)
+	if isMoved && isDirectory && !removal.GetIsReplacement() && (isIncomplete || len(undelivered) > 0) {
+		f.moves = append(f.moves, FollowedMove{Source: Path(source), Destination: Path(destination), Revision: revision})
+	}
+	return isMoved
 }
 
 func (f *Feed) wasMissedByScan(removal *pb.Removal) bool {
 	return slices.ContainsFunc(f.spans, func(span Span) bool { return span.hasMissed(removal) })
-}
-
-// findMove returns the followed move that gave an entry its path, and the entry's path before it, or "".
-func (f *Feed) findMove(e entry) (_ followedMove, formerPath string) {
-	for ancestor := e.Path; len(f.moves) > 0 && ancestor != f.root; ancestor = path.Dir(ancestor) {
-		if m, found := f.moves[ancestor]; found {
-			if m.revision == e.linkRevision {
-				formerPath = listing.ReplaceRoot(e.Path, ancestor, m.source)
-			}
-			return m, formerPath
-		}
-	}
-	return followedMove{}, ""
-}
-
-// isNewEntry reports whether an entry came into the source too late for the feed to see it there.
-func (m followedMove) isNewEntry(e entry) bool {
-	if m.innerRevision != 0 {
-		return e.relativeLinkRevision != m.innerRevision
-	}
-	return m.hasNewData && (e.relativeLinkRevision == 0 || e.relativeLinkRevision > m.after)
-}
-
-// wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
-func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
-	m, formerPath := f.findMove(e)
-	return formerPath != "" && m.after == after && !m.isNewEntry(e) && f.consumer.FindUnit(formerPath, e.isDirectory()) != ""
 }
 
 // takeItems takes a removed entry and its descendants out of the backlog. A running delivery stays, because it can still read from the trash.
@@ -216,6 +137,12 @@ func (f *Feed) takeItems(removed string, isDirectory bool) (taken []*item) {
 			}
 		}
 	})
+	return taken
+}
+
+// discardItems is takeItems, and also frees what the consumer has prefetched of them.
+func (f *Feed) discardItems(removed string, isDirectory bool) []*item {
+	taken := f.takeItems(removed, isDirectory)
 	for _, item := range taken {
 		f.consumer.DiscardUnit(string(item.Path))
 	}

@@ -2,22 +2,15 @@ package changefeed
 
 import (
 	"context"
-	"path"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
-	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 )
 
-// newPollRequest has a watch above resolvedRoot counted as active, unless resolvedRoot is in one of its outputs. It marks those until they are finished.
 func newPollRequest(resolvedRoot string, after exnode.Version, wait time.Duration) *pb.PollChangesRequest {
-	watchRoot := resolvedRoot
-	for len(watchRoot) > 1 && outputs.FindDirectoryOutput(path.Base(watchRoot)) == "" {
-		watchRoot = path.Dir(watchRoot)
-	}
-	return &pb.PollChangesRequest{Path: []byte(resolvedRoot), AfterRevision: uint64(after), WaitNanos: int64(wait), OutermostWatchRoot: []byte(watchRoot)}
+	return &pb.PollChangesRequest{Path: []byte(resolvedRoot), AfterRevision: uint64(after), WaitNanos: int64(wait), IncludeStaged: true}
 }
 
 // resolveRootAgain follows a symlink that has appeared in the path of a root that did not exist.

@@ -19,7 +19,7 @@ import (
 func (f *Feed) queueScan(tree string, after exnode.Version) {
 	scan := &Scan{Path: Path(tree), After: after}
 	if queued := f.scans[tree]; queued != nil {
-		scan.After, scan.DeliveredRevision = min(after, queued.After), min(after, queued.DeliveredRevision)
+		scan.After = min(after, queued.After)
 	}
 	if f.consumer.IsRequired(tree, true) {
 		f.scans[tree] = scan

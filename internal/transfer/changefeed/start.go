@@ -32,5 +32,5 @@ func (f *Feed) SkipExisting(ctx context.Context, startTime time.Time) (isExact b
 
 // skipUpTo requires the mutex.
 func (f *Feed) skipUpTo(revision exnode.Version) {
-	f.revision, f.history = revision, History{SkippedRevision: revision, LastChange: revision}
+	f.revision, f.history, f.lacksRecords = revision, History{SkippedRevision: revision, LastChange: revision}, revision != 0
 }

@@ -48,12 +48,15 @@ func (f *Feed) overlapsUnnamedRemoval(entryPath string) bool {
 	return overlapsAnyTree(entryPath, f.unnamedRemovals)
 }
 
-// inferVacancy covers the removals that a manager could not name: a copy of a directory that has got its path
-// after a revision is that of a predecessor. Everything in such a directory is delivered anew. The caller holds the mutex.
+// inferVacancy covers the removals that a manager could not name: a copy of a directory that has got its path after a revision
+// is that of a predecessor. So is one with a later record, which a restore has undone. The caller holds the mutex.
 func (f *Feed) inferVacancy(directory entry, after exnode.Version) {
-	isInTree := func(tree Path) bool { return exnode.IsWithin(directory.Path, string(tree)) }
-	if directory.linkRevision > after && slices.ContainsFunc(f.unnamedRemovals, isInTree) {
-		f.vacancies[directory.Path] = directory.linkRevision
+	if !slices.ContainsFunc(f.unnamedRemovals, func(tree Path) bool { return exnode.IsWithin(directory.Path, string(tree)) }) {
+		return
+	}
+	recorded := f.records.getRecord(directory.Path).LinkRevision
+	if recorded > directory.LinkRevision || recorded < directory.LinkRevision && directory.LinkRevision > after {
+		f.vacancies[directory.Path] = directory.LinkRevision
 	}
 }
 
@@ -68,6 +71,14 @@ func (f *Feed) findVacancy(entryPath string) (outermost string) {
 		}
 	}
 	return outermost
+}
+
+// freePath is retireVacated for an entry. It leaves the copy at the path of a directory unit, which the delivery replaces.
+func (f *Feed) freePath(e entry) bool {
+	if e.unit == "" || e.unit == e.Path && !e.isDirectory() {
+		return f.retireVacated(e.Path)
+	}
+	return e.unit == f.root || f.retireVacated(path.Dir(e.unit))
 }
 
 // retireVacated must precede each call by which the consumer writes at entryPath. It reports whether that call may follow.
@@ -85,7 +96,7 @@ func (f *Feed) retireVacated(entryPath string) bool {
 	}
 	delete(f.retirementRetryTimes, vacated)
 	f.withLock(func() {
-		f.history.BaseRevision = max(f.history.BaseRevision, f.vacancies[vacated])
+		f.records.deleteTree(vacated)
 		f.deleteVacancies(vacated)
 	})
 	return true
@@ -100,7 +111,6 @@ func (f *Feed) deleteVacancies(tree string) {
 func (f *Feed) moveVacancies(source, destination string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.history.BaseRevision = max(f.history.BaseRevision, f.vacancies[destination])
 	f.deleteVacancies(destination)
 	for vacated, revision := range f.vacancies {
 		if exnode.IsWithin(vacated, source) {

@@ -105,3 +105,24 @@ func TestRepeatedMoveKeepsARemovedSubdirectoryApart(t *testing.T) {
 		})
 	}
 }
+
+func TestOutputThatHasLostAFileDoesNotGetItsName(t *testing.T) {
+	for script, expected := range map[string]string{
+		"rm /run/a/plt1/x":                    "a/plt1.~incomplete~/y",
+		"rm /run/a/plt1/x; chmod /run":        "a/plt1.~incomplete~/y",
+		"rm /run/a/plt1/x; mv /run/a /run/b":  "b/plt1.~incomplete~/y",
+		"rm /run/a/plt1/x; put /run/a/plt1/z": "a/plt1/y a/plt1/z",
+	} {
+		t.Run(script, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				position := f.fillBacklog("put /run/a/plt1/x /run/a/plt1/y", "plt*")
+				f.runScript(script)
+				f.subscribeDuring("wait", position, "plt*")
+				f.requireEntries(expected)
+				require.NotEmpty(t, f.notices)
+				require.Equal(t, strings.Contains(expected, "incomplete"), len(f.announced) == 0, f.announced)
+			})
+		})
+	}
+}

@@ -10,9 +10,6 @@ import (
 
 // previewEntry reports a selected file or symlink that the destination lacks. It reads local files, but no depot.
 func (t *treeDownload) previewEntry(ctx context.Context, node exnode.ExNode) {
-	if !t.isSelected(node.File) || node.Type == exnode.TypeDirectory {
-		return
-	}
 	localPath := t.directory + "/" + t.getLocalName(node.Path)
 	if node.Type == exnode.TypeSymlink {
 		if target, err := os.Readlink(localPath); t.tree == nil || err != nil || target != node.LinkTarget {
@@ -34,5 +31,5 @@ func (t *treeDownload) previewEntry(ctx context.Context, node exnode.ExNode) {
 		t.options.OnDryRun(node.Path, node.Size)
 		t.results.addTransferredBytes(node.Size)
 	}
-	t.results.addDeliveredFile(node.Size)
+	t.results.addDeliveredFiles(1, node.Size)
 }

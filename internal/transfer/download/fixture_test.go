@@ -234,6 +234,10 @@ func (*fixture) ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPe
 	return &pb.ListPendingResponse{}, nil
 }
 
+func (*fixture) ListStagedTrees(context.Context, *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error) {
+	return &pb.ListStagedTreesResponse{}, nil
+}
+
 // PollChanges numbers changes[i] as revision i+2.
 func (f *fixture) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
 	time.Sleep(min(time.Duration(request.GetWaitNanos()), 100*time.Millisecond))

@@ -14,7 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// follower is the consumer of [Options.Follow], whose unit is the file. It succeeds only if it has
+// follower is the consumer of [Options.Follow], whose unit is the file or the published output. It succeeds only if it has
 // delivered everything that was saved at its root, so whatever it could not read is an error at the end.
 type follower struct {
 	mirror
@@ -24,6 +24,9 @@ type follower struct {
 func (e *Engine) followTree(ctx context.Context, t *treeDownload) error {
 	f := &follower{timeout: e.timeout}
 	f.mirror = newMirror(f, t, changefeed.New(e.catalog.Files, t.remoteRoot, changefeed.Position{}), "", t.results.addError)
+	f.feed.DiscardRecordLog()
+	defer f.suspendPrefetches()
+	defer t.jobs.Wait()
 	var previous changefeed.Status
 	quietSince, isDrained := time.Now(), false
 	for wait := time.Duration(0); ; {
@@ -41,13 +44,18 @@ func (e *Engine) followTree(ctx context.Context, t *treeDownload) error {
 			wait = changefeed.MaxPollWait
 		case wait > 0:
 		case isDrained && f.feed.IsCurrent():
-			for _, err := range f.feed.ListUnreadable() {
+			for _, err := range f.feed.ListBlocked() {
 				t.results.addError(err)
 			}
 			if t.tree != nil {
 				t.results.addError(t.tree.CheckRoot())
 			}
-			return outcome
+			if outcome != nil {
+				return outcome
+			}
+			f.discardPrefetches(func(string, time.Time) bool { return true })
+			_, err = e.addStagedTrees(ctx, t)
+			return err
 		default:
 			// An upload may open while the last files arrive, so one more poll follows.
 			t.jobs.Wait()
@@ -72,13 +80,13 @@ func (f *follower) predictOutcome(status changefeed.Status) (quietPeriod time.Du
 }
 
 func (f *follower) FindUnit(remotePath string, isDirectory bool) string {
-	if isDirectory || !f.isSelectedPath(remotePath, false) {
+	if isDirectory || !f.IsSelected(remotePath, false) {
 		return ""
 	}
 	return remotePath
 }
 
-func (*follower) NeedsAgain(_ string, wasMoved bool) bool { return !wasMoved }
+func (*follower) FollowsAttributes() bool { return true }
 
 func (f *follower) AddDirectory(ctx context.Context, entry listing.Entry) {
 	if f.prepareDestination(entry.File) {
@@ -86,24 +94,27 @@ func (f *follower) AddDirectory(ctx context.Context, entry listing.Entry) {
 	}
 }
 
-// StartDelivery retries only a content that was freed before it was read. The feed then finds its replacement, or reports its loss.
+// StartDelivery leaves to the feed only a unit that has changed, or has an unreadable entry.
 func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	if delivery.Path == f.remoteRoot && delivery.Type == exnode.TypeSymlink { // a later download to localPath would follow its copy
 		f.results.addError(connect.NewError(connect.CodeAborted, fmt.Errorf("%q was replaced by a symlink during the download", f.remoteRoot)))
-		f.feed.FinishDelivery(delivery, nil)
+		f.feed.FinishDelivery(delivery, changefeed.ErrAbandoned)
 		return
 	}
-	if delivery.IsRepeated() && f.tree != nil && f.tree.HasUserFile(f.getLocalName(delivery.Path)) {
-		f.feed.FinishDelivery(delivery, nil) // new attributes must not undo the user's changes
-		return
-	}
-	f.deliverFile(ctx, delivery.Entry, func(err error) {
-		if !errors.Is(err, fetch.ErrSuperseded) {
+	f.startUnit(ctx, delivery, func(result deliveryResult) {
+		err := result.err
+		if err != nil && !isSuperseded(err) && connect.CodeOf(err) != connect.CodePermissionDenied {
 			f.recordError(delivery.Path, err)
-			err = nil
+			err = changefeed.ErrAbandoned
 		}
 		f.feed.FinishDelivery(delivery, err)
 	})
+}
+
+// isSuperseded reports whether a delivery has failed because of a change that the feed will bring.
+func isSuperseded(err error) bool {
+	code := connect.CodeOf(err)
+	return errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound
 }
 
 // RetireCopy ends the download if it fails.
@@ -114,8 +125,6 @@ func (f *follower) RetireCopy(remotePath string, version exnode.Version) error {
 	}
 	return err
 }
-
-func (*follower) DiscardUnit(string) {}
 
 // ReportLoss ignores a manager's doubt about a root that has not appeared yet.
 func (f *follower) ReportLoss(remotePath string, isApproximate bool) {

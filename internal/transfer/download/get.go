@@ -33,7 +33,7 @@ type Options struct {
 	// everything is delivered and no upload has been open for Linger.
 	Follow bool
 	Linger time.Duration
-	// Partial accepts a tree that an upload has not finished.
+	// Partial accepts a tree that an upload has not finished, and also downloads its unpublished outputs.
 	Partial bool
 	// SkipSync returns without waiting for the disk, which mostly speeds up small files
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong
@@ -90,7 +90,13 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 
 		listOptions := t.GetPatterns()
 		listOptions.OnRoot, listOptions.OnUnfinished = func(root listing.Entry) { t.listedRoot = root }, t.recordMarks
-		return e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, listOptions, true))
+		err := e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, listOptions, true))
+		if isAbsent := connect.CodeOf(err) == connect.CodeNotFound && t.directory == ""; err == nil || isAbsent {
+			if isStaged, stagedErr := e.addStagedTrees(ctx, t); isStaged || !isAbsent {
+				return stagedErr
+			}
+		}
+		return err
 	})
 }
 

@@ -3,7 +3,10 @@ package download
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
@@ -22,6 +25,11 @@ type mirror struct {
 	consumer changefeed.Consumer // embeds the mirror
 	// writerSites are uploading, so their uplinks are busy.
 	writerSites []exnode.Site
+	// prefetched has the directory units that are unfinished or unpublished, by remote path.
+	prefetched      map[string]*stagedUnit
+	completionBytes *semaphore.Weighted
+	// isMatch selects deliveryResult.matches.
+	isMatch     func(unit string, file exnode.File) bool
 	retired     map[string]*retiredCopy // by local name
 	reportError func(error)
 	// onRetired reports whether a retired copy may be pruned.
@@ -33,16 +41,14 @@ func newMirror(consumer changefeed.Consumer, t *treeDownload, feed *changefeed.F
 	t.deliveryLog = destination.OpenDeliveryLog(deliveryLogPath)
 	return mirror{
 		treeDownload: t, feed: feed, consumer: consumer, retired: map[string]*retiredCopy{}, reportError: reportError, onRetired: func(_, _ string) bool { return true },
+		prefetched: map[string]*stagedUnit{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+		isMatch: func(string, exnode.File) bool { return false },
 	}
 }
 
 // pollChanges also frees what the mirror no longer needs, so that its memory does not grow with the tree.
 func (m *mirror) pollChanges(ctx context.Context, maxWait time.Duration) (changefeed.Status, error) {
-	for remotePath, pending := range m.pending {
-		if time.Since(pending.usedAt) > prefetchTimeout {
-			m.closePendingFile(remotePath, false)
-		}
-	}
+	m.discardPrefetches(func(_ string, usedAt time.Time) bool { return time.Since(usedAt) > prefetchTimeout })
 	if m.tree != nil && m.feed.IsIdle() {
 		m.results.addError(m.tree.FinishIdle())
 	}
@@ -70,17 +76,32 @@ func (m *mirror) SetWriterSites(sites []exnode.Site) { m.writerSites = sites }
 
 func (m *mirror) WaitForDeliveries() { m.jobs.Wait() }
 
-func (m *mirror) Prefetch(ctx context.Context, entry listing.Entry, _ bool) {
-	if m.prepareDestination(entry.File) {
-		m.prefetchExtents(ctx, entry, m.writerSites)
+func (m *mirror) Prefetch(ctx context.Context, offer changefeed.Offer) {
+	isFileUnit := offer.Unit == offer.Path
+	switch {
+	case isFileUnit && m.prepareDestination(offer.File):
+		m.prefetchExtents(ctx, offer, m.writerSites)
+	case !isFileUnit && m.prepareDestination(exnode.File{Path: offer.Unit, Attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: fs.ModePerm}}):
+		m.prefetchIntoUnit(ctx, offer)
+	}
+}
+
+// startUnit calls onResult before m.jobs counts the delivery as finished.
+func (m *mirror) startUnit(ctx context.Context, delivery changefeed.Delivery, onResult func(deliveryResult)) {
+	if !m.prepareDestination(delivery.File) {
+		onResult(deliveryResult{err: context.Cause(ctx)})
+	} else if delivery.Type == exnode.TypeDirectory {
+		m.startDirectory(ctx, delivery, onResult)
+	} else if result := m.compareWithRecord(ctx, delivery); result.isRepeated {
+		onResult(result)
+	} else {
+		m.deliverFile(ctx, delivery.Entry, func(err error) { onResult(deliveryResult{err: err}) })
 	}
 }
 
 // deliverFile writes a regular file or a symlink, and calls onResult.
 func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult func(error)) {
 	switch {
-	case !m.prepareDestination(entry.File):
-		onResult(context.Cause(ctx))
 	case entry.Type == exnode.TypeSymlink:
 		err := m.preserveUserFile(m.getLocalName(entry.Path), entry.Version)
 		if err == nil {
@@ -92,17 +113,39 @@ func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult 
 	}
 }
 
-func (m *mirror) closePendingWithin(tree string) {
-	for remotePath := range m.pending {
-		if exnode.IsWithin(remotePath, tree) {
-			m.closePendingFile(remotePath, false)
+// discardPrefetches deletes what has been prefetched of the selected units.
+func (m *mirror) discardPrefetches(isSelected func(unit string, usedAt time.Time) bool) {
+	for unit, pending := range m.pending {
+		if isSelected(unit, pending.usedAt) {
+			m.closePendingFile(unit, false)
+		}
+	}
+	for unit, staged := range m.prefetched {
+		if isSelected(unit, staged.usedAt) {
+			m.discardStaging(unit)
 		}
 	}
 }
 
+// discardPrefetchesBelow precedes the rename of a copy. What is prefetched for its own path is beside the copy, and is a successor's.
+func (m *mirror) discardPrefetchesBelow(directory string) {
+	m.discardPrefetches(func(unit string, _ time.Time) bool { return unit != directory && exnode.IsWithin(unit, directory) })
+}
+
+// suspendPrefetches leaves the staging directories for a later download to resume.
+func (m *mirror) suspendPrefetches() {
+	for _, staged := range m.prefetched {
+		staged.finishTree(true)
+	}
+}
+
+func (m *mirror) DiscardUnit(unit string) { m.discardStaging(unit) }
+
 // MoveCopy retires a copy that it cannot rename. The destination is then downloaded like any new entry.
 func (m *mirror) MoveCopy(move changefeed.Move) bool {
-	m.closePendingWithin(move.Source)
+	if move.IsDirectory {
+		m.discardPrefetchesBelow(move.Source)
+	}
 	if sourceName, destinationName := m.getLocalName(move.Source), m.getLocalName(move.Destination); m.tree != nil && !move.IsOutdated {
 		if move.IsDirectory && m.tree.HasEntry(sourceName) && m.consumer.RetireCopy(move.Destination, move.Revision) != nil {
 			return false

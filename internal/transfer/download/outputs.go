@@ -12,36 +12,23 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
-	"github.com/suvela/depotfs/internal/transfer/download/destination"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-const (
-	// maxOpenOutputs bounds the directory outputs that are being completed, and again those that are being prefetched.
-	maxOpenOutputs = 32
-	// maxCompletionBytes lets only two large outputs share the link, so that they arrive in order.
-	maxCompletionBytes = 1 << 30
-)
-
-// outputFollower is the consumer of a subscription, whose unit is the output. It assembles a
-// directory output under a hidden name, starting while the output is still being uploaded.
+// outputFollower is the consumer of a subscription.
 type outputFollower struct {
 	mirror
 	spaceState
-	receiver OutputReceiver
-	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
-	prefetched      map[string]*stagedOutput
-	completionBytes *semaphore.Weighted
-	dirty           *dirtyDirectories
-	lastMove        *lastMoveFile
-	getDiskSpace    diskSpaceFunc
+	receiver     OutputReceiver
+	dirty        *dirtyDirectories
+	lastMove     *lastMoveFile
+	getDiskSpace diskSpaceFunc
 	// isRetirementReported has the remote paths whose copies could not be retired at the last attempt.
 	isRetirementReported map[string]bool
 	isMarkReported       map[string]bool // by remote path
@@ -51,21 +38,16 @@ type outputFollower struct {
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
 type OutputReceiver interface {
-	// AcceptOutput is called concurrently, and must finish the delivery.
-	AcceptOutput(delivery changefeed.Delivery, localName string)
+	// AcceptOutputs is called concurrently, and must finish the delivery, which has brought localNames.
+	AcceptOutputs(delivery changefeed.Delivery, localNames []string)
 	// RenameOutputs says that the outputs in one local directory are now in another. It returns the number of those that are still needed whole.
-	// isAnnounced reports whether AcceptOutput will be called for a new name.
+	// isAnnounced reports whether AcceptOutputs will be called for a new name.
 	RenameOutputs(directoryName, newName string, isAnnounced func(localName string) bool) int
 	// LockOutputs keeps the receiver from starting to use an output at or below localName until unlock. isInUse means that it uses one already.
 	LockOutputs(localName string) (isInUse bool, unlock func())
 }
 
-type stagedOutput struct {
-	*treeDownload
-	usedAt time.Time
-}
-
-// FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends. Of options it uses the patterns and OnNotice.
+// FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends.
 func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, receiver OutputReceiver) error {
 	dirty, err := openDirtyDirectories(localDirectory)
 	if err != nil {
@@ -84,17 +66,18 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 		}
 		f := &outputFollower{
 			receiver: receiver, dirty: dirty, lastMove: lastMove, getDiskSpace: e.getDiskSpace, isRetirementReported: map[string]bool{},
-			prefetched: map[string]*stagedOutput{}, spaceState: spaceState{oversized: map[string]bool{}, shortages: map[string]shortage{}},
-			completionBytes: semaphore.NewWeighted(maxCompletionBytes), isMarkReported: map[string]bool{},
+			spaceState:     spaceState{oversized: map[string]bool{}, shortages: map[string]shortage{}},
+			isMarkReported: map[string]bool{},
 		}
 		f.mirror = newMirror(f, t, feed, path.Join(localDirectory, StateDirectoryName, "delivered"), reportError)
+		f.isMatch = f.isAnnounced
 		f.onRetired = func(name, formerName string) bool {
 			reportError(dirty.addMoved(name, formerName))
 			return receiver.RenameOutputs(name, formerName, func(string) bool { return false }) == 0
 		}
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
 		t.discardsPartial = affectsEveryFile
-		defer f.stopPrefetchingWithin(remoteRoot)
+		defer f.suspendPrefetches()
 		// The tree has the name of a remote root that is a file. A directory is never declared under it.
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
 			return err
@@ -109,12 +92,11 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 // pollUntilCancelled outlasts any failure of the managers, and reports each new one. A revoked login ends it.
 func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
-		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
 		startedAt := time.Now()
 		status, err := f.pollChanges(ctx, changefeed.MaxPollWait)
 		if err == nil {
 			if status.ActiveUploads+status.InterruptedUploads == 0 { // no upload is left that could save the others
-				f.discardPrefetches(f.feed.IsInBacklog)
+				f.discardPrefetches(func(unit string, _ time.Time) bool { return !f.feed.IsInBacklog(unit) })
 			}
 			f.removeAbandoned()
 			f.resumeConcurrency(startedAt)
@@ -133,19 +115,6 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		_ = wait.Sleep(ctx, changefeed.MaxPollWait) // the loop's condition sees the cancellation
 	}
 	return ctx.Err()
-}
-
-func (f *outputFollower) discardPrefetches(isKept func(output string) bool) {
-	for output := range f.pending {
-		if !isKept(output) {
-			f.closePendingFile(output, false)
-		}
-	}
-	for output := range f.prefetched {
-		if !isKept(output) {
-			f.DiscardUnit(output)
-		}
-	}
 }
 
 // removeAbandoned deletes, in the dirty directories that are due, the subscription's incomplete entries of the outputs that are neither
@@ -167,7 +136,7 @@ func (f *outputFollower) removeIncomplete(directories, outputs []string) {
 	keptNames := map[string][]string{} // by directory
 	for _, output := range outputs {
 		name := f.getLocalName(output)
-		keptNames[path.Dir(name)] = append(keptNames[path.Dir(name)], path.Base(name))
+		keptNames[path.Dir(name)] = append(keptNames[path.Dir(name)], path.Base(name), path.Base(f.getDirectoryName(output)))
 	}
 	for _, directory := range directories {
 		err := f.tree.RemoveAbandoned(directory, keptNames[directory])
@@ -183,19 +152,25 @@ func (f *outputFollower) removeIncomplete(directories, outputs []string) {
 // FindUnit returns the outermost entry that an include matches, or without includes the file itself.
 func (f *outputFollower) FindUnit(remotePath string, isDirectory bool) string {
 	hasIncludes := len(f.options.Include) > 0
-	if isDirectory && (!hasIncludes || remotePath == f.remoteRoot) || !f.isSelectedPath(remotePath, isDirectory) {
+	if isDirectory && (!hasIncludes || remotePath == f.remoteRoot) || !f.IsSelected(remotePath, isDirectory) {
 		return ""
 	}
-	for hasIncludes && len(path.Dir(remotePath)) > len(f.remoteRoot) && f.isSelectedPath(path.Dir(remotePath), true) {
+	for hasIncludes && len(path.Dir(remotePath)) > len(f.remoteRoot) && f.IsSelected(path.Dir(remotePath), true) {
 		remotePath = path.Dir(remotePath)
 	}
 	return remotePath
 }
 
-// NeedsAgain announces a moved output under its new name, unless the user has deleted it.
-func (f *outputFollower) NeedsAgain(output string, wasMoved bool) bool {
-	return wasMoved && f.tree.HasEntry(f.getLocalName(output))
+// isAnnounced reports whether an entry of a directory unit is an output: what an include matches, or without includes the unit itself.
+// The root is never one, so the files in it are.
+func (f *outputFollower) isAnnounced(unit string, file exnode.File) bool {
+	if len(f.options.Include) == 0 && unit != f.remoteRoot {
+		return file.Path == unit
+	}
+	return f.FindUnit(file.Path, file.Type == exnode.TypeDirectory) == file.Path
 }
+
+func (*outputFollower) FollowsAttributes() bool { return false }
 
 func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) {
 	if entry.Path != f.remoteRoot && f.prepareDestination(entry.File) {
@@ -204,72 +179,32 @@ func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) 
 	}
 }
 
-func (f *outputFollower) Prefetch(ctx context.Context, entry listing.Entry, isPending bool) {
-	output := f.FindUnit(entry.Path, false)
-	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(output))) != nil {
+func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
+	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(offer.Unit))) != nil {
 		return
 	}
-	if err := f.declareParents(ctx, output); err != nil && !errors.Is(err, fetch.ErrSuperseded) { // a pending file may have no parent yet
-		return
+	if err := f.declareParents(ctx, offer.Unit); err == nil || errors.Is(err, fetch.ErrSuperseded) { // a pending file may have no parent yet
+		f.isCleanedUp = false
+		f.mirror.Prefetch(ctx, offer)
 	}
-	f.isCleanedUp = false
-	if output == entry.Path {
-		f.mirror.Prefetch(ctx, entry, isPending)
-		return
-	}
-	if f.prefetched[output] == nil {
-		if len(f.prefetched) == maxOpenOutputs {
-			return
-		}
-		staging, err := f.openStaging(output)
-		if err != nil {
-			return // the delivery reports it
-		}
-		f.prefetched[output] = &stagedOutput{treeDownload: staging}
-	}
-	staged := f.prefetched[output]
-	if staged.usedAt = time.Now(); isPending {
-		staged.prefetchExtents(ctx, entry, f.writerSites)
-	} else {
-		staged.startFile(ctx, f.catalog.newExNode(ctx, entry), f.writerSites, func(error) {})
-	}
-}
-
-func (f *outputFollower) stopPrefetching(isSelected func(*stagedOutput) bool) {
-	for output, staged := range f.prefetched {
-		if isSelected(staged) {
-			staged.finishTree(false)
-			delete(f.prefetched, output)
-		}
-	}
-}
-
-// openStaging returns a download into the hidden directory of an output. The caller must call finishTree.
-func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
-	f.tree.RecordName(f.getLocalName(output))
-	tree, err := f.tree.OpenStaging(f.getLocalName(output))
-	return &treeDownload{
-		pipeline: f.pipeline, selection: f.selection, remoteRoot: output, results: newResultCollector(nil, nil),
-		tree: tree, rootName: destination.RootName, pending: map[string]*pendingFile{},
-	}, err
 }
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	switch wasOversized := f.oversized[delivery.Path]; {
-	case f.reportIfMarked(delivery), wasOversized && !f.checkSpace(delivery): // no change announces the end of a file's mark
+	case f.reportIfMarked(delivery), wasOversized && !f.checkSpace(ctx, delivery): // no change announces the end of a file's mark
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
 	case wasOversized || f.isDiskFull.Load():
 		f.deliverAlone(ctx, delivery)
 	default:
 		f.isCleanedUp = false
-		f.startOutput(ctx, delivery, func(err error) {
-			if affectsEveryFile(err) {
+		f.startOutput(ctx, delivery, func(result deliveryResult) {
+			if affectsEveryFile(result.err) {
 				if f.finishedAt.Store(new(time.Now())); !f.isDiskFull.Swap(true) {
-					f.reportDelay(delivery, err)
+					f.reportDelay(delivery, result.err)
 				}
-				err = changefeed.ErrPostponed
+				result.err = changefeed.ErrPostponed
 			}
-			f.finishDelivery(ctx, delivery, err)
+			f.finishDelivery(ctx, delivery, result)
 		})
 	}
 }
@@ -287,126 +222,71 @@ func (f *outputFollower) reportIfMarked(delivery changefeed.Delivery) bool {
 }
 
 // startOutput calls onFinish before f.jobs counts the output as finished.
-func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.Delivery, onFinish func(error)) {
-	isInUse, unlock := f.receiver.LockOutputs(f.getLocalName(delivery.Path))
-	onResult := func(err error) {
+func (f *outputFollower) startOutput(ctx context.Context, delivery changefeed.Delivery, onFinish func(deliveryResult)) {
+	name := f.getLocalName(delivery.Path)
+	if delivery.Type == exnode.TypeDirectory {
+		name = f.getDirectoryName(delivery.Path)
+	}
+	isInUse, unlock := f.receiver.LockOutputs(name)
+	onResult := func(result deliveryResult) {
 		defer unlock()
-		onFinish(err)
+		onFinish(result)
 	}
 	if isInUse { // a program that ends by deleting the previous version would delete this one instead
-		onResult(changefeed.ErrPostponed)
-		return
+		onResult(deliveryResult{err: changefeed.ErrPostponed})
+	} else if err := cmp.Or(f.dirty.addDirectory(path.Dir(name)), f.declareParents(ctx, delivery.Path)); err != nil {
+		onResult(deliveryResult{err: err})
+	} else {
+		f.startUnit(ctx, delivery, onResult)
 	}
-	if err := cmp.Or(f.dirty.addDirectory(path.Dir(f.getLocalName(delivery.Path))), f.declareParents(ctx, delivery.Path)); err != nil {
-		onResult(err)
-		return
-	}
-	if delivery.Type != exnode.TypeDirectory {
-		if f.wasOnlyMoved(delivery) {
-			onResult(nil)
-		} else {
-			f.deliverFile(ctx, delivery.Entry, onResult)
-		}
-		return
-	}
-	prefetched, writerSites := f.prefetched[delivery.Path], f.writerSites
-	delete(f.prefetched, delivery.Path)
-	weight := min(max(delivery.Tree.Bytes, maxCompletionBytes/maxOpenOutputs), maxCompletionBytes/2)
-	_ = f.completionBytes.Acquire(context.WithoutCancel(ctx), weight) // it fails only if its context ends
-	f.jobs.Go(func() {
-		defer f.completionBytes.Release(weight)
-		if prefetched != nil {
-			prefetched.finishTree(true)
-		}
-		err := f.deliverDirectory(ctx, delivery, writerSites)
-		if affectsEveryFile(err) {
-			err = errors.Join(err, f.tree.DiscardStaging(f.getLocalName(delivery.Path)))
-		}
-		onResult(err)
-	})
 }
 
 func (f *outputFollower) reportDelay(delivery changefeed.Delivery, err error) {
 	f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))
 }
 
-func (f *outputFollower) wasOnlyMoved(delivery changefeed.Delivery) bool {
-	return delivery.IsRepeated() && f.tree.HasEntry(f.getLocalName(delivery.Path))
+// listNewNames returns the local names to announce. Of an output that was delivered before, that is only a copy that has a new name.
+func (f *outputFollower) listNewNames(delivery changefeed.Delivery, result deliveryResult) (names []string) {
+	if result.isRepeated && delivery.LinkRevision == delivery.Previous.LinkRevision || !result.isRepeated && delivery.IsIncomplete {
+		return nil
+	} else if delivery.Type != exnode.TypeDirectory {
+		result.matches = []string{delivery.Path}
+	}
+	for _, match := range result.matches {
+		if name := f.getLocalName(match); !result.isRepeated || f.tree.HasEntry(name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
-func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
-	switch code, name := connect.CodeOf(err), f.getLocalName(delivery.Path); {
+func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, result deliveryResult) {
+	err := result.err
+	switch name := f.getLocalName(delivery.Path); {
 	case err == nil:
-		f.receiver.AcceptOutput(delivery, name)
+		f.receiver.AcceptOutputs(delivery, f.listNewNames(delivery, result))
 		return
 	case errors.Is(err, changefeed.ErrPostponed):
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	case errors.Is(err, syscall.EISDIR) && f.tree.MoveEntry(name, f.tree.FindNumberedName(name, delivery.Version)) == nil: // an earlier output had the name
-	case errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound: // the feed brings that change
+	case isSuperseded(err):
 	default:
 		f.reportDelay(delivery, err)
 	}
 	f.feed.FinishDelivery(delivery, err)
 }
 
-func (f *outputFollower) deliverDirectory(ctx context.Context, delivery changefeed.Delivery, writerSites []exnode.Site) error {
-	if f.wasOnlyMoved(delivery) {
-		return nil
-	}
-	staging, err := f.openStaging(delivery.Path)
-	if err != nil {
-		return err
-	}
-	ctx, staging.abort = context.WithCancelCause(ctx)
-	defer staging.abort(nil)
-	manifest, err := f.stageDirectory(ctx, staging, delivery, writerSites)
-	staging.finishTree(false)
-	if err := cmp.Or(context.Cause(ctx), errors.Join(err, staging.results.toError())); err != nil {
-		return err
-	}
-	return f.tree.PublishStaging(f.getLocalName(delivery.Path), manifest, delivery.Tree.Version)
-}
-
-// stageDirectory starts the download of what the local copy of an output lacks. It fails if the output is no longer that of delivery.
-func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownload, delivery changefeed.Delivery, writerSites []exnode.Site) (destination.Manifest, error) {
-	manifest := destination.Manifest{}
-	for node, err := range f.catalog.listTree(ctx, delivery.ResolvedPath, listing.Options{}, true) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		node.Path = listing.ReplaceRoot(node.Path, delivery.ResolvedPath, delivery.Path)
-		switch name := staging.getLocalName(node.Path); {
-		case !f.isSelected(node.File):
-		case node.Unreadable:
-			return nil, listing.NewUnreadableError(node.File)
-		case node.Type != exnode.TypeFile:
-			manifest[name] = true
-			staging.addEntry(ctx, node)
-		default:
-			manifest[name] = true
-			staging.tree.LinkFrom(f.tree, f.getLocalName(node.Path), name)
-			staging.startFile(ctx, node, writerSites, func(err error) {
-				if staging.results.addError(err); affectsEveryFile(err) {
-					staging.abort(err)
-				}
-			})
-		}
-	}
-	current, err := f.catalog.Stat(ctx, delivery.ResolvedPath, false)
-	if err == nil && current.Tree.Version != delivery.Tree.Version {
-		err = fetch.ErrSuperseded
-	}
-	return manifest, err
-}
-
 // MoveCopy follows only a move that keeps the bounds of outputs, so that a part of one never gets its name.
+// A replaced version that the cluster keeps is no new output, so its copy stays for the successor to replace.
 func (f *outputFollower) MoveCopy(move changefeed.Move) bool {
+	if move.IsReplacement {
+		return true
+	}
 	sourceUnit, destinationUnit := f.FindUnit(move.Source, move.IsDirectory), f.FindUnit(move.Destination, move.IsDirectory)
 	if sourceUnit+destinationUnit != "" && (sourceUnit != move.Source || destinationUnit != move.Destination) {
 		return false
 	}
-	f.stopPrefetchingWithin(move.Source)
 	sourceName, destinationName := f.getLocalName(move.Source), f.getLocalName(move.Destination)
 	isInUse, unlock := f.receiver.LockOutputs(destinationName)
 	defer unlock()
@@ -426,7 +306,6 @@ func (f *outputFollower) isOutputName(localName string) bool {
 }
 
 func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) error {
-	f.stopPrefetchingWithin(remotePath)
 	_, unlock := f.receiver.LockOutputs(f.getDirectoryName(remotePath))
 	defer unlock()
 	err := f.mirror.RetireCopy(remotePath, version)
@@ -439,18 +318,11 @@ func (f *outputFollower) RetireCopy(remotePath string, version exnode.Version) e
 	return err
 }
 
-func (f *outputFollower) stopPrefetchingWithin(tree string) {
-	f.stopPrefetching(func(staged *stagedOutput) bool { return exnode.IsWithin(staged.remoteRoot, tree) })
-}
-
 func (f *outputFollower) DiscardUnit(output string) {
 	delete(f.oversized, output)
 	delete(f.shortages, output)
 	delete(f.isMarkReported, output)
-	f.stopPrefetchingWithin(output)
-	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
-		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))
-	}
+	f.mirror.DiscardUnit(output)
 }
 
 func (f *outputFollower) ReportLoss(remotePath string, isApproximate bool) {
@@ -458,5 +330,5 @@ func (f *outputFollower) ReportLoss(remotePath string, isApproximate bool) {
 }
 
 func (f *outputFollower) ReportRestore() {
-	f.results.reportNotice(fmt.Sprintf("A restore of the catalog has undone changes in %q, so its outputs are checked and announced again", f.remoteRoot))
+	f.results.reportNotice(fmt.Sprintf("A restore of the catalog has undone changes in %q, so its outputs are checked again", f.remoteRoot))
 }

@@ -19,9 +19,13 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
-type fakeReceiver struct{ feed *changefeed.Feed }
+type fakeReceiver struct {
+	feed     *changefeed.Feed
+	announce func(localNames []string)
+}
 
-func (r fakeReceiver) AcceptOutput(delivery changefeed.Delivery, _ string) {
+func (r fakeReceiver) AcceptOutputs(delivery changefeed.Delivery, localNames []string) {
+	r.announce(localNames)
 	r.feed.FinishDelivery(delivery, nil)
 }
 
@@ -35,7 +39,7 @@ func (f *fixture) startSubscriber() (kill func()) {
 	feed, localRoot := changefeed.New(f, "/run", changefeed.Position{}), f.localRoot
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, fakeReceiver{feed})
+		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, fakeReceiver{feed, func([]string) {}})
 	})
 	time.Sleep(time.Second + time.Millisecond) // on the fake clock, this ends between two polls
 	return func() {

@@ -7,11 +7,12 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
-	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // pendingFile is a file that is downloaded while it is still being uploaded.
@@ -20,12 +21,13 @@ import (
 // cache: the saved exNode decides, and an extent is kept only if the same range
 // with the same digest was written.
 type pendingFile struct {
-	releaseSlot func()
+	releaseSlot func() // nil while the file is suspended
 	usedAt      time.Time
 	partial     *destination.Partial
 	// claims are sorted and disjoint, so that no two prefetches write the same bytes.
-	claims     []*claim
-	prefetches sync.WaitGroup
+	claims       []*claim
+	prefetches   sync.WaitGroup
+	hasLostWrite atomic.Bool
 }
 
 type claim struct {
@@ -34,17 +36,41 @@ type claim struct {
 	isWritten   bool
 }
 
+// maxPrefetchedFiles bounds the memory of the staged files that wait for their publication, each as an output of its own.
+const maxPrefetchedFiles = 1 << 16
+
 // openPendingFile returns nil if the file cannot be prefetched.
 func (t *treeDownload) openPendingFile(remotePath string) *pendingFile {
-	if t.pending[remotePath] == nil && len(t.slots.pending) < cap(t.slots.pending) {
-		partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0) // its bytes are not decided yet
-		if partial.Resume() != nil {
-			partial.Close()
+	p := t.pending[remotePath]
+	if p != nil && p.releaseSlot != nil {
+		return p
+	}
+	if p == nil && len(t.pending) == maxPrefetchedFiles || !t.freePendingSlot() {
+		return nil
+	}
+	if p == nil {
+		p = &pendingFile{partial: t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0)} // its bytes are not decided yet
+		if p.partial.Resume() != nil {
+			p.partial.Close()
 			return nil
 		}
-		t.pending[remotePath] = &pendingFile{partial: partial, releaseSlot: t.slots.pending.acquire()}
 	}
-	return t.pending[remotePath]
+	p.releaseSlot, t.pending[remotePath] = t.slots.pending.acquire(), p
+	return p
+}
+
+// freePendingSlot reports whether a slot is free. If necessary, it waits for the oldest staged file and suspends that.
+func (t *treeDownload) freePendingSlot() bool {
+	for len(t.slots.pending) == cap(t.slots.pending) && len(t.stagedPaths) > 0 {
+		if p := t.pending[t.stagedPaths[0]]; p != nil && p.releaseSlot != nil {
+			p.prefetches.Wait()
+			p.partial.Suspend()
+			p.releaseSlot()
+			p.releaseSlot = nil
+		}
+		t.stagedPaths = t.stagedPaths[1:]
+	}
+	return len(t.slots.pending) < cap(t.slots.pending)
 }
 
 // closePendingFile releases a file that has not been saved.
@@ -55,8 +81,9 @@ func (t *treeDownload) closePendingFile(remotePath string, keepsPartial bool) {
 	if !keepsPartial {
 		t.results.addError(p.partial.Remove())
 	}
-	p.partial.Close()
-	p.releaseSlot()
+	if p.partial.Close(); p.releaseSlot != nil {
+		p.releaseSlot()
+	}
 }
 
 // findClaim returns the first claim that overlaps the extent, or else nil and the insertion index.
@@ -68,16 +95,18 @@ func (p *pendingFile) findClaim(extent exnode.Extent) (*claim, int) {
 	return nil, index
 }
 
-// prefetchExtents fetches the registered extents of a pending file. It ignores failures: startCompletion meets them again if they matter.
-func (t *treeDownload) prefetchExtents(ctx context.Context, entry listing.Entry, avoidedSites []exnode.Site) {
-	p := t.openPendingFile(entry.Path)
+// prefetchExtents fetches the extents of a pending or staged file. It ignores failures: startCompletion meets them again if they matter.
+func (t *treeDownload) prefetchExtents(ctx context.Context, offer changefeed.Offer, avoidedSites []exnode.Site) {
+	p := t.openPendingFile(offer.Path)
 	if p == nil {
 		return
 	}
-	p.usedAt = time.Now()
+	if p.usedAt = time.Now(); !offer.IsPending {
+		t.stagedPaths = append(t.stagedPaths[max(0, len(t.stagedPaths)-maxPrefetchedFiles):], offer.Path)
+	}
 	var claims []*claim
 	var extents []exnode.Extent
-	for _, extent := range entry.FirstExtents {
+	for _, extent := range offer.FirstExtents {
 		if existing, index := p.findClaim(extent); existing == nil {
 			claim := &claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest}
 			p.claims = slices.Insert(p.claims, index, claim)
@@ -85,9 +114,12 @@ func (t *treeDownload) prefetchExtents(ctx context.Context, entry listing.Entry,
 		}
 	}
 	p.prefetches.Add(1)
-	job := t.newFileJob(exnode.ExNode{File: entry.File}, avoidedSites, func(job *fileJob) {
+	job := t.newFileJob(exnode.ExNode{File: offer.File}, avoidedSites, func(job *fileJob) {
 		for _, claim := range claims {
 			claim.isWritten = job.hasSucceeded()
+		}
+		if !offer.IsPending && p.partial.Sync() != nil {
+			p.hasLostWrite.Store(true)
 		}
 		p.prefetches.Done()
 	})
@@ -99,7 +131,12 @@ func (t *treeDownload) prefetchExtents(ctx context.Context, entry listing.Entry,
 func (p *pendingFile) startCompletion(ctx context.Context, job *fileJob) {
 	job.partial, job.releaseSlot = p.partial, p.releaseSlot
 	// It takes no planner, because it mostly waits for the prefetches.
-	go func() { job.releaseReference(job.planExtents(ctx, p.listUnwrittenExtents(job.node))) }()
+	go func() {
+		if job.releaseSlot == nil {
+			job.releaseSlot = job.transfer.slots.large.acquire()
+		}
+		job.releaseReference(job.planExtents(ctx, p.listUnwrittenExtents(job.node)))
+	}()
 }
 
 // listUnwrittenExtents yields the extents that no prefetch has claimed first, so that the link does not idle while the prefetches end.
@@ -125,5 +162,5 @@ func (p *pendingFile) listUnwrittenExtents(node exnode.ExNode) iter.Seq2[exnode.
 
 func (p *pendingFile) isWritten(extent exnode.Extent) bool {
 	found, _ := p.findClaim(extent)
-	return found != nil && *found == claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest, isWritten: true}
+	return found != nil && !p.hasLostWrite.Load() && *found == claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest, isWritten: true}
 }

@@ -22,6 +22,7 @@ func TestRenameAfterOtherChangesRepeatsNoDeletedOutput(t *testing.T) {
 		"save after inner rename":  {"mv /run/a/plt1 /run/a/plt4; put /run/a/plt4/y" + rename, "b/plt2/x b/plt4/x b/plt4/y"},
 		"rename in a renamed run":  {"mv /run/a /run/b; mv /run/b/plt1 /run/b/plt4", "b/plt2/x"},
 		"arrival in a renamed run": {"mv /run/a /run/b; mv /other/plt1 /run/b/plt3; mv /run/b/plt3 /run/b/plt4", "b/plt2/x b/plt4/y"},
+		"rename in a grown run":    {save + "mv /run/a /run/b; mv /run/b/plt1 /run/b/plt4", "b/plt2/x b/plt3/x"},
 		"replaced between renames": {"mv /run/a /run/c; rm /run/c; mv /other /run/c; mv /run/c /run/b", "b/plt1/y c/plt2/x"},
 	} {
 		t.Run(name, func(t *testing.T) {

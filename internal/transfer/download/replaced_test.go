@@ -10,6 +10,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,20 +29,27 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// scriptFixture follows /run of a real catalog, whose files are empty.
+// scriptFixture follows /run of a real catalog, whose files are empty unless they are staged.
 type scriptFixture struct {
 	*catalogtest.Fixture
-	t         *testing.T
-	files     *fileservicetest.Client
-	engine    *Engine
-	localRoot string
-	notices   []string
+	t           *testing.T
+	files       *fileservicetest.Client
+	engine      *Engine
+	localRoot   string
+	notices     []string
+	network     *fetchtest.Network
+	run         *pb.OpenUploadResponse    // opened by the first staging
+	stagedFiles map[string]map[string]int // by output, the size of each
+
+	mutex     sync.Mutex
+	announced []string
 }
 
 func newScriptFixture(t *testing.T) *scriptFixture {
 	f := &scriptFixture{Fixture: catalogtest.New(t), t: t, localRoot: t.TempDir()}
-	f.AddSites(3)
 	network := fetchtest.NewNetwork(3)
+	f.RegisterDepots(network.Depots...)
+	f.network = network
 	f.files = fileservicetest.NewClient(f.Catalog, "alice")
 	f.engine = NewEngine(Config{Depots: network, Files: f.files, Timeout: testTimeout, Network: network.NewLinkNetwork(t.Context(), "")})
 	t.Cleanup(f.engine.Close)
@@ -73,6 +81,8 @@ func (f *scriptFixture) runScript(script string) {
 			_, err = f.files.ChangeAccess(writer, &pb.ChangeAccessRequest{Path: []byte(words[1]), ModeChanges: []*pb.ModeChange{{ClearBits: 0o002}}})
 		case "hide":
 			_, err = f.files.ChangeAccess(writer, &pb.ChangeAccessRequest{Path: []byte(words[1]), ModeChanges: []*pb.ModeChange{{ClearBits: 0o077}}})
+		case "stage", "register", "seal", "publish":
+			f.runOutputCommand(words)
 		case "edit":
 			err = os.WriteFile(f.localRoot+"/"+words[1], []byte("user"), 0o644)
 		}
@@ -88,12 +98,18 @@ func (f *scriptFixture) subscribeDuring(script string, position changefeed.Posit
 	var group errgroup.Group
 	group.Go(func() error {
 		options := Options{Include: includes, Exclude: []string{"*.old"}, OnNotice: func(notice string) { f.notices = append(f.notices, notice) }}
-		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, options, fakeReceiver{feed})
+		return f.engine.FollowOutputs(ctx, feed, "/run", f.localRoot, options, fakeReceiver{feed, f.addAnnounced})
 	})
 	f.runScript(script)
 	cancel()
 	require.ErrorIs(f.t, group.Wait(), context.Canceled)
 	return feed.GetPosition()
+}
+
+func (f *scriptFixture) addAnnounced(localNames []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.announced = append(f.announced, localNames...)
 }
 
 // requireEntries takes the files and empty directories, with N for each version, and "=CONTENT" after a file that has any.
@@ -103,7 +119,7 @@ func (f *scriptFixture) requireEntries(expected string) {
 	require.NoError(f.t, fs.WalkDir(localFS, ".", func(name string, _ fs.DirEntry, err error) error {
 		content, _ := fs.ReadFile(localFS, name)
 		if children, _ := fs.ReadDir(localFS, name); len(children) == 0 && !strings.HasPrefix(name, StateDirectoryName) {
-			names = append(names, strings.TrimSuffix(regexp.MustCompile(`\d+~`).ReplaceAllString(name, "N~")+"="+string(content), "="))
+			names = append(names, strings.TrimSuffix(regexp.MustCompile(`([-~])[0-9a-f]+~`).ReplaceAllString(name, "${1}N~")+"="+string(content), "="))
 		}
 		return err
 	}))

@@ -15,7 +15,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 )
 
@@ -190,7 +189,6 @@ func TestSubscriberRepeatsNoOutputIfItsLossPrecedesTheBackup(t *testing.T) {
 }
 
 func TestSubscriberRepeatsNoOutputIfTheBackupLacksTheLostOne(t *testing.T) {
-	var isRepeated bool
 	synctest.Test(t, func(t *testing.T) {
 		f := newScriptFixture(t)
 		position := f.subscribeDuring("put /run/first /run/deleted", changefeed.Position{})
@@ -201,16 +199,14 @@ func TestSubscriberRepeatsNoOutputIfTheBackupLacksTheLostOne(t *testing.T) {
 		restore()
 		f.subscribeDuring("wait; put /run/last", position)
 		require.FileExists(t, f.localRoot+"/last")
-		_, err := os.Stat(f.localRoot + "/deleted")
-		isRepeated = err == nil
+		require.NoFileExists(t, f.localRoot+"/deleted")
+		require.ElementsMatch(t, []string{"first", "deleted", "later", "last"}, f.announced)
 	})
-	knownbug.ExpectFailure(t, !isRepeated, "any undelivered output after the backup makes a restore repeat all outputs")
 }
 
 func TestSubscriberGetsARestoredOutputThatWasReplacedBeforeItsDelivery(t *testing.T) {
 	for name, script := range map[string]string{"put": "put /run/result", "mv": "put /temporary; mv /temporary /run/result"} {
 		t.Run(name, func(t *testing.T) {
-			var isDelivered bool
 			synctest.Test(t, func(t *testing.T) {
 				f := newScriptFixture(t)
 				position := f.subscribeDuring("put /run/first", changefeed.Position{})
@@ -222,10 +218,46 @@ func TestSubscriberGetsARestoredOutputThatWasReplacedBeforeItsDelivery(t *testin
 				restore()
 				f.subscribeDuring("wait; put /run/last", position)
 				require.FileExists(t, f.localRoot+"/last")
-				_, err := os.Stat(f.localRoot + "/result")
-				isDelivered = err == nil
+				require.FileExists(t, f.localRoot+"/result")
 			})
-			knownbug.ExpectFailure(t, isDelivered, "a version that was replaced before its delivery counts as delivered after a restore")
 		})
 	}
+}
+
+func TestRestoreReplacesAVersionThatAKilledSubscriberDidNotRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("publish /run/chk/a=1 /run/chk/b=1; publish /run/log=1; put /run/other", changefeed.Position{})
+		restore := f.backUpCatalog()
+		position = f.subscribeDuring("put /run/other", position)
+		f.subscribeDuring("publish /run/chk/a=2 /run/chk/b=2; publish /run/log=2", position)
+		restore()
+		f.subscribeDuring("wait", position)
+		f.requireEntries("chk/a=1 chk/b=1 log=1 other")
+	})
+}
+
+func TestSecondRestoreKeepsTheScanOfTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("put /run/deleted", changefeed.Position{})
+		require.NoError(t, os.Remove(f.localRoot+"/deleted"))
+		f.runScript("put /run/removed")
+		restore := f.backUpCatalog()
+		f.runScript("rm /run/removed")
+		position = f.subscribeDuring("wait", position)
+		restore()
+		f.files.OnMessage = func(message proto.Message) error {
+			if _, isListing := message.(*pb.ListRequest); isListing {
+				return os.ErrDeadlineExceeded
+			}
+			return nil
+		}
+		position = f.subscribeDuring("wait", position)
+		require.NotEmpty(t, position.Scans)
+		f.backUpCatalogForEpoch(2)()
+		f.files.OnMessage = func(proto.Message) error { return nil }
+		f.subscribeDuring("wait", position)
+		f.requireEntries("removed")
+	})
 }

@@ -16,6 +16,8 @@ const maxReportedErrors = 10
 type resultCollector struct {
 	onProgress func(Progress)
 	onNotice   func(message string)
+	// parent, if set, counts the transferred bytes too.
+	parent *resultCollector
 
 	mutex      sync.Mutex
 	progress   Progress
@@ -60,13 +62,16 @@ func (c *resultCollector) addTransferredBytes(byteCount int64) {
 		c.progress.Bytes += byteCount
 		c.result.TransferredBytes += byteCount
 	})
+	if c.parent != nil {
+		c.parent.addTransferredBytes(byteCount)
+	}
 }
 
-func (c *resultCollector) addDeliveredFile(size int64) {
+func (c *resultCollector) addDeliveredFiles(fileCount, byteCount int64) {
 	c.update(func() {
-		c.progress.Files++
-		c.result.Files++
-		c.result.Bytes += size
+		c.progress.Files += fileCount
+		c.result.Files += fileCount
+		c.result.Bytes += byteCount
 	})
 }
 

@@ -43,7 +43,7 @@ func (m *mirror) ListSubdirectories(remotePath string) (paths []string, hasCopy 
 
 // retireEntry moves a copy to a name that the catalog never gives. What arrives at successorPath supersedes its entries.
 func (m *mirror) retireEntry(remotePath, successorPath string, version exnode.Version) error {
-	m.closePendingWithin(remotePath)
+	m.discardPrefetchesBelow(remotePath)
 	name, successorName := m.getDirectoryName(remotePath), m.getDirectoryName(successorPath)
 	if m.tree == nil || !m.tree.HasEntry(name) {
 		return nil

@@ -29,7 +29,8 @@ func (s selection) getRelativePath(remotePath string) string {
 	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(s.patternRoot))
 }
 
-func (s selection) isSelectedPath(remotePath string, isDirectory bool) bool {
+// IsSelected reports whether the patterns select an entry.
+func (s selection) IsSelected(remotePath string, isDirectory bool) bool {
 	if remotePath == s.patternRoot {
 		return isDirectory || s.filter.IsSelected(path.Base(remotePath), false)
 	}
@@ -37,7 +38,7 @@ func (s selection) isSelectedPath(remotePath string, isDirectory bool) bool {
 }
 
 func (s selection) isSelected(file exnode.File) bool {
-	return s.isSelectedPath(file.Path, file.Type == exnode.TypeDirectory)
+	return s.IsSelected(file.Path, file.Type == exnode.TypeDirectory)
 }
 
 // IsRequired reports whether the download is incomplete without the content of a file, or the listing of a directory.
@@ -45,7 +46,7 @@ func (s selection) IsRequired(remotePath string, isDirectory bool) bool {
 	if isDirectory && remotePath != s.patternRoot {
 		return s.filter.MayContainSelected(s.getRelativePath(remotePath))
 	}
-	return s.isSelectedPath(remotePath, isDirectory)
+	return s.IsSelected(remotePath, isDirectory)
 }
 
 func (s selection) requiresFile(file exnode.File) bool {

@@ -47,22 +47,22 @@ func (s *spaceState) resumeConcurrency(pollStartedAt time.Time) {
 
 // deliverAlone returns once the delivery has been finished.
 func (f *outputFollower) deliverAlone(ctx context.Context, delivery changefeed.Delivery) {
-	f.discardPrefetches(func(string) bool { return false })
+	f.discardPrefetches(func(string, time.Time) bool { return true })
 	f.jobs.Wait()
 	if !f.isCleanedUp {
 		f.removeIncomplete(slices.Collect(maps.Keys(f.dirty.cleanupTimes)), []string{delivery.Path})
 		f.isCleanedUp = true
 	}
-	err := changefeed.ErrPostponed
-	if f.checkSpace(delivery) {
+	result := deliveryResult{err: changefeed.ErrPostponed}
+	if f.checkSpace(ctx, delivery) {
 		startedAt, freeBytes := time.Now(), f.getFreeBytes()
-		f.startOutput(ctx, delivery, func(result error) { err = result })
+		f.startOutput(ctx, delivery, func(finished deliveryResult) { result = finished })
 		f.jobs.Wait()
-		f.recordResult(delivery, err)
-		f.recordTrial(delivery, err, startedAt, freeBytes)
-		f.isCleanedUp = err == nil
+		f.recordResult(delivery, result.err)
+		f.recordTrial(delivery, result.err, startedAt, freeBytes)
+		f.isCleanedUp = result.err == nil
 	}
-	f.finishDelivery(ctx, delivery, err)
+	f.finishDelivery(ctx, delivery, result)
 }
 
 // recordResult takes the result of a delivery that ran by itself.
@@ -83,13 +83,13 @@ func getOutputSize(delivery changefeed.Delivery) int64 {
 }
 
 // checkSpace reports whether an output may fit without its incomplete copy. One that does not would keep the disk full for the others.
-func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
+func (f *outputFollower) checkSpace(ctx context.Context, delivery changefeed.Delivery) bool {
 	err := f.findSpaceError(delivery)
 	if err != nil && !f.oversized[delivery.Path] {
 		f.DiscardUnit(delivery.Path)
 		err = f.findSpaceError(delivery)
 	}
-	if err == nil || f.wasOnlyMoved(delivery) {
+	if err == nil || f.compareWithRecord(ctx, delivery).isRepeated {
 		delete(f.oversized, delivery.Path)
 		return true
 	}

@@ -64,6 +64,8 @@ type treeDownload struct {
 
 	jobs    sync.WaitGroup          // counts unfinished files
 	pending map[string]*pendingFile // by remote path
+	// stagedPaths are the keys of pending that were offered as complete files, oldest first.
+	stagedPaths []string
 }
 
 // runTransfer calls addEntries, and waits for the files that it adds.
@@ -115,8 +117,14 @@ func (t *treeDownload) finishTree(keepsPending bool) {
 
 // addEntry starts the download of one entry, if the filter selects it.
 func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
+	t.writeEntry(ctx, node, t.isSelected(node.File), func(err error) { t.recordError(node.Path, err) })
+}
+
+func (t *treeDownload) writeEntry(ctx context.Context, node exnode.ExNode, isSelected bool, onFileResult func(error)) {
 	if t.options.OnDryRun != nil {
-		t.previewEntry(ctx, node)
+		if isSelected && node.Type != exnode.TypeDirectory {
+			t.previewEntry(ctx, node)
+		}
 		return
 	}
 	name := t.getLocalName(node.Path)
@@ -125,13 +133,13 @@ func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 		t.recordError(node.Path, t.tree.DeclareDirectory(name, node.Attributes))
 	}
 	switch {
-	case !t.isSelected(node.File):
+	case !isSelected:
 	case node.Type == exnode.TypeDirectory:
 		t.recordError(node.Path, t.tree.MakeDirectory(name))
 	case node.Type == exnode.TypeSymlink:
 		t.recordError(node.Path, t.tree.MakeSymlink(name, node.Attributes))
 	default:
-		t.startFile(ctx, node, nil, func(err error) { t.recordError(node.Path, err) })
+		t.startFile(ctx, node, nil, onFileResult)
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 var readProcedures = []string{
 	pbconnect.FileServiceStatProcedure, pbconnect.FileServiceStatBatchProcedure, pbconnect.FileServiceListProcedure,
 	pbconnect.FileServiceListExtentsProcedure, pbconnect.FileServiceListPendingProcedure, pbconnect.FileServicePollChangesProcedure,
+	pbconnect.FileServiceListStagedTreesProcedure,
 	pbconnect.FileServiceRevalidateProcedure, pbconnect.FileServiceListTrashProcedure, pbconnect.UploadServiceListUploadsProcedure,
 	pbconnect.MaintenanceServiceGetStatusProcedure, pbconnect.MaintenanceServiceListDepotsProcedure,
 	pbconnect.MaintenanceServiceWaitForPolicyProcedure, pbconnect.MaintenanceServiceVerifyFilesProcedure,

@@ -24,7 +24,7 @@ import (
 
 // The format is described in docs/formats.md.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// reserveBytes are given up to store the position when downloads have filled the disk.
 	reserveBytes = 512 << 10
 )
@@ -58,6 +58,9 @@ type store struct {
 	definition                     definition
 	lock                           *flock.Flock
 	hasReserve                     bool
+	ownerID                        string
+	// generation is that of the log of records that the stored position needs.
+	generation uint64
 	// These are the two directories at the start. The downloads keep writing there if a path changes.
 	openedLocalDirectory, openedStateDirectory *os.File
 }
@@ -90,6 +93,7 @@ func openStore(config Config) (*store, progress, error) {
 		s.close()
 		return nil, progress{}, fmt.Errorf("%w; to start anew, delete %s", err, s.stateDirectory)
 	}
+	s.claimOwnership()
 	return s, stored, nil
 }
 
@@ -118,8 +122,8 @@ func (s *store) readProgress() (progress, error) {
 	}
 	var stored record
 	switch err = cmp.Or(err, json.Unmarshal(data, &stored)); {
-	case stored.Version != formatVersion && (err == nil || stored.Version != 0):
-		return progress{}, fmt.Errorf("%s has version %d, expected %d", s.getPositionPath(), stored.Version, formatVersion)
+	case (stored.Version < 1 || stored.Version > formatVersion) && (err == nil || stored.Version != 0):
+		return progress{}, fmt.Errorf("%s has version %d, expected 1 to %d", s.getPositionPath(), stored.Version, formatVersion)
 	case err != nil:
 		return progress{}, fmt.Errorf("%s: %w", s.getPositionPath(), err)
 	case stored.Cluster != s.definition.Cluster:
@@ -136,7 +140,9 @@ func (s *store) readProgress() (progress, error) {
 			return progress{}, fmt.Errorf("%s: the unprocessed name %q is outside %s", s.getPositionPath(), name, s.localDirectory)
 		}
 	}
-	return stored.progress, nil
+	stored.LacksRecords = stored.LacksRecords || stored.Version == 1 && stored.Revision != 0
+	s.generation = stored.Records.Generation
+	return stored.progress, s.readRecords(&stored.Records)
 }
 
 // writeNext does the slow part of storing a position, so that commitNext can follow an announcement at once.
@@ -145,16 +151,27 @@ func (s *store) writeNext(next progress) error {
 	if err != nil {
 		return err
 	}
-	if err = writeSynced(s.getPositionPath()+".next", data); err != nil && os.Remove(s.stateDirectory+"/reserve") == nil {
+	writeFiles := func() error { return cmp.Or(s.writeRecords(next.Records), writeSynced(s.getNextPath(), data)) }
+	if err = writeFiles(); err != nil && os.Remove(s.stateDirectory+"/reserve") == nil {
 		s.hasReserve = false
-		return writeSynced(s.getPositionPath()+".next", data)
+		return writeFiles()
 	}
 	return err
 }
 
-func (s *store) commitNext() error {
+func (s *store) getNextPath() string { return s.getPositionPath() + ".next" }
+
+// commitNext takes the generation of the records that writeNext was given.
+func (s *store) commitNext(generation uint64) error {
 	defer s.reserveSpace()
-	return cmp.Or(os.Rename(s.getPositionPath()+".next", s.getPositionPath()), atomicfile.SyncPath(s.stateDirectory))
+	if err := cmp.Or(os.Rename(s.getNextPath(), s.getPositionPath()), atomicfile.SyncPath(s.stateDirectory)); err != nil {
+		return err
+	}
+	if s.generation != generation {
+		s.generation = generation
+		s.removeOtherRecords()
+	}
+	return nil
 }
 
 // reserveSpace writes random bytes, which no file system compresses. If the disk is full, the downloads report it.

@@ -27,7 +27,7 @@ func TestStoreRefusesAnUnprocessedNameOutsideItsDirectory(t *testing.T) {
 	s, _, err := openStore(config)
 	require.NoError(t, err)
 	require.NoError(t, s.writeNext(progress{Unprocessed: []changefeed.Path{"../thesis"}}))
-	require.NoError(t, s.commitNext())
+	require.NoError(t, s.commitNext(0))
 	s.close()
 	_, _, err = openStore(config)
 	require.ErrorContains(t, err, `"../thesis" is outside`)

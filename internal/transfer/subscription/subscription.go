@@ -22,6 +22,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
@@ -81,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		Config: config, store: store, feed: changefeed.New(config.Files, config.RemoteRoot, stored.Position), unprocessed: stored.Unprocessed,
 		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1), lockCounts: map[string]int{}, startedAt: cmp.Or(stored.StartedAt, time.Now()),
 	}
+	s.feed.ConfirmStored(stored.Records)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.saveUntilCancelled(ctx) })
 	group.Go(func() error { return s.retryUntilCancelled(ctx, "Delivery is paused", s.deliverOutputs) })
@@ -123,11 +125,11 @@ func (s *subscription) deliverOutputs(ctx context.Context) error {
 	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s)
 }
 
-func (s *subscription) AcceptOutput(delivery changefeed.Delivery, localName string) {
+func (s *subscription) AcceptOutputs(delivery changefeed.Delivery, localNames []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.feed.FinishDelivery(delivery, nil)
-	s.unannounced = append(s.unannounced, changefeed.Path(localName))
+	s.unannounced = append(s.unannounced, pbconv.ConvertStrings[changefeed.Path](localNames)...)
 	wait.Notify(s.saveDue)
 }
 
@@ -153,7 +155,7 @@ func (s *subscription) saveUntilCancelled(ctx context.Context) error {
 			return nil
 		}
 		err := s.saveProgress()
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) || errors.Is(err, destination.ErrReplaced) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) || errors.Is(err, destination.ErrReplaced) || errors.Is(err, errTakenOver) {
 			return err
 		}
 		if err != nil && !hasFailed {
@@ -178,6 +180,9 @@ func (s *subscription) saveProgress() error {
 	if err := s.store.syncParents(names); err != nil {
 		return err
 	}
+	if err := s.store.checkOwnership(); err != nil {
+		return err
+	}
 	writeErr := s.store.writeNext(current)
 	if err := s.store.checkNotReplaced(); err != nil { // the new directory lacks these outputs
 		return err
@@ -188,7 +193,10 @@ func (s *subscription) saveProgress() error {
 		}
 	}
 	if writeErr == nil {
-		writeErr = s.store.commitNext()
+		writeErr = s.store.commitNext(current.Records.Generation)
+	}
+	if writeErr == nil {
+		s.feed.ConfirmStored(current.Records)
 	}
 	s.mutex.Lock()
 	s.unannounced, s.unprocessed = s.unannounced[len(names):], append(s.unprocessed, queued...)

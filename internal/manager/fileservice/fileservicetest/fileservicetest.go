@@ -73,3 +73,13 @@ func (c *Client) PollChanges(ctx context.Context, request *pb.PollChangesRequest
 func (c *Client) Revalidate(ctx context.Context, request *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
 	return callService(ctx, c, c.Service.Revalidate, request)
 }
+
+// ListPending implements FileServiceClient.
+func (c *Client) ListPending(ctx context.Context, request *pb.ListPendingRequest) (*pb.ListPendingResponse, error) {
+	return callService(ctx, c, c.Service.ListPending, request)
+}
+
+// ListStagedTrees implements FileServiceClient.
+func (c *Client) ListStagedTrees(ctx context.Context, request *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error) {
+	return callService(ctx, c, c.Service.ListStagedTrees, request)
+}

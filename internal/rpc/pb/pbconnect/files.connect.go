@@ -45,6 +45,9 @@ const (
 	FileServiceListExtentsProcedure = "/depotfs.v1.FileService/ListExtents"
 	// FileServiceListPendingProcedure is the fully-qualified name of the FileService's ListPending RPC.
 	FileServiceListPendingProcedure = "/depotfs.v1.FileService/ListPending"
+	// FileServiceListStagedTreesProcedure is the fully-qualified name of the FileService's
+	// ListStagedTrees RPC.
+	FileServiceListStagedTreesProcedure = "/depotfs.v1.FileService/ListStagedTrees"
 	// FileServicePollChangesProcedure is the fully-qualified name of the FileService's PollChanges RPC.
 	FileServicePollChangesProcedure = "/depotfs.v1.FileService/PollChanges"
 	// FileServiceRevalidateProcedure is the fully-qualified name of the FileService's Revalidate RPC.
@@ -88,6 +91,7 @@ type FileServiceClient interface {
 	StreamList(context.Context, *pb.ListRequest) (*connect.ServerStreamForClient[pb.ListResponse], error)
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
+	ListStagedTrees(context.Context, *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error)
 	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
@@ -149,6 +153,12 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+FileServiceListPendingProcedure,
 			connect.WithSchema(fileServiceMethods.ByName("ListPending")),
+			connect.WithClientOptions(opts...),
+		),
+		listStagedTrees: connect.NewClient[pb.ListStagedTreesRequest, pb.ListStagedTreesResponse](
+			httpClient,
+			baseURL+FileServiceListStagedTreesProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("ListStagedTrees")),
 			connect.WithClientOptions(opts...),
 		),
 		pollChanges: connect.NewClient[pb.PollChangesRequest, pb.PollChangesResponse](
@@ -228,24 +238,25 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // fileServiceClient implements FileServiceClient.
 type fileServiceClient struct {
-	stat          *connect.Client[pb.StatRequest, pb.StatResponse]
-	statBatch     *connect.Client[pb.StatBatchRequest, pb.StatBatchResponse]
-	list          *connect.Client[pb.ListRequest, pb.ListResponse]
-	streamList    *connect.Client[pb.ListRequest, pb.ListResponse]
-	listExtents   *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
-	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
-	pollChanges   *connect.Client[pb.PollChangesRequest, pb.PollChangesResponse]
-	revalidate    *connect.Client[pb.RevalidateRequest, pb.RevalidateResponse]
-	makeDirectory *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
-	move          *connect.Client[pb.MoveRequest, pb.MoveResponse]
-	remove        *connect.Client[pb.RemoveRequest, pb.RemoveResponse]
-	changeAccess  *connect.Client[pb.ChangeAccessRequest, pb.ChangeAccessResponse]
-	setChecksums  *connect.Client[pb.SetChecksumsRequest, pb.SetChecksumsResponse]
-	listTrash     *connect.Client[pb.ListTrashRequest, pb.ListTrashResponse]
-	restoreTrash  *connect.Client[pb.RestoreTrashRequest, pb.RestoreTrashResponse]
-	finishRestore *connect.Client[pb.FinishRestoreRequest, pb.FinishRestoreResponse]
-	releasePaths  *connect.Client[pb.ReleasePathsRequest, pb.ReleasePathsResponse]
-	emptyTrash    *connect.Client[pb.EmptyTrashRequest, pb.EmptyTrashResponse]
+	stat            *connect.Client[pb.StatRequest, pb.StatResponse]
+	statBatch       *connect.Client[pb.StatBatchRequest, pb.StatBatchResponse]
+	list            *connect.Client[pb.ListRequest, pb.ListResponse]
+	streamList      *connect.Client[pb.ListRequest, pb.ListResponse]
+	listExtents     *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
+	listPending     *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
+	listStagedTrees *connect.Client[pb.ListStagedTreesRequest, pb.ListStagedTreesResponse]
+	pollChanges     *connect.Client[pb.PollChangesRequest, pb.PollChangesResponse]
+	revalidate      *connect.Client[pb.RevalidateRequest, pb.RevalidateResponse]
+	makeDirectory   *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
+	move            *connect.Client[pb.MoveRequest, pb.MoveResponse]
+	remove          *connect.Client[pb.RemoveRequest, pb.RemoveResponse]
+	changeAccess    *connect.Client[pb.ChangeAccessRequest, pb.ChangeAccessResponse]
+	setChecksums    *connect.Client[pb.SetChecksumsRequest, pb.SetChecksumsResponse]
+	listTrash       *connect.Client[pb.ListTrashRequest, pb.ListTrashResponse]
+	restoreTrash    *connect.Client[pb.RestoreTrashRequest, pb.RestoreTrashResponse]
+	finishRestore   *connect.Client[pb.FinishRestoreRequest, pb.FinishRestoreResponse]
+	releasePaths    *connect.Client[pb.ReleasePathsRequest, pb.ReleasePathsResponse]
+	emptyTrash      *connect.Client[pb.EmptyTrashRequest, pb.EmptyTrashResponse]
 }
 
 // Stat calls depotfs.v1.FileService.Stat.
@@ -292,6 +303,15 @@ func (c *fileServiceClient) ListExtents(ctx context.Context, req *pb.ListExtents
 // ListPending calls depotfs.v1.FileService.ListPending.
 func (c *fileServiceClient) ListPending(ctx context.Context, req *pb.ListPendingRequest) (*pb.ListPendingResponse, error) {
 	response, err := c.listPending.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListStagedTrees calls depotfs.v1.FileService.ListStagedTrees.
+func (c *fileServiceClient) ListStagedTrees(ctx context.Context, req *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error) {
+	response, err := c.listStagedTrees.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -417,6 +437,7 @@ type FileServiceHandler interface {
 	StreamList(context.Context, *pb.ListRequest, *connect.ServerStream[pb.ListResponse]) error
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
+	ListStagedTrees(context.Context, *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error)
 	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
@@ -474,6 +495,12 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		FileServiceListPendingProcedure,
 		svc.ListPending,
 		connect.WithSchema(fileServiceMethods.ByName("ListPending")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceListStagedTreesHandler := connect.NewUnaryHandlerSimple(
+		FileServiceListStagedTreesProcedure,
+		svc.ListStagedTrees,
+		connect.WithSchema(fileServiceMethods.ByName("ListStagedTrees")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServicePollChangesHandler := connect.NewUnaryHandlerSimple(
@@ -562,6 +589,8 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceListExtentsHandler.ServeHTTP(w, r)
 		case FileServiceListPendingProcedure:
 			fileServiceListPendingHandler.ServeHTTP(w, r)
+		case FileServiceListStagedTreesProcedure:
+			fileServiceListStagedTreesHandler.ServeHTTP(w, r)
 		case FileServicePollChangesProcedure:
 			fileServicePollChangesHandler.ServeHTTP(w, r)
 		case FileServiceRevalidateProcedure:
@@ -617,6 +646,10 @@ func (UnimplementedFileServiceHandler) ListExtents(context.Context, *pb.ListExte
 
 func (UnimplementedFileServiceHandler) ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListPending is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) ListStagedTrees(context.Context, *pb.ListStagedTreesRequest) (*pb.ListStagedTreesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListStagedTrees is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {

@@ -96,7 +96,7 @@ func (t *Tree) changeParent(target entry, change func() error) error {
 	if !errors.Is(err, unix.EACCES) || target.parentName == RootName && !t.mayUnlockRoot.Load() {
 		return err
 	}
-	grantErr := t.withEntry(target.parentName, func(parent entry) error {
+	grantErr := t.withParent(target.parentName, func(parent entry) error {
 		stat, err := parent.stat()
 		if err != nil || !hasType(stat, unix.S_IFDIR) {
 			return err

@@ -14,12 +14,14 @@ type directoryContents struct {
 	names nameSet
 	// partialNames are those of the partial files that it had at first, by prefix.
 	partialNames map[string][]string
+	// stagingNames has the same for the staging directories of trees without [Options.Owner].
+	stagingNames map[string][]string
 }
 
 // readContents takes a directory that may be written but not listed, such as a drop box, to be empty.
 func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents, error) {
 	const namesPerRead = 1024
-	contents := directoryContents{names: newNameSet(), partialNames: map[string][]string{}}
+	contents := directoryContents{names: newNameSet(), partialNames: map[string][]string{}, stagingNames: map[string][]string{}}
 	if isNew {
 		return contents, nil
 	}
@@ -33,6 +35,8 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 		for _, name := range names {
 			if prefix := partialPrefixPattern.FindString(name); prefix == "" {
 				contents.names.addName(name)
+			} else if strings.HasPrefix(name, prefix+stagingSuffix) {
+				contents.stagingNames[prefix] = append(contents.stagingNames[prefix], name)
 			} else if !strings.HasPrefix(name, prefix+temporarySuffix) {
 				contents.partialNames[prefix] = append(contents.partialNames[prefix], name)
 			}

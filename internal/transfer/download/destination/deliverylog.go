@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
 )
 
 // maxDeliveryLogBytes is the size at which new records overwrite old ones.
@@ -175,4 +177,16 @@ func (t *Tree) recordFile(target entry) {
 			t.options.DeliveryLog.addRecord(newFileRecord(stat))
 		}
 	}
+}
+
+// HasOtherDelivery reports whether a download has left name with another size or modification time than that of file.
+// With comparesMode, another mode counts too, also for a directory.
+func (t *Tree) HasOtherDelivery(name string, file exnode.File, comparesMode bool) bool {
+	stat, err := t.statEntry(name)
+	hasOtherMode := comparesMode && file.Type != exnode.TypeSymlink && getPermissions(stat) != file.Mode.Perm()
+	if err != nil || hasType(stat, unix.S_IFDIR) {
+		return err == nil && (hasOtherMode || file.Type != exnode.TypeDirectory)
+	}
+	hasOtherState := file.Type == exnode.TypeFile && stat.Size != file.Size || !time.Unix(stat.Mtim.Unix()).Equal(file.ModTime)
+	return (hasOtherMode || hasOtherState) && !t.HasUserFile(name)
 }

@@ -106,19 +106,41 @@ func (p *Partial) Remove() error { return p.removeUpTo(math.MaxInt64) }
 
 // removeUpTo removes the file if it still has its hidden name, and is no longer than maxSize.
 func (p *Partial) removeUpTo(maxSize int64) error {
-	if p.file == nil || p.isStaged {
+	if p.hiddenName == "" {
 		return nil
 	}
 	return p.tree.withEntry(p.name, func(final entry) error {
 		hidden := final.getSibling(p.hiddenName)
-		if stat, isCurrent := hidden.refersTo(p.file); !isCurrent || stat.Size > maxSize {
-			return nil
+		if stat, err := hidden.stat(); err != nil || stat.Size > maxSize {
+			return nil //nolint:nilerr // the file is no longer there
 		}
 		if err := p.tree.changeParent(hidden, hidden.remove); !errors.Is(err, fs.ErrNotExist) { // another download may have taken it over
 			return err
 		}
 		return nil
 	})
+}
+
+// Sync makes what has been written durable. After an error, any of it may be lost.
+func (p *Partial) Sync() error {
+	defer p.tree.acquireThread()()
+	if err := p.ensureOpen(); err != nil {
+		return err
+	}
+	return p.tree.options.Syncer.Sync(p.file)
+}
+
+// Suspend must follow Sync. It releases the descriptors, and the next use opens the file again.
+func (p *Partial) Suspend() {
+	if p.isStaged || p.file == nil {
+		return
+	}
+	if p.mapping != nil {
+		p.mapping.unmap()
+	}
+	p.closeResumed()
+	p.file.Close()
+	p.file, p.resumed, p.resumedSize, p.mapping = nil, nil, 0, nil
 }
 
 // Close releases the file. Unless it was published, it stays for a later download to resume.
@@ -149,6 +171,9 @@ func (p *Partial) ensureOpen() error {
 		return err
 	}
 	err := p.tree.withEntry(p.name, func(final entry) error {
+		if p.hiddenName != "" {
+			return p.reopenHidden(final)
+		}
 		err := p.createHidden(final)
 		if !errors.Is(err, fs.ErrPermission) || !final.isWritable() {
 			return err

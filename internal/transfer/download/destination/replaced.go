@@ -50,12 +50,7 @@ func (t *Tree) RetireEntry(name string, version exnode.Version) (formerName stri
 
 // ListSubdirectories returns the base names of the directories in name, as far as that can be read.
 func (t *Tree) ListSubdirectories(name string) (names []string) {
-	directory, err := t.openDirectory(name, os.O_RDONLY)
-	if err != nil {
-		return nil
-	}
-	defer directory.Close()
-	children, _ := directory.ReadDir(-1)
+	children, _ := t.readChildren(name)
 	for _, child := range children {
 		if child.IsDir() {
 			names = append(names, child.Name())

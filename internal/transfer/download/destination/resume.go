@@ -26,6 +26,9 @@ import (
 // temporarySuffix follows the partial prefix in the name of a short-lived entry that holds no file content.
 const temporarySuffix = "-temporary-"
 
+// stagingSuffix follows the partial prefix in the name of the staging directory of a tree without [Options.Owner].
+const stagingSuffix = temporarySuffix + "staging-"
+
 // partialPrefixPattern matches the results of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
 
@@ -56,6 +59,15 @@ func (p *Partial) createHidden(final entry) error {
 		}
 		return err
 	})
+}
+
+func (p *Partial) reopenHidden(final entry) (err error) {
+	if p.file, err = final.getSibling(p.hiddenName).open(os.O_RDWR, 0); errors.Is(err, os.ErrNotExist) {
+		return ErrPartialLost
+	} else if err == nil {
+		tryLock(p.file, unix.LOCK_EX)
+	}
+	return err
 }
 
 // tryLock returns false only if file is known to be in use.
@@ -118,6 +130,9 @@ func (p *Partial) Restart() *Partial {
 	next.resumed, next.resumedSize, p.file = p.file, p.size, nil
 	if p.resumed == next.resumed {
 		p.resumed = nil
+	}
+	if next.resumed == nil {
+		next.resumedSize = 0
 	}
 	return next
 }

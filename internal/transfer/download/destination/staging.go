@@ -17,33 +17,75 @@ import (
 // A directory that must appear all at once is assembled in a hidden sibling, its staging
 // directory. That holds only downloads, so unlike any other entry it may be deleted.
 
+// getStagingName returns a name that no other running download uses. That of RootName is in the root.
 func (t *Tree) getStagingName(name string) string {
+	if t.options.Owner == "" {
+		return path.Join(path.Dir(name), formatPartialPrefix(path.Base(name))+stagingSuffix+t.instanceID)
+	}
 	return path.Join(path.Dir(name), formatHiddenPrefix(path.Base(name))+t.getOwnerTag()+".staging")
 }
 
-// Manifest is the set of the names of a directory's entries, relative to it, including [RootName].
-type Manifest map[string]bool
-
 // OpenStaging opens the staging directory of name as a tree of its own, and creates it if necessary.
-func (t *Tree) OpenStaging(name string) (*Tree, error) {
-	t.RecheckPath(name)
-	if _, err := t.claimName(name); err != nil {
-		return nil, err
-	}
-	var staging *Tree
-	err := t.withEntry(t.getStagingName(name), func(hidden entry) error {
-		isNew, createErr := t.createDirectory(hidden, ownerAccess)
-		root, err := hidden.open(searchOnly|unix.O_DIRECTORY, 0)
-		if err == nil {
-			staging = newTree(root, isNew, t.options)
-			staging.isStaging, staging.threadSlots = true, t.threadSlots
-			staging.mayUnlockRoot.Store(true)
-			return nil
+func (t *Tree) OpenStaging(name string) (staging *Tree, err error) {
+	if t.RecheckPath(name); name != RootName {
+		if _, err := t.claimName(name); err != nil {
+			return nil, err
 		}
-		return cmp.Or(createErr, err)
+	}
+	err = t.withParent(t.getStagingName(name), func(hidden entry) error {
+		isNew, createErr := t.createDirectory(hidden, ownerAccess)
+		root, err := hidden.open(os.O_RDONLY|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return cmp.Or(createErr, err)
+		}
+		tryLock(root, unix.LOCK_EX)
+		hasAdopted := t.adoptStagings(name)
+		staging = newTree(root, isNew && !hasAdopted, t.options)
+		staging.isStaging, staging.threadSlots = true, t.threadSlots
+		staging.mayUnlockRoot.Store(true)
+		return nil
 	})
 	return staging, err
 }
+
+// adoptStagings moves the files of the abandoned staging directories of name into the tree's own. It does not reuse such a
+// directory itself: without locks its download may still be running, and would then write into the published directory.
+func (t *Tree) adoptStagings(name string) (hasAdopted bool) {
+	parent, err := t.ensureDirectory(path.Dir(name))
+	if err != nil || t.options.Owner != "" {
+		return false
+	}
+	contents, _ := parent.getContents()
+	ownName := t.getStagingName(name)
+	for _, baseName := range contents.stagingNames[formatPartialPrefix(path.Base(name))] {
+		abandonedName, adoptedName := path.Join(path.Dir(name), baseName), ownName+"-"+generateNameSuffix()
+		directory, err := t.openDirectory(abandonedName, os.O_RDONLY)
+		if err != nil {
+			continue
+		}
+		if abandonedName != ownName && tryLock(directory, unix.LOCK_EX) && t.replaceEntry(abandonedName, adoptedName) == nil {
+			_, _ = t.mergeDirectory(adoptedName, ownName), t.removeTree(adoptedName) // a failure only repeats a download
+			hasAdopted = true
+		}
+		directory.Close()
+	}
+	return hasAdopted
+}
+
+// mergeDirectory moves the files below source to the same names below destination.
+func (t *Tree) mergeDirectory(source, destination string) error {
+	return t.visitChildren(source, func(child fs.DirEntry) error {
+		sourceName, destinationName := path.Join(source, child.Name()), path.Join(destination, child.Name())
+		if !child.IsDir() {
+			return t.replaceEntry(sourceName, destinationName)
+		}
+		_ = t.withParent(destinationName, func(target entry) error { return target.makeDirectory(ownerAccess) }) // it may exist
+		return t.mergeDirectory(sourceName, destinationName)
+	})
+}
+
+// HasStaging reports whether the staging directory of name exists.
+func (t *Tree) HasStaging(name string) bool { return t.HasEntry(t.getStagingName(name)) }
 
 // LinkFrom gives name a hard link to a file of another tree, which a download of name then keeps or reuses.
 // It does nothing if name exists or the link cannot be made, which only costs that download.
@@ -63,31 +105,6 @@ func (t *Tree) DiscardStaging(name string) error { return t.removeTree(t.getStag
 
 func (t *Tree) removeTree(name string) error {
 	return t.pruneTree(name, RootName, func(string) bool { return true })
-}
-
-// PublishStaging gives a finished staging directory its name, with exactly the entries of manifest. What had the name leaves
-// it first, so it never has a mixture of two versions. Its entries that manifest lacks, or that the user has changed, are kept in NAME.~version~.
-func (t *Tree) PublishStaging(name string, manifest Manifest, version exnode.Version) error {
-	stagingName := t.getStagingName(name)
-	formerName := stagingName + ".former"
-	retireFormer := func() error {
-		if err := t.pruneUnchanged(formerName, func(child string) bool { return manifest[child] }); err != nil || !t.HasEntry(formerName) {
-			return err
-		}
-		return t.renameEntry(formerName, t.FindNumberedName(name, version))
-	}
-	// formerName exists at this point only after a crash.
-	err := cmp.Or(retireFormer(), t.pruneTree(stagingName, RootName, func(child string) bool { return !manifest[child] }))
-	if err == nil && t.HasEntry(name) {
-		err = t.replaceEntry(name, formerName)
-	}
-	if err == nil {
-		err = t.replaceEntry(stagingName, name)
-	}
-	if err != nil {
-		return err
-	}
-	return retireFormer()
 }
 
 // FindNumberedName returns the first unused NAME.~VERSION~ from version on.
@@ -140,15 +157,12 @@ func (t *Tree) visitChildren(name string, visit func(fs.DirEntry) error) error {
 	return cmp.Or(err, t.setAttributes(name, attributes), t.options.Syncer.Sync(directory))
 }
 
-// MoveEntry renames an entry and its staging directory, as far as they exist. No file in either may be open.
+// MoveEntry renames an entry, if that exists. No file in it may be open.
 func (t *Tree) MoveEntry(source, destination string) error {
 	err := t.finishDirectories(func(name string, _ *directory) bool {
 		return exnode.IsWithin(name, source) || exnode.IsWithin(name, destination)
 	})
 	t.RecheckPath(destination)
-	if t.HasEntry(t.getStagingName(source)) {
-		_ = t.renameEntry(t.getStagingName(source), t.getStagingName(destination)) // a failure only repeats a download
-	}
 	if err != nil || !t.HasEntry(source) && !t.HasEntry(destination) {
 		return err
 	}

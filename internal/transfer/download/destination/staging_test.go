@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -20,7 +21,7 @@ func (s observingSyncer) Sync(*os.File) error {
 	return nil
 }
 
-func stageVersion(t *testing.T, tree *Tree, content string) Manifest {
+func stageVersion(t *testing.T, tree *Tree, content string) StagedOutput {
 	staging, err := tree.OpenStaging("output")
 	require.NoError(t, err)
 	for _, name := range []string{RootName, "a"} {
@@ -31,7 +32,8 @@ func stageVersion(t *testing.T, tree *Tree, content string) Manifest {
 		require.NoError(t, writeFile(staging, name, []byte(content), fileAttributes))
 	}
 	require.NoError(t, staging.Finish())
-	return Manifest{RootName: true, "a": true, "a/file": true, "b": true, "b/file": true}
+	manifest := map[string]bool{RootName: true, "a": true, "a/file": true, "b": true, "b/file": true}
+	return StagedOutput{Name: "output", FinalName: "output", Manifest: manifest, Version: 7}
 }
 
 func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
@@ -48,7 +50,7 @@ func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
 	tree, err := OpenTree(root, options)
 	require.NoError(t, err)
 	for _, content := range []string{"first", "second"} {
-		require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, content), 7))
+		require.NoError(t, tree.PublishStaging(stageVersion(t, tree, content)))
 		requireContent(t, root+"/output/a/file", content)
 		requireNames(t, root, "output")
 	}
@@ -56,9 +58,36 @@ func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
 	// A crash between the two renames leaves the former version, with a file of the user, under its hidden name.
 	require.NoError(t, os.WriteFile(root+"/output/b/analysis", []byte("result"), 0o644))
 	require.NoError(t, os.Chmod(root+"/output", 0o755))
-	require.NoError(t, os.Rename(root+"/output", root+"/"+tree.getStagingName("output")+".former"))
-	require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, "third"), 7))
+	require.NoError(t, os.Rename(root+"/output", root+"/"+formatHiddenPrefix("output")+".staging.former"))
+	require.NoError(t, tree.PublishStaging(stageVersion(t, tree, "third")))
 	requireNames(t, root, "output", "output.~7~")
 	requireNames(t, root+"/output.~7~/b", "analysis")
 	require.NoError(t, tree.Finish())
+}
+
+func TestAdoptedStagingDirectoryTakesNoLaterWriteOfItsDownload(t *testing.T) {
+	root := t.TempDir()
+	options := newTestOptions(t, DeferredSyncer{})
+	options.DeliveryLog = OpenDeliveryLog("")
+	defer options.DeliveryLog.Close()
+	openStaging := func() (tree, staging *Tree) {
+		tree, err := OpenTree(root, options)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, tree.Finish()) })
+		staging, err = tree.OpenStaging("output")
+		require.NoError(t, err)
+		return tree, staging
+	}
+	slowTree, slow := openStaging()
+	defer slow.root.Close()
+	require.NoError(t, writeFile(slow, "sub/file", []byte("first"), fileAttributes))
+	require.NoError(t, unix.Flock(int(slow.root.Fd()), unix.LOCK_UN)) // as on a file system without locks
+
+	tree, staging := openStaging()
+	require.NoError(t, staging.Finish())
+	require.NoError(t, tree.PublishStaging(StagedOutput{Name: "output", FinalName: "output", Manifest: map[string]bool{"sub/file": true}}))
+	require.Error(t, writeFile(slow, "sub/file", []byte("second"), fileAttributes))
+	require.False(t, slowTree.HasStaging("output"))
+	requireContent(t, root+"/output/sub/file", "first")
+	requireNames(t, root, "output")
 }

@@ -63,9 +63,10 @@ type Options struct {
 // it, and missing parents are created. It is safe for concurrent use, except
 // for two writes to one name.
 type Tree struct {
-	root      *os.File // opened with searchOnly
-	options   Options
-	isStaging bool
+	root       *os.File // opened with searchOnly, unless isStaging
+	options    Options
+	isStaging  bool
+	instanceID string // random
 	// threadSlots has an element for each goroutine that reads, writes or syncs a file.
 	threadSlots                      chan struct{}
 	directorySyncs                   errgroup.Group
@@ -160,6 +161,7 @@ func openTree(localPath string, flags int, options Options) (*Tree, error) {
 
 func newTree(root *os.File, isNew bool, options Options) *Tree {
 	tree := &Tree{root: root, options: options, directories: map[string]*directory{}, threadSlots: make(chan struct{}, budget.Get().BlockingCalls)}
+	tree.instanceID = generateNameSuffix()
 	rootState := tree.getDirectory(RootName)
 	rootState.exists, rootState.isNew = true, isNew
 	tree.mayUnlockRoot.Store(isNew)
@@ -267,7 +269,7 @@ func (t *Tree) createDirectory(target entry, mode fs.FileMode) (isNew bool, err 
 		}
 		return t.createDirectory(target, mode)
 	case !hasType(stat, unix.S_IFDIR):
-		return false, fmt.Errorf("%s exists and is not a directory", target.getPath())
+		return false, fmt.Errorf("%s exists and is %w", target.getPath(), unix.ENOTDIR)
 	default:
 		// The directory may be another user's. If its access does not suffice, each entry in it reports that.
 		_ = target.setPermissions(stat, getPermissions(stat)|ownerReadAccess)
@@ -281,7 +283,11 @@ func (t *Tree) createDirectory(target entry, mode fs.FileMode) (isNew bool, err 
 func (t *Tree) Finish() error {
 	defer t.root.Close()
 	t.syncRootNames()
-	return errors.Join(t.syncAncestors(), t.finishDirectories(func(string, *directory) bool { return true }))
+	var err error
+	if !t.isStaging {
+		err = t.syncAncestors()
+	}
+	return errors.Join(err, t.finishDirectories(func(string, *directory) bool { return true }))
 }
 
 // finishDirectories finishes the selected directories, and forgets those other than the root.

@@ -1,0 +1,318 @@
+package download
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/fileservice/fileservicetest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+)
+
+// runOutputCommand takes "stage", "register" or "publish" with PATH=CONTENT, or "seal" with paths. An output is a child of /run.
+// "register" leaves the files pending, and "publish" is "stage" and "seal" at once.
+func (f *scriptFixture) runOutputCommand(words []string) {
+	writer := catalogtest.WithUser(f.t.Context(), "alice")
+	if f.run == nil {
+		f.openRun()
+	}
+	outputs := map[string]bool{}
+	for _, word := range words[1:] {
+		filePath, content, _ := strings.Cut(word, "=")
+		output := strings.Join(strings.Split(filePath, "/")[:3], "/")
+		if outputs[output] = true; words[0] == "seal" {
+			continue
+		}
+		file := f.storeFile(exnode.FormatStagedPath(output, string(f.run.GetStagingName()))+filePath[len(output):], content)
+		if f.stagedFiles[output] == nil {
+			f.stagedFiles[output] = map[string]int{}
+		}
+		for directory := path.Dir(filePath); len(directory) >= len(output); directory = path.Dir(directory) {
+			f.stagedFiles[output][directory] = 0
+		}
+		if f.stagedFiles[output][filePath] = len(content); words[0] == "register" {
+			f.commitDirectory(path.Dir(string(file.GetPath())))
+			file.Commit = nil
+		}
+		require.Zero(f.t, f.SaveFiles(writer, f.run.GetToken(), file)[0].GetErrorCode())
+	}
+	for output := range outputs {
+		if words[0] == "seal" || words[0] == "publish" {
+			f.sealOutput(output)
+		}
+	}
+}
+
+func (f *scriptFixture) openRun() {
+	request := &pb.OpenUploadRequest{
+		Root: []byte("/run"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true, Run: &pb.RunRequest{AttemptId: []byte("job")},
+	}
+	var err error
+	f.run, err = f.OpenUpload(catalogtest.WithUser(f.t.Context(), "alice"), request, 1<<40)
+	require.NoError(f.t, err)
+	f.stagedFiles = map[string]map[string]int{}
+}
+
+func (f *scriptFixture) commitDirectory(stagedPath string) {
+	if staged, _ := exnode.ParseStagedPath(stagedPath); staged.FinalPath != "" {
+		commit := &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o755}}
+		f.SaveFiles(catalogtest.WithUser(f.t.Context(), "alice"), f.run.GetToken(), &pb.FileUpdate{Path: []byte(stagedPath), Commit: commit})
+	}
+}
+
+func (f *scriptFixture) storeFile(remotePath, content string) *pb.FileUpdate {
+	file, digest := catalogtest.NewFile(remotePath, 1), exnode.ComputeDigest([]byte(content))
+	file.Commit.Size, file.Commit.Attributes.ModTimeSeconds = int64(len(content)), time.Now().Unix()
+	file.Extents[0].Length, file.Extents[0].Digest = int64(len(content)), digest[:]
+	for _, replica := range file.Extents[0].GetReplicas() {
+		key := exnode.KeySeed(replica.GetKeySeed()).DeriveManageKey(f.run.GetToken().GetEpoch(), remotePath, 0)
+		f.network.StoreAllocation(key.ReadKey(), []byte(content))
+	}
+	return file
+}
+
+func (f *scriptFixture) sealOutput(output string) {
+	seal := &pb.Seal{EntryCount: int64(len(f.stagedFiles[output]))}
+	for _, size := range f.stagedFiles[output] {
+		seal.ByteCount += int64(size)
+	}
+	delete(f.stagedFiles, output)
+	result := f.SaveFiles(catalogtest.WithUser(f.t.Context(), "alice"), f.run.GetToken(), &pb.FileUpdate{Path: []byte(output), Seal: seal})[0]
+	require.Equal(f.t, pb.OutputState_OUTPUT_STATE_PUBLISHED, result.GetSeal().GetState(), result)
+}
+
+func (f *scriptFixture) countFetchedBytes() int {
+	return int(f.network.GetTraffic(f.network.Depots...).ByteCount)
+}
+
+// listVisibleNames leaves out the hidden names in the root.
+func (f *scriptFixture) listVisibleNames() []string {
+	names, err := fs.Glob(os.DirFS(f.localRoot), "[^.]*")
+	require.NoError(f.t, err)
+	return names
+}
+
+// runForEachReader runs test with a function that starts a follower or a subscriber of remotePath, and returns one that stops it.
+func runForEachReader(t *testing.T, test func(t *testing.T, f *scriptFixture, start func(remotePath string) (stop func()))) {
+	for _, reader := range []string{"follower", "subscriber"} {
+		t.Run(reader, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				f.openRun()
+				test(t, f, func(remotePath string) func() { return f.startReader(remotePath, reader == "follower") })
+			})
+		})
+	}
+}
+
+func (f *scriptFixture) startReader(remotePath string, isFollower bool) (stop func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		if feed := changefeed.New(f.files, remotePath, changefeed.Position{}); !isFollower {
+			return f.engine.FollowOutputs(ctx, feed, remotePath, f.localRoot, Options{}, fakeReceiver{feed, f.addAnnounced})
+		}
+		_, err = f.engine.Get(ctx, remotePath, f.localRoot, Options{Follow: true, Linger: time.Hour})
+		return err
+	})
+	time.Sleep(time.Second)
+	return func() {
+		cancel()
+		require.ErrorIs(f.t, group.Wait(), context.Canceled)
+	}
+}
+
+func TestStagedBytesArriveEarlyAndGetTheirNamesAtThePublication(t *testing.T) {
+	for name, test := range map[string]struct{ remotePath, expected string }{
+		"run":          {"/run", "chk=33 plt/a=1 plt/sub/b=22"},
+		"output":       {"/run/plt", "a=1 sub/b=22"},
+		"subdirectory": {"/run/plt/sub", "b=22"},
+	} {
+		for _, startsLate := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " late=", startsLate), func(t *testing.T) {
+				runForEachReader(t, func(t *testing.T, f *scriptFixture, start func(string) func()) {
+					if !startsLate {
+						defer start(test.remotePath)()
+					}
+					if f.runScript("stage /run/plt/a=1 /run/chk=33; register /run/plt/sub/b=22"); startsLate {
+						defer start(test.remotePath)()
+					}
+					expectedBytes := strings.Count(test.expected, "1") + strings.Count(test.expected, "2") + strings.Count(test.expected, "3")
+					require.Equal(t, expectedBytes, f.countFetchedBytes())
+					require.Empty(t, f.listVisibleNames())
+
+					f.runOutputCommand(strings.Fields("stage /run/plt/sub/b=22"))
+					f.runOutputCommand(strings.Fields("seal /run/plt /run/chk"))
+					time.Sleep(100 * time.Millisecond)
+					f.requireEntries(test.expected)
+					require.Equal(t, expectedBytes, f.countFetchedBytes())
+				})
+			})
+		}
+	}
+}
+
+func TestReplacedOutputIsOneVersionAtEveryMoment(t *testing.T) {
+	runForEachReader(t, func(t *testing.T, f *scriptFixture, start func(string) func()) {
+		defer start("/run")()
+		f.runScript("publish /run/chk/a=1 /run/chk/old=1; stage /run/chk/a=2 /run/chk/new=2")
+		require.Equal(t, 4, f.countFetchedBytes())
+		require.NoFileExists(t, f.localRoot+"/chk/new")
+		content, err := os.ReadFile(f.localRoot + "/chk/a")
+		require.NoError(t, err)
+		require.Equal(t, "1", string(content))
+		f.runScript("seal /run/chk")
+		f.requireEntries("chk/a=2 chk/new=2 chk.~N~/old=1")
+		require.Equal(t, 4, f.countFetchedBytes())
+	})
+}
+
+func TestReplacedRootOutputIsNotMixedWithItsSuccessor(t *testing.T) {
+	runForEachReader(t, func(t *testing.T, f *scriptFixture, start func(string) func()) {
+		defer start("/run/chk")()
+		f.runScript("publish /run/chk/a=1 /run/chk/sub/old=1; edit notes; stage /run/chk/a=2 /run/chk/sub/new=2; seal /run/chk")
+		f.requireEntries("a=2 sub/new=2 notes=user .~replaced-N~/sub/old=1")
+		require.Equal(t, 4, f.countFetchedBytes())
+	})
+}
+
+func TestRestartedReaderKeepsWhatItStagedAndLeavesACurrentCopyAlone(t *testing.T) {
+	runForEachReader(t, func(t *testing.T, f *scriptFixture, start func(string) func()) {
+		stop := start("/run")
+		f.runScript("publish /run/plt1/a=1; edit plt1/notes; stage /run/plt2/sub/a=2")
+		stop()
+		f.runScript("seal /run/plt2")
+		start("/run")()
+		f.requireEntries("plt1/a=1 plt1/notes=user plt2/sub/a=2")
+		require.Equal(t, 2, f.countFetchedBytes())
+	})
+}
+
+func TestMoreStagedFilesThanDescriptorsAreFetchedEarly(t *testing.T) {
+	runForEachReader(t, func(t *testing.T, f *scriptFixture, start func(string) func()) {
+		f.engine.syncer = destination.DeferredSyncer{}
+		defer start("/run")()
+		var files []string
+		for index := range maxPendingFiles + 50 {
+			files = append(files, fmt.Sprintf("/run/rank%d=x", index))
+		}
+		f.runScript("stage " + strings.Join(files, " "))
+		require.Equal(t, len(files), f.countFetchedBytes())
+		f.runScript("seal " + strings.Join(files, " "))
+		f.requireEntries(strings.ReplaceAll(strings.Join(files, " "), "/run/", ""))
+		require.Equal(t, len(files), f.countFetchedBytes())
+	})
+}
+
+func TestSubscriberAnnouncesThePublishedOutputOrTheMatchesInIt(t *testing.T) {
+	for include, test := range map[string]struct{ announced, entries string }{
+		"":     {"plt log", "plt/a.h5=1 plt/sub/b.h5=2 plt/Header=3 log"},
+		"plt":  {"plt", "plt/a.h5=1 plt/sub/b.h5=2 plt/Header=3"},
+		"*.h5": {"plt/a.h5 plt/sub/b.h5", "plt/a.h5=1 plt/sub/b.h5=2"},
+		"log":  {"log", "log"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			const script = "stage /run/plt/a.h5=1 /run/plt/sub/b.h5=2 /run/plt/Header=3; seal /run/plt; chmod /run/plt/a.h5; put /run/log"
+			f.subscribeDuring(script, changefeed.Position{}, strings.Fields(include)...)
+			require.Equal(t, strings.Fields(test.announced), f.announced)
+			f.requireEntries(test.entries)
+		})
+	}
+}
+
+func TestPublishedOutputThatIsChangedBeforeItsDelivery(t *testing.T) {
+	for script, expected := range map[string]string{
+		"rm /run/plt/a":            "plt.~incomplete~/b=2",
+		"put /run/plt/c":           "plt/a=1 plt/b=2 plt/c",
+		"mv /run/plt/a /run/plt/c": "plt/b=2 plt/c=1",
+		"mv /run/plt /run/new":     "new/a=1 new/b=2",
+	} {
+		for _, isInBacklog := range []bool{false, true} {
+			t.Run(fmt.Sprint(script, " backlog=", isInBacklog), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					const publication = "publish /run/plt/a=1 /run/plt/b=2"
+					f := newScriptFixture(t)
+					f.openRun()
+					position := f.subscribeDuring("wait", changefeed.Position{})
+					if isInBacklog {
+						position = f.fillBacklog(publication)
+					} else {
+						f.runScript(publication)
+					}
+					f.runScript(script)
+					f.subscribeDuring("wait", position)
+					f.requireEntries(expected)
+				})
+			})
+		}
+	}
+}
+
+func TestFollowerAppliesANewModeInAPublishedOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		defer f.startReader("/run", true)()
+		f.runScript("publish /run/plt/sub/a=1; edit plt/notes; hide /run/plt/sub/a; hide /run/plt/sub")
+		f.requireEntries("plt/sub/a=1 plt/notes=user")
+		for name, expected := range map[string]fs.FileMode{"/plt/sub/a": 0o600, "/plt/sub": 0o700} {
+			info, err := os.Stat(f.localRoot + name)
+			require.NoError(t, err)
+			require.Equal(t, expected, info.Mode().Perm(), name)
+		}
+	})
+}
+
+func TestFollowerFailsAndWithholdsAnOutputWithAnUnreadableFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		f.runScript("publish /run/plt/a=1 /run/plt/b=2; hide /run/plt/b")
+		f.engine.catalog.Files = fileservicetest.NewClient(f.Catalog, "bob")
+		_, err := f.engine.Get(t.Context(), "/run/plt", f.localRoot, Options{Follow: true})
+		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), err)
+		require.Empty(t, f.listVisibleNames())
+	})
+}
+
+func TestPartialGetReadsStagedOutputsBesideThePublishedOnes(t *testing.T) {
+	for remotePath, expected := range map[string]string{
+		"/run":         "chk/a=1 chk.~incomplete-N~/b=2 plt/sub/c=3",
+		"/run/chk":     "a=1",
+		"/run/plt":     "sub/c=3",
+		"/run/plt/sub": "c=3",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			f.runScript("publish /run/chk/a=1; stage /run/chk/b=2 /run/plt/sub/c=3")
+			_, err := f.engine.Get(t.Context(), remotePath, f.localRoot, Options{Partial: true})
+			require.NoError(t, err)
+			f.requireEntries(expected)
+		})
+	}
+}
+
+func TestGetShowsNoStagedOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		f.runScript("publish /run/chk/a=1; stage /run/chk/b=2 /run/plt/c=3")
+		_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{})
+		require.ErrorAs(t, err, new(*exnode.UnfinishedError))
+		f.requireEntries("chk/a=1")
+		_, err = f.engine.Get(t.Context(), "/run/plt", f.localRoot, Options{})
+		require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+	})
+}
