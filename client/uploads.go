@@ -30,6 +30,18 @@ type Upload struct {
 	// DoneBytes also includes what that client found to be stored already. TotalBytes is the
 	// size of the files that it has found so far, or zero if that is unknown, as for a stream.
 	DoneBytes, TotalBytes int64
+	// Attempt is the ID of its attempt in an open run, if it has one. PartCount is zero unless it is one of that attempt's parts.
+	Attempt         string
+	Part, PartCount int
+}
+
+// AbortResult describes what [Client.AbortRun] has ended.
+type AbortResult struct {
+	// Uploads are as they were before.
+	Uploads []Upload
+	// IncompletePaths are the first of the IncompleteCount outputs that were never completed, and are kept as .NAME.~incomplete~.
+	IncompletePaths []string
+	IncompleteCount int64
 }
 
 // ListUploads returns the uploads whose root is at or below remotePath, or that have left something unfinished there.
@@ -46,11 +58,18 @@ func (c *Client) ListUploads(ctx context.Context, remotePath string) ([]Upload, 
 // directories there; an admin acts on everyone's. Saved files stay, and the tree then reads as a finished one.
 // It returns the uploads as they were, and fails with [ErrNotFound] if there are none.
 func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload, error) {
+	result, err := c.AbortRun(ctx, remotePath)
+	return result.Uploads, err
+}
+
+// AbortRun is AbortUploads, and also names the outputs that the runs which it closes have left incomplete.
+func (c *Client) AbortRun(ctx context.Context, remotePath string) (AbortResult, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
-		return nil, err
+		return AbortResult{}, err
 	}
 	var aborted []*pb.UploadInfo
+	closure := &pb.RunClosure{}
 	for {
 		batch, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), IsBatched: true})
 		if code := connect.CodeOf(err); len(aborted) > 0 && (code == connect.CodeNotFound || code == connect.CodePermissionDenied) {
@@ -58,8 +77,12 @@ func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload,
 		}
 		// Batches go in order of ID, and one can continue the last upload of the previous one.
 		aborted = slices.CompactFunc(append(aborted, batch.GetUploads()...), func(a, b *pb.UploadInfo) bool { return a.GetId() == b.GetId() })
-		if !batch.GetHasMore() {
-			return decodeUploads(aborted), classifyError(err)
+		if pbconv.MergeRunClosure(closure, batch.GetClosure()); !batch.GetHasMore() {
+			result := AbortResult{Uploads: decodeUploads(aborted), IncompleteCount: closure.GetIncompleteCount()}
+			for _, path := range closure.GetIncompletePaths() {
+				result.IncompletePaths = append(result.IncompletePaths, string(path))
+			}
+			return result, classifyError(err)
 		}
 	}
 }
@@ -72,6 +95,7 @@ func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {
 			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(),
 			SentBytes: progress.GetStoredBytes(), DoneBytes: progress.GetDoneBytes(), TotalBytes: progress.GetTotalBytes(),
 			Age: time.Duration(info.GetAgeNanos()), Idle: time.Duration(info.GetIdleNanos()),
+			Attempt: string(info.GetRun().GetAttemptId()), Part: int(info.GetRun().GetPart()), PartCount: int(info.GetRun().GetPartCount()),
 		})
 	}
 	return uploads

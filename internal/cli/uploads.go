@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,8 @@ type uploadReport struct {
 	RemainingBytes int64              `json:"remaining_bytes"`
 	AgeSeconds     float64            `json:"age_seconds"`
 	IdleSeconds    float64            `json:"idle_seconds"`
+	Attempt        string             `json:"attempt,omitempty"`
+	Part           string             `json:"part,omitempty"` // as I/N
 }
 
 func (a *app) newUploadsCommand() *cobra.Command {
@@ -35,11 +38,25 @@ func (a *app) newUploadsCommand() *cobra.Command {
 			Short: "End your uploads at or below a path, and accept the tree as it is",
 			Long: `End your uploads at or below REMOTE, and list them as they were.
 
-The files that they saved stay, and the tree then reads as a finished one. To
-complete the tree instead, run the same "put" again.`,
+The files that they saved stay, and the tree then reads as a finished one. An
+output that was never completed stays as .NAME.~incomplete~. To complete the
+tree instead, run the same "put" again.`,
 			Args: cobra.ExactArgs(1),
-			RunE: a.printUploads((*client.Client).AbortUploads),
+			RunE: a.printUploads(func(c *client.Client, ctx context.Context, root string) ([]client.Upload, error) {
+				result, err := c.AbortRun(ctx, root)
+				a.printIncompleteOutputs(result)
+				return result.Uploads, err
+			}),
 		})
+}
+
+func (a *app) printIncompleteOutputs(result client.AbortResult) {
+	for _, path := range result.IncompletePaths {
+		fmt.Fprintln(a.stderr, "depotfs: kept an incomplete output as", terminal.EscapeText(path))
+	}
+	if omittedCount := result.IncompleteCount - int64(len(result.IncompletePaths)); omittedCount > 0 {
+		fmt.Fprintf(a.stderr, "depotfs: kept %d more incomplete outputs\n", omittedCount)
+	}
 }
 
 func (a *app) printUploads(getUploads func(*client.Client, context.Context, string) ([]client.Upload, error)) runFunc {
@@ -57,9 +74,14 @@ func (a *app) printUploads(getUploads func(*client.Client, context.Context, stri
 				ID: upload.ID, pathReport: newPathReport(upload.Root), Owner: upload.Owner, State: upload.State, Site: upload.Site,
 				RemainingBytes: upload.RemainingBytes, AgeSeconds: upload.Age.Seconds(), IdleSeconds: upload.Idle.Seconds(),
 			}
+			partNote := ""
+			if report.Attempt = upload.Attempt; upload.PartCount > 0 {
+				report.Part = fmt.Sprintf("%d/%d", upload.Part, upload.PartCount)
+				partNote = fmt.Sprintf(" (part %s of attempt %s)", report.Part, report.Attempt)
+			}
 			return report, []any{
 				report.ID, report.Owner, report.Site, report.State, terminal.FormatDuration(upload.Age),
-				terminal.FormatDuration(upload.Idle), terminal.FormatSize(report.RemainingBytes), report.Path,
+				terminal.FormatDuration(upload.Idle), terminal.FormatSize(report.RemainingBytes), report.Path + partNote,
 			}
 		})
 	})

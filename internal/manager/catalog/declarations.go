@@ -186,6 +186,9 @@ func (t *transaction) confirmName(upload Upload, directory Entry, name string) e
 			return err
 		}
 	}
+	if err := t.confirmFormat4Guesses(upload, directory, name); err != nil {
+		return err
+	}
 	return t.visitMarksWithName(directory, name, func(id markID, record *pb.MarkRecord) error {
 		switch {
 		case string(record.GetFileName()) == name && name != "" && upload.isTree() && upload.SendsDeclarations:

@@ -22,6 +22,7 @@ func (t *transaction) encodeFileMarks(entry Entry) (encoded []*pb.FileMark, _ er
 	for _, mark := range marks {
 		closed := proto.CloneOf(mark.record)
 		closed.MissingCount, closed.IsClosed, closed.IsShared, closed.RunningUploadIds, closed.IsFromMove = 0, true, false, nil, true
+		closed.RunId, closed.IsFromAttempt = 0, false
 		encoded = append(encoded, &pb.FileMark{UploadId: uint64(mark.Upload), Record: closed})
 	}
 	return encoded, err
@@ -83,7 +84,11 @@ func (t *transaction) acceptOpenFile(entry Entry, info *pb.UploadInfo) (isAccept
 		return false, nil
 	}
 	id := markID{UploadID(info.GetId()), entry.parent}
-	if isMissing, err := t.isMissing(id, getOpenName(entry.name)); !isMissing {
+	if entry.runUpload == id.upload {
+		accepted := entry
+		accepted.runUpload = 0
+		t.updateEntry(entry, accepted)
+	} else if isMissing, err := t.isMissing(id, getOpenName(entry.name)); !isMissing {
 		return false, err
 	}
 	return true, t.deleteMissingName(id, getOpenName(entry.name))

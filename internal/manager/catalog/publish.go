@@ -275,7 +275,8 @@ func (t *transaction) displaceVersion(replaced Entry) (keptPath []byte, err erro
 
 // mayBecomeOnlyCopy reports whether the entry is an only copy, or can become one without a change to it.
 func (e Entry) mayBecomeOnlyCopy() bool {
-	return !e.IsDirectory() && fingerprint.IsMarkedForRemoval(e.Attributes.GetSourceFingerprint())
+	source := e.Attributes.GetSourceFingerprint()
+	return !e.IsDirectory() && (fingerprint.IsMarkedForRemoval(source) || len(fingerprint.ListOriginals(source)) > 0)
 }
 
 // mayHaveLostSource reports whether an entry may be or hold an only copy. A large tree that has ever held one is taken to hold one.

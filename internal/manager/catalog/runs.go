@@ -190,10 +190,11 @@ func validateRunRequest(request *pb.OpenUploadRequest) error {
 }
 
 // mayResume reports whether a request may take over an upload with its root and source.
-// An attempt's upload goes only to another attempt in the same open run, because the run's closing drops its missing names.
+// The closing of a run drops the missing names of its attempts' uploads. So those stay among attempts, and no attempt takes
+// an upload of format 4, whose missing names are all that marks a half-written output.
 func (r *reader) mayResume(request *pb.RunRequest, upload Upload) (bool, error) {
 	if upload.Run == nil {
-		return true, nil
+		return request == nil || r.isIndexed(upload.ID), nil
 	}
 	run, err := r.getUploadRun(upload)
 	isSameRole := upload.Run.GetAttemptRevision() == 0 || len(request.GetAttemptId()) > 0 && request.GetPart() == upload.Run.GetPart()

@@ -22,8 +22,9 @@ type session struct {
 }
 
 // startSession returns a session of alice on a new catalog of five sites, whose invariants are checked when the test ends.
-func startSession(t testing.TB) session {
-	fixture := catalogtest.New(t)
+func startSession(t testing.TB) session { return startSessionOn(t, catalogtest.New(t)) }
+
+func startSessionOn(t testing.TB, fixture *catalogtest.Fixture) session {
 	fixture.AddSites(5)
 	t.Cleanup(func() {
 		view := fixture.OpenLocalView()

@@ -10,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // Log is a [catalog.Log] without replication. It applies each command at once.
@@ -22,6 +24,9 @@ type Log struct {
 
 	// SiteCount is the result of LiveSites.
 	SiteCount int
+
+	// CommandFormat, if set, replaces the format of each command, as if an earlier release had proposed it.
+	CommandFormat uint32
 
 	mutex sync.Mutex
 	store *catalog.Store
@@ -34,6 +39,16 @@ func (l *Log) Propose(_ context.Context, command []byte) (consensus.Result, erro
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.CommandFormat != 0 {
+		decoded := &pb.Command{}
+		err := proto.Unmarshal(command, decoded)
+		if decoded.Format = l.CommandFormat; err == nil {
+			command, err = proto.Marshal(decoded)
+		}
+		if err != nil {
+			return consensus.Result{}, err
+		}
+	}
 	index := l.store.AppliedIndex() + 1
 	results, err := l.store.Apply([]consensus.Entry{{Index: index, Command: command}})
 	if err != nil {

@@ -1,0 +1,63 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// startInterruptedFormat4Watch returns a catalog in which such a watch has finished and removed plt1, and was killed during plt2.
+func startInterruptedFormat4Watch(t *testing.T) session {
+	fixture := catalogtest.New(t)
+	fixture.Log.CommandFormat = 4
+	s := startSessionOn(t, fixture).startDeclaredTree("/run", "disk", "")
+	s.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_OPEN, Names: splitNames("./log/ plt2/")})
+	s.declare("/run/plt2", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_OPEN, Names: splitNames("./a b")})
+	for _, path := range []string{"log", "plt1/a", "plt2/a"} {
+		s.mustSaveFile(newTextUpdate("/run/"+path, "old"))
+	}
+	require.Zero(t, s.requestReceipt("/run/plt1/a").GetErrorCode())
+	s.AdvanceTime(time.Minute)
+	fixture.Log.CommandFormat = 0
+	return s
+}
+
+func TestWatchFinishesTheRunOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"disk", "other disk"} {
+		s := startInterruptedFormat4Watch(t)
+		p := s.startWatch(source, "job", 0, 0)
+		require.Len(t, s.listMarks("/run/log"), 1)
+		require.NotEmpty(t, p.publish("/run/plt1", "a=new").GetKeptPath(), "the first version has lost its source")
+		require.Empty(t, p.publish("/run/plt2", "a=old", "b=new").GetKeptPath())
+		p.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("log")})
+		require.Equal(t, []string{"/run"}, s.listUnfinished())
+		p.requireFinish(runClosed)
+		require.Empty(t, s.listUnfinished())
+		require.Equal(t, []string{"log=old", "plt1/a=new", "plt2/a=old", "plt2/b=new"}, s.listTexts("/run")[1:])
+	}
+}
+
+func TestPlainUploadFinishesTheRunOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	s := startInterruptedFormat4Watch(t).startPublisher("/run", "other disk", nil)
+	s.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("log")}).declare("/run/plt2", &pb.Declaration{ConfirmedNames: splitNames("a")})
+	s.mustSaveFile(newTextUpdate("/run/plt2/b", "new"))
+	s.completeUpload()
+	require.Empty(t, s.listUnfinished())
+}
+
+func TestHalfWrittenOutputOfAnEarlierReleaseStaysUnfinished(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"disk", "other disk"} {
+		s := startInterruptedFormat4Watch(t)
+		s.startWatch(source, "job", 0, 0).requireFinish(runClosed)
+		require.Equal(t, []string{"/run", "/run/plt2"}, s.listUnfinished())
+		require.NoError(t, s.abortRun("/run"))
+		require.Empty(t, s.listUnfinished())
+	}
+}
