@@ -73,6 +73,8 @@ type File struct {
 	ExtentCount int64
 	// Unreadable means that the caller may not read this file, or may not list this directory.
 	Unreadable bool
+	// AwaitsConfirmation means that the cause is a restore of the catalog, whose modes an owner has not confirmed yet.
+	AwaitsConfirmation bool
 	// HasSourceMode means that Mode is that of the uploaded source, so a repeated upload follows a chmod of that source.
 	HasSourceMode bool
 	// Tree is set for a directory that the caller may list.

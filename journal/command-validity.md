@@ -31,4 +31,4 @@ Only the last was built. The others were rejected by reasoning.
 ## What remains
 
 A caller that does not wait for the answer (a killed or interrupted command, an S3 client that hangs up) closes its request, and the manager drops it. If the network loses that too, the change stays valid for its period:
-10 s for a small request, with the default timeout. A manager's host that is suspended stops its monotonic clock, which extends the periods of the requests that it holds.
+20 s for a small request, with the default timeout. A manager's host that is suspended stops its monotonic clock, which extends the periods of the requests that it holds.

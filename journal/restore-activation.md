@@ -20,7 +20,7 @@ Both commands now only stage the catalog. The running manager starts the epoch o
 | What a majority is | Most depots of most sites. Exactly half counts if it includes the first by name or ID | One depot of each site: two majorities then share a site, but no depot. A strict majority: an even partition would always need `--force` |
 | Where the promise is stored | Its own file | `epoch.json`: an activation that fails halfway would fence the frees of the working catalog |
 | A working group that only depots reach | Each depot asks its managers' `/readyz`, and two sites refuse the activation | A flag in heartbeat replies: each election would resend the cluster's information to every depot |
-| Revocations that arrive late | Repeated during the hold, on the word of two sites | Suspending on the word of one: a single lender could lock out any user |
+| Revocations that arrive late | Repeated during the hold, on the word of two sites. A depot's needs most sites, or two lenders could make the pool give up every replica | Suspending on the word of one: a single lender could lock out any user |
 | Replaced managers while their successor is down | They keep refusing, because depots report an epoch that they have promised and then heard of | Any stored epoch: a cluster that an earlier release left at a lower epoch would stop at its upgrade |
 
 The plan was to delete the rules for abandoned rebuilds in `consensus/superseded.go` as well. They stay: `--force` without a majority still chooses an epoch that no depot knows of,

@@ -31,7 +31,7 @@ const (
 type depotRecord struct {
 	*pb.ListKnownManagersResponse // nil if err is set
 
-	depot exnode.Depot
+	depot catalog.Depot
 	err   error
 }
 
@@ -41,7 +41,7 @@ func queryDepotRecords(
 	ctx context.Context, dialer transport.Dialer, depots []catalog.Depot, timeout time.Duration, request *pb.ListKnownManagersRequest,
 ) (records depotRecords) {
 	for _, depot := range depots {
-		records = append(records, depotRecord{depot: depot.Depot})
+		records = append(records, depotRecord{depot: depot})
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -132,17 +132,27 @@ func (r depotRecords) isAgreed(condition func(depotRecord) bool) bool {
 	return requiredCount > 0 && len(sites) >= requiredCount
 }
 
-// listAgreedRevocations returns, in order, the names that depots refuse by the rule of isAgreed.
-func (r depotRecords) listAgreedRevocations() []string {
-	firstSites, agreed, isSingleSite := map[string]exnode.Site{}, map[string]bool{}, len(r.groupBySite()) == 1
-	for _, record := range r {
-		for _, name := range record.GetRevokedNames() {
-			if firstSites[name] = cmp.Or(firstSites[name], record.depot.Site); isSingleSite || firstSites[name] != record.depot.Site {
-				agreed[name] = true
-			}
+// listAgreedRevocations returns, in order, the names that depots refuse by the rule of isAgreed. The name
+// of one of these depots needs most sites, because its revocation gives up its replicas.
+func (r depotRecords) listAgreedRevocations() (names []string) {
+	sites, siteCounts, isDepot := r.groupBySite(), map[string]int{}, map[string]bool{}
+	for _, site := range sites {
+		var siteNames []string
+		for _, record := range site {
+			siteNames, isDepot[record.depot.NodeName] = append(siteNames, record.GetRevokedNames()...), true
+		}
+		slices.Sort(siteNames)
+		for _, name := range slices.Compact(siteNames) {
+			siteCounts[name]++
 		}
 	}
-	return slices.Sorted(maps.Keys(agreed))
+	for name, count := range siteCounts {
+		if count >= min(2, len(sites)) && (!isDepot[name] || 2*count > len(sites)) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // findHighestEpoch ignores the promises to activationID, and the epochs that are too far past knownEpoch.

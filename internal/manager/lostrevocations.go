@@ -41,7 +41,7 @@ func (m *manager) repeatRevocations(ctx context.Context, config Config) error {
 	request := &pb.ListKnownManagersRequest{IncludeRevokedNames: true}
 	records := queryDepotRecords(ctx, config.Dialer, sampleSites(online, len(online)), surveyTimeout, request)
 	for _, depot := range depots { // a site that was not asked still counts as another site
-		records = append(records, depotRecord{depot: depot.Depot})
+		records = append(records, depotRecord{depot: depot})
 	}
 	names := slices.DeleteFunc(records.listAgreedRevocations(), func(name string) bool {
 		isMember := slices.ContainsFunc(m.node.Members(), func(member consensus.Member) bool { return member.Name == name })

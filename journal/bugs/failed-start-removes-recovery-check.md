@@ -6,4 +6,4 @@
 - **Fix:** It is removed once the manager listens.
 - **Test:** The case `failed start` of `TestUnstartedRebuildReplacesNoCatalogOfARestartedMajority`.
 - **Cost:** None.
-- **Open:** Another tester (a model) showed that a start which fails after that, as without `authority.pem` or its data disk, still removes the file. It should go once the storage has opened the new epoch; that was not tried. `TestStartWithoutTheAuthorityKeepsTheCheckOfARecovery` is expected to fail.
+- **Second fix:** Another tester (a model) showed that a start which failed after that, as without `authority.pem`, still removed the file. It now goes only at the [activation](../restore-activation.md); see `TestStartWithoutTheAuthorityKeepsTheCheckOfARecovery`.

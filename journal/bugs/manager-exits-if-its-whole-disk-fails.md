@@ -6,4 +6,4 @@
 - **Fix:** Such a program repeats its start every second while that fails with a disk error.
 - **Test:** `TestManagerWaitsForItsNodeDirectoryAfterAStorageFault`.
 - **Cost:** One error line each second until the disk works. The manager renews nothing meanwhile.
-- **Open:** A tester (a model) found that such a manager holds no lock on its directory, so `cluster down` takes it for stopped and leaves it running. The lock file is on the failed disk too, and no fix was tried. The subtest `looks running` is expected to fail.
+- **Second fix:** A tester (a model) found that such a manager holds no lock on its directory, so `cluster down` left it running. `process.json` now records its ID and start time. That file must be readable.

@@ -6,4 +6,4 @@
 - **Fix:** `catalog restore` and `manager recover` ask the depots for their lists. Before the manager starts, they revoke each user and device that two sites name, or one if there is no other. If no admin login is left, they add a new admin for `admin.json`.
 - **Test:** `TestUserStaysRevokedAfterARestore`, `TestRestoreAddsAnAdminIfThoseOfTheBackupAreRevoked`, `TestRevocationNeedsTheDepotsOfTwoSites`.
 - **Cost:** Lying depots at two sites can revoke users at a restore. The command names them, so the operator can stop those depots and restore again.
-- **Still open:** Depots that are down during the command, or of an earlier release, give no list. `TestUserStaysRevokedAfterARestoreThatNoDepotAnswers` is expected to fail. A running leader could ask later, but would then revoke for good on the word of untrusted depots, with no operator to see it. Revocations of nodes are not repeated, because a revoked depot may hold the only replicas that the backup lists.
+- **Second fix:** Depots that were down during the command gave no list, and revocations of nodes were not repeated. The [activation](../restore-activation.md) now waits for most sites, and the leader asks the others during the hold.

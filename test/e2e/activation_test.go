@@ -72,6 +72,7 @@ func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	require.NoError(t, os.Chmod(source, 0o644))
 	alice.MustRun("put", source, "/runs/alice/closed")
 	alice.MustRun("put", source, "/runs/alice/open")
+	alice.MustRun("put", source, "/top")
 	bob.MustRun("put", source, "/runs/bob/open")
 	backupPath, manager := writeBackup(t, c), c.Managers()[0]
 	alice.MustRun("chmod", "600", "/runs/alice/closed")
@@ -79,8 +80,13 @@ func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	c.MustRun("catalog", "restore", "--dir", string(manager.Directory), backupPath)
 	c.Start(manager)
 
-	bob.Run("cat", "/runs/alice/closed").RequireExitCode(1)
-	require.Contains(t, bob.Run("rm", "/runs/alice/open").RequireExitCode(1).Stderr, `alice runs "depotfs catalog confirm-modes"`)
+	for _, arguments := range [][]string{
+		{"cat", "/runs/alice/closed"}, {"cat", "/top"}, {"get", "/runs/alice", t.TempDir()}, {"ls", "/runs"}, {"du", "/runs"},
+		{"rm", "/runs/alice/open"},
+	} {
+		require.Contains(t, bob.Run(arguments...).RequireExitCode(1).Stderr, `runs "depotfs catalog confirm-modes"`, arguments)
+	}
+	require.Equal(t, 1, harness.DecodeLastLine[struct{ Files int }](bob.Run("du", "/", "--json")).Files)
 	bob.MustRun("cat", "/runs/bob/open")
 	bob.Run("catalog", "confirm-modes", "alice").RequireExitCode(1)
 	bob.Run("catalog", "confirm-modes", "--all").RequireExitCode(1)

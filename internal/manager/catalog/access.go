@@ -59,7 +59,7 @@ type Access struct {
 
 	// ignoresRestore applies restored modes before their confirmation, to tell whom they will admit.
 	ignoresRestore    bool
-	unconfirmedOwners map[string]bool // caches isUnconfirmed
+	unconfirmedOwners map[string]bool // caches IsUnconfirmed
 
 	directories map[string]Entry // by path; those that a lookup has passed through
 	// formerDirectories caches listFormerDirectories.
@@ -176,10 +176,10 @@ func (a *Access) refuse(entry Entry, action string) error {
 	if a.groupsErr != nil {
 		return a.groupsErr
 	}
-	if a.isUnconfirmed(entry.Owner) {
-		return reject(connect.CodePermissionDenied, `%s may not %s %q: the catalog was restored from a backup, so it is closed to others `+
-			`until its owner %s runs "depotfs catalog confirm-modes", or an admin runs "depotfs catalog confirm-modes %[4]s"`,
-			a.user, action, entry.Path, entry.Owner)
+	if a.IsUnconfirmed(entry.Owner) {
+		return reject(connect.CodePermissionDenied, `%s may not %s %q: %w, so it is closed to others `+
+			`until its owner %s runs "depotfs catalog confirm-modes", or an admin runs "depotfs catalog confirm-modes %[5]s"`,
+			a.user, action, entry.Path, ErrUnconfirmedModes, entry.Owner)
 	}
 	owner := entry.Owner
 	if entry.Group != "" {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,9 @@ import (
 
 // A backup lacks every later chmod, so its modes may open what has been closed since. After a restore, each owner's entries
 // admit nobody else until the owner or an admin confirms their modes. That takes one row for each user, and none for an entry.
+
+// ErrUnconfirmedModes is the cause of a refusal that lasts until the confirmation.
+var ErrUnconfirmedModes = errors.New("the catalog was restored from a backup")
 
 func encodeUnconfirmedKey(owner string) key { return newKey(tableUnconfirmed).withString(owner) }
 
@@ -54,7 +58,8 @@ func (t *transaction) confirmModes(request *pb.ConfirmModesRequest) error {
 	return err
 }
 
-func (a *Access) isUnconfirmed(owner string) bool {
+// IsUnconfirmed reports whether the entries of owner are still closed to others after a restore.
+func (a *Access) IsUnconfirmed(owner string) bool {
 	if !a.reader.hasUnconfirmedModes || a.ignoresRestore {
 		return false
 	}
@@ -72,7 +77,7 @@ func (a *Access) isUnconfirmed(owner string) bool {
 // awaitsConfirmation reports whether a permission that the mode of entry grants to the caller does not apply yet.
 // A shared directory, whose mode its owner could not have changed, can be searched and added to, so that users reach their own entries.
 func (a *Access) awaitsConfirmation(entry *Entry, required permission) bool {
-	if !a.isUnconfirmed(entry.Owner) {
+	if !a.IsUnconfirmed(entry.Owner) {
 		return false
 	}
 	if required&permitRead != 0 || !entry.IsDirectory() || entry.Attributes.GetMode() != sharedDirectoryMode {
@@ -88,7 +93,7 @@ func (a *Access) awaitsConfirmation(entry *Entry, required permission) bool {
 func (a *Access) hasUnconfirmedOwner(tree summary) (hasOwner bool) {
 	if a.reader.hasUnconfirmedModes {
 		for owner := range tree.users { // it visits all, so that the count of rows does not depend on the order
-			hasOwner = owner != a.user && a.isUnconfirmed(owner) || hasOwner
+			hasOwner = owner != a.user && a.IsUnconfirmed(owner) || hasOwner
 		}
 	}
 	return hasOwner

@@ -83,6 +83,7 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 		return nil, err
 	}
 	file.Attributes, file.Group, file.Unreadable = entry.Attributes, entry.Group, !isReadable
+	file.AwaitsConfirmation = !isReadable && p.access.IsUnconfirmed(entry.Owner)
 	file.ArrivalTimeUnixNanos, file.AccessChangeTimeUnixNanos = entry.ArrivalTimeUnixNanos, entry.AccessChangeTimeUnixNanos
 	if !p.isBrief {
 		file.LinkRevision, file.HasSourceMode = uint64(entry.LinkRevision), entry.HasSourceMode()

@@ -2,10 +2,12 @@ package fileservice
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -51,7 +53,7 @@ func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatch
 		return &pb.File{}, nil
 	case connect.CodeOf(err) == connect.CodePermissionDenied:
 		p.countFile(path)
-		return &pb.File{Path: []byte(path), Unreadable: true}, nil
+		return &pb.File{Path: []byte(path), Unreadable: true, AwaitsConfirmation: errors.Is(err, catalog.ErrUnconfirmedModes)}, nil
 	case err != nil:
 		return nil, err
 	}

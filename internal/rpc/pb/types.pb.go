@@ -946,9 +946,10 @@ type File struct {
 	Group   string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"` // empty if the entry has none
 	// The caller may not read this file, or may not list this directory. The
 	// file then has no extents or checksums, and a listing omits the directory's descendants.
-	Unreadable bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory; empty if the caller may not list it
-	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
+	Unreadable         bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	AwaitsConfirmation bool       `protobuf:"varint,160,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"` // it is unreadable because its restored mode, or that of a directory above it, is not confirmed yet
+	Tree               *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`                                                         // set for a directory; empty if the caller may not list it
+	Checksums          *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"`                                               // those that have been stored; omitted from brief listings
 	// The last revision that saved this content or directory at path, or moved it there. A change
 	// of attributes, policy or replicas does not count. It is omitted from brief listings.
 	LinkRevision uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
@@ -1079,6 +1080,13 @@ func (x *File) GetGroup() string {
 func (x *File) GetUnreadable() bool {
 	if x != nil {
 		return x.Unreadable
+	}
+	return false
+}
+
+func (x *File) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
 	}
 	return false
 }
@@ -1448,7 +1456,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xbd\x06\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xef\x06\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1467,7 +1475,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x05group\x18\v \x01(\tR\x05group\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\f \x01(\bR\n" +
-	"unreadable\x12$\n" +
+	"unreadable\x120\n" +
+	"\x13awaits_confirmation\x18\xa0\x01 \x01(\bR\x12awaitsConfirmation\x12$\n" +
 	"\x04tree\x18\r \x01(\v2\x10.depotfs.v1.TreeR\x04tree\x123\n" +
 	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12#\n" +
 	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\x124\n" +

@@ -125,20 +125,21 @@ func DecodePolicy(message *pb.Policy) exnode.Policy {
 // DecodeFile converts a message to a file, without its extents.
 func DecodeFile(message *pb.File) exnode.File {
 	return exnode.File{
-		Path:          string(message.GetPath()),
-		Attributes:    DecodeAttributes(message.GetAttributes()),
-		Size:          message.GetSize(),
-		Owner:         message.GetOwner(),
-		Version:       exnode.Version(message.GetVersion()),
-		Content:       exnode.ContentID(message.GetContentId()),
-		Policy:        DecodePolicy(message.GetPolicy()),
-		ExtentCount:   message.GetExtentCount(),
-		Group:         message.GetGroup(),
-		Unreadable:    message.GetUnreadable(),
-		HasSourceMode: message.GetHasSourceMode(),
-		Tree:          decodeTree(message.GetTree()),
-		Checksums:     DecodeChecksums(message.GetChecksums()),
-		OutputPath:    string(message.GetPath()[:min(len(message.GetPath()), int(message.GetOutputPathLength()))]),
+		Path:               string(message.GetPath()),
+		Attributes:         DecodeAttributes(message.GetAttributes()),
+		Size:               message.GetSize(),
+		Owner:              message.GetOwner(),
+		Version:            exnode.Version(message.GetVersion()),
+		Content:            exnode.ContentID(message.GetContentId()),
+		Policy:             DecodePolicy(message.GetPolicy()),
+		ExtentCount:        message.GetExtentCount(),
+		Group:              message.GetGroup(),
+		Unreadable:         message.GetUnreadable(),
+		AwaitsConfirmation: message.GetAwaitsConfirmation(),
+		HasSourceMode:      message.GetHasSourceMode(),
+		Tree:               decodeTree(message.GetTree()),
+		Checksums:          DecodeChecksums(message.GetChecksums()),
+		OutputPath:         string(message.GetPath()[:min(len(message.GetPath()), int(message.GetOutputPathLength()))]),
 	}
 }
 

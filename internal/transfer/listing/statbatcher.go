@@ -73,7 +73,7 @@ func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length
 	}
 	entry, err := DecodeEntry(batch.files[index], batch.depots, batch.sentAt)
 	if entry.Unreadable && batch.files[index].GetAttributes() == nil {
-		return Entry{}, NewUnreadableError(exnode.File{Path: path})
+		return Entry{}, NewUnreadableError(exnode.File{Path: path, AwaitsConfirmation: entry.AwaitsConfirmation})
 	}
 	if length > 0 {
 		entry.FirstExtents, entry.RangeExtents = nil, entry.FirstExtents
