@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"os"
 	"path"
@@ -17,6 +16,7 @@ import (
 
 // CopyTree is [Client.Import] for the directory source, from [Client.Stat], whose contents go into remotePath. It leaves out what
 // options.Exclude matches. As with [Client.GetCopyMode], no more users can read an entry of the copy than can read its source.
+// Unless options.Partial is set, an unfinished source is an [UnfinishedError], and nothing is copied.
 // The listing of source is kept in a temporary file in temporaryDirectory, which is as in [os.CreateTemp].
 func (c *Client) CopyTree(ctx context.Context, source Entry, remotePath, temporaryDirectory string, options PutOptions) (PutResult, error) {
 	root, err := c.ResolveDestination(ctx, remotePath, true)
@@ -30,7 +30,7 @@ func (c *Client) CopyTree(ctx context.Context, source Entry, remotePath, tempora
 	defer file.Close()
 	_ = os.Remove(file.Name()) // the open file outlives its name
 	header := exnode.PortableHeader{Root: source.Path, Authority: c.dialer.Credentials.Authority.Raw}
-	if err := exnode.WritePortable(file, header, c.listCopies(ctx, source, root, options.Exclude)); err != nil {
+	if err := exnode.WritePortable(file, header, c.listCopies(ctx, source, root, options)); err != nil {
 		return PutResult{}, classifyError(err)
 	}
 	portable, err := exnode.OpenPortable(file)
@@ -41,25 +41,24 @@ func (c *Client) CopyTree(ctx context.Context, source Entry, remotePath, tempora
 }
 
 // listCopies yields the entries at and below source, each with the mode of its copy at or below root.
-func (c *Client) listCopies(ctx context.Context, source Entry, root string, excludes []string) iter.Seq2[exnode.ExNode, error] {
+func (c *Client) listCopies(ctx context.Context, source Entry, root string, options PutOptions) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
-		filter, filterErr := pattern.NewFilter(nil, excludes)
+		filter, filterErr := pattern.NewFilter(nil, options.Exclude)
 		rootMode, modeErr := c.GetCopyMode(ctx, source, root)
 		groups, groupsErr := c.listGroups(ctx, root)
 		if err := cmp.Or(filterErr, modeErr, groupsErr); err != nil {
 			yield(exnode.ExNode{}, err)
 			return
 		}
-		var lateErr error
-		isUnfinished := map[string]bool{} // by path
+		var unfinished exnode.UnfinishedError
+		recordMarks := func(directory exnode.File) {
+			if !options.Partial {
+				unfinished.AddDirectory(directory)
+			}
+		}
 		reader := listing.Reader{Files: c.files, SkipLeaseWait: true}
 		for entry, err := range reader.List(ctx, source.Path, listing.Options{
-			Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true, Exclude: excludes,
-			OnUnfinished: func(directory exnode.File) {
-				if !isUnfinished[directory.Path] { // it has been yielded without a mark
-					lateErr = fmt.Errorf("%w: an upload to %q began during the copy", ErrConflict, directory.Path)
-				}
-			},
+			Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true, Exclude: options.Exclude, OnUnfinished: recordMarks,
 		}) {
 			name := cmp.Or(strings.TrimPrefix(strings.TrimPrefix(entry.Path, source.Path), "/"), ".")
 			if err == nil && !filter.IsSelected(name, entry.Type == exnode.TypeDirectory) {
@@ -72,20 +71,22 @@ func (c *Client) listCopies(ctx context.Context, source Entry, root string, excl
 			if !isKnown {
 				group, isKnown = groups[path.Dir(destination)]
 			}
-			if entry.Type == exnode.TypeDirectory {
-				if isUnfinished[entry.Path] = len(entry.Tree.GetDirectMarks()) > 0; isKnown {
-					groups[destination] = group
-				}
+			if entry.Type == exnode.TypeDirectory && isKnown {
+				groups[destination] = group
 			}
+			recordMarks(entry.File)
 			node := exnode.ExNode{File: entry.File, Extents: reader.Extents(ctx, entry)}
 			if node.Mode = getExplicitMode(node.Mode); name == "." {
 				node.Mode = rootMode
 			} else if !isKnown || group != node.Group {
 				node.Mode = getModeInOtherGroup(node.File)
 			}
-			if !yield(node, cmp.Or(err, lateErr)) {
+			if !yield(node, err) {
 				return
 			}
+		}
+		if err := listing.WrapUnfinished(unfinished); err != nil {
+			yield(exnode.ExNode{}, err)
 		}
 	}
 }

@@ -5,12 +5,9 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-import dask.dataframe
 import fsspec
 import numpy
-import pandas
 import pytest
-import xarray
 import zarr
 from support import run_depotfs
 
@@ -77,41 +74,6 @@ def test_failed_agent_start_is_not_an_absent_path(
     with pytest.raises(OSError) as failure:
         filesystem.exists(file_url)
     assert failure.value.errno == errno.EIO
-
-
-@pytest.mark.filterwarnings("ignore:Consolidated metadata")
-@pytest.mark.parametrize("zarr_format", [2, 3])
-def test_absent_chunk_is_an_error_only_in_an_unfinished_store(run_url: str, tmp_path: Path, zarr_format: int) -> None:
-    expected, path = numpy.ones((20, 2)), run_url.removeprefix("depotfs://")
-    expected[18, 1] = expected[19] = numpy.nan  # the fill value, so these chunks are not written
-    dataset = xarray.Dataset({"rho": (("y", "x"), expected)})
-    dataset.to_zarr(
-        tmp_path / "cube", zarr_format=zarr_format, encoding={"rho": {"chunks": (1, 1)}}, write_empty_chunks=False
-    )
-    run_depotfs("put", "--partial", tmp_path, path)
-    rho = xarray.open_zarr(f"{run_url}/cube", chunks=None)["rho"]
-    for _ in range(2):  # the saved rows start the agent's name cache
-        with pytest.raises(OSError) as failure:
-            rho[19].to_numpy()
-        assert failure.value.errno == errno.ENODATA
-        numpy.testing.assert_array_equal(rho[:18], expected[:18])
-    with pytest.raises(FileNotFoundError):
-        DepotFileSystem().cat_file(f"{run_url}/0.0")
-    numpy.testing.assert_array_equal(
-        xarray.open_zarr(f"{run_url}/cube", storage_options={"partial": True})["rho"], expected
-    )
-    run_depotfs("put", tmp_path, path)
-    numpy.testing.assert_array_equal(rho, expected)
-
-
-def test_dask_does_not_read_an_unfinished_parquet_dataset(run_url: str, tmp_path: Path) -> None:
-    pandas.DataFrame({"mass": [1]}).to_parquet(tmp_path / "part.0.parquet")
-    run_depotfs("put", "--partial", tmp_path, run_url.removeprefix("depotfs://"))
-    with pytest.raises(OSError, match="unfinished"):
-        len(dask.dataframe.read_parquet(run_url))
-    assert len(dask.dataframe.read_parquet(run_url, storage_options={"partial": True})) == 1
-    run_depotfs("put", tmp_path, run_url.removeprefix("depotfs://"))
-    assert len(dask.dataframe.read_parquet(run_url)) == 1
 
 
 def test_recursive_read_of_a_list_fails_for_a_missing_member(run_url: str, file_url: str, tmp_path: Path) -> None:

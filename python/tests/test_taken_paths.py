@@ -24,6 +24,7 @@ def test_saving_through_a_symlink_at_a_taken_private_path_is_refused(guest_confi
     owner.pipe(f"{root}/run/data", b"secret")
     run_depotfs("chmod", "700", f"{root}/run")
     run_depotfs("mv", f"{root}/run", f"{root}/old")
+    run_depotfs("trash", "release", f"{root}/run")
     guest.pipe(f"{root}/target/notes", b"notes")
     (tmp_path / "link").symlink_to(f"{root}/target")
     run_depotfs("put", tmp_path, f"{root}/run", "--config", guest_config)

@@ -73,7 +73,9 @@ def test_killed_put_leaves_an_unfinished_tree(run_url: str, source: Path, suffix
         with pytest.raises(OSError) as failure:
             transfer(path, f"{destination}/copy-2", recursive=True)
         assert failure.value.errno == errno.ENODATA
-    assert filesystem.exists(f"{run_url}/copy-2/!UNFINISHED")
+    assert not filesystem.exists(f"{run_url}/copy-2")
+    DepotFileSystem(partial=True).copy(path, f"{run_url}/copy-2", recursive=True)
+    assert len(filesystem.ls(f"{run_url}/copy-2")) == 9
     filesystem.put(f"{source}{suffix or '/'}", path, recursive)
     assert list(filesystem.cat(f"{path}/*").values()) == [b"new"] * 10
 

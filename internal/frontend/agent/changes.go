@@ -130,7 +130,7 @@ func (c *call) explainTypeConflict(err error, destination string) error {
 }
 
 func (c *call) copyFile() error {
-	source, err := c.findEntry(c.path, true, c.Client.Stat)
+	source, err := c.findEntry(c.path, true, c.statListed)
 	if err != nil {
 		return err
 	}
@@ -159,8 +159,8 @@ func (c *call) copyEntry(source client.Entry, destination string) error {
 
 // moveEntry renames a file, symlink or tree. With "into", a destination that is a directory receives it under its own name.
 func (c *call) moveEntry() error {
-	source, err := c.findEntry(c.path, false, c.Client.Stat)
-	if err != nil || isRepeatedMarker(source) {
+	source, err := c.findSavedEntry()
+	if err != nil {
 		return err
 	}
 	destination, _, err := c.Client.MoveToResolvedDestination(c.ctx, source.Path, func() (string, bool, error) {
@@ -195,20 +195,24 @@ func (c *call) resolveMoveDestination(source string) (destination string, isImpl
 	}
 }
 
-// isRepeatedMarker reports whether entry is a marker that a pattern such as "*.parquet" matches. A move or removal of the matches skips it.
-func isRepeatedMarker(entry client.Entry) bool {
-	return entry.IsUnfinishedMarker() && path.Base(entry.Path) != exnode.UnfinishedMarkerName
+// findSavedEntry returns the entry that a move or removal changes. A name that is only listed, as a result of glob may be, is unfinished.
+func (c *call) findSavedEntry() (client.Entry, error) {
+	entry, err := c.findEntry(c.path, false, c.Client.Stat)
+	if errors.Is(err, client.ErrNotFound) {
+		if listed, _ := c.findEntry(c.path, false, c.statListed); listed.IsPlaceholder() {
+			return entry, client.CheckFinished(listed)
+		}
+	}
+	return entry, err
 }
 
 // removeEntry moves an entry to the trash. It is unlink(2), or with "directory" rmdir(2), or with "recursive" rm -r.
 // With "restorable" it sends a [removalReply].
 func (c *call) removeEntry() error {
-	entry, err := c.findEntry(c.path, false, c.Client.Stat)
+	entry, err := c.findSavedEntry()
 	switch isDirectory := entry.Type == exnode.TypeDirectory; {
 	case err != nil:
 		return err
-	case isRepeatedMarker(entry):
-		return nil
 	case !isDirectory && c.query.Has("directory"):
 		return newPathError(c.path, syscall.ENOTDIR)
 	case isDirectory && !c.query.Has("directory") && !c.query.Has("recursive"):

@@ -54,15 +54,7 @@ func (c *call) resolveDestination(remotePath string, followsLast bool) (string, 
 
 // findEntry calls stat for the entry that remotePath leads to. An existing path without symlinks takes one request.
 func (c *call) findEntry(remotePath string, followsLast bool, stat func(context.Context, string) (client.Entry, error)) (client.Entry, error) {
-	statWithMarker := func(remotePath string) (client.Entry, error) {
-		if !c.query.Has("partial") {
-			if marker, found, err := c.Client.StatMarker(c.ctx, remotePath); found || err != nil {
-				return marker, err
-			}
-		}
-		return stat(c.ctx, remotePath)
-	}
-	entry, err := statWithMarker(remotePath)
+	entry, err := stat(c.ctx, remotePath)
 	mayHaveSymlink := errors.Is(err, client.ErrNotFound) || followsLast && entry.Type == exnode.TypeSymlink || strings.Contains(remotePath, "/..")
 	if !mayHaveSymlink {
 		return entry, err
@@ -73,7 +65,7 @@ func (c *call) findEntry(remotePath string, followsLast bool, stat func(context.
 	case resolved == path.Clean(remotePath):
 		return entry, err
 	default:
-		return statWithMarker(resolved)
+		return stat(c.ctx, resolved)
 	}
 }
 

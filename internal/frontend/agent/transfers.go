@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -175,7 +176,7 @@ func (j *runningJob) putSources() error {
 }
 
 func (j *runningJob) copySource() error {
-	source, err := j.findEntry(string(j.Sources[0]), true, j.Client.Stat)
+	source, err := j.findEntry(string(j.Sources[0]), true, j.statListed)
 	if err != nil {
 		return err
 	}
@@ -196,6 +197,9 @@ func (j *runningJob) copySource() error {
 
 func (j *runningJob) getSource() error {
 	source, destination := string(j.Sources[0]), string(j.Destination)
+	if entry, err := j.findEntry(source, true, j.statListed); err != nil || entry.IsPlaceholder() { // a pattern matches those too
+		return cmp.Or(err, j.checkFinished(entry))
+	}
 	options := client.GetOptions{
 		Exclude: j.Exclude, Partial: j.query.Has("partial"), OnNotice: j.transfer.recordNotice,
 		InPlace: j.query.Has("inplace"), FollowLocalLinks: j.query.Has("follow_local_links"),
@@ -210,11 +214,6 @@ func (j *runningJob) getSource() error {
 	}
 	result, err := j.Client.Get(j.ctx, source, destination, options)
 	j.recordProgress(result.Files, j.totalFiles)
-	if errors.Is(err, client.ErrNotFound) && !options.Partial { // a pattern may have matched an entry that only readers in place list
-		if entry, findErr := j.findEntry(source, true, j.Client.Stat); findErr == nil && entry.Type == exnode.TypeFile {
-			err = errors.Join(j.checkReadable(entry), err)
-		}
-	}
 	return err
 }
 

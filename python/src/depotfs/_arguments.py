@@ -46,7 +46,7 @@ class LocalPaths:
     async def _lexists(self, path: str) -> bool:
         return os.path.lexists(path)
 
-    async def _glob(self, pattern: str, maxdepth: int | None, detail: bool, **_: Any) -> Any:
+    async def _glob(self, pattern: str, maxdepth: int | None, detail: bool) -> Any:
         return LocalFileSystem().glob(pattern, maxdepth, detail=detail)
 
 
@@ -65,7 +65,7 @@ async def is_pattern(filesystem: Any, path: str) -> bool:
 async def find_matches(filesystem: Any, pattern: str, maxdepth: int | None) -> dict[str, bool]:
     """Return whether each match is a directory. Symlinks are followed, and dangling ones are skipped."""
     matches = {}
-    for path, entry in (await filesystem._glob(pattern, maxdepth, detail=True, if_finished=True)).items():
+    for path, entry in (await filesystem._glob(pattern, maxdepth, detail=True)).items():
         if not entry["islink"]:
             matches[path] = entry["type"] == "directory"
         elif await filesystem._exists(path):

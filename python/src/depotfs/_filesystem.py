@@ -37,8 +37,6 @@ from depotfs._cachedwrites import check_cached_files_complete
 from depotfs._cancellation import cancel_on_error, defer_cancellation, run_in_thread
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._local import download_file, get_default_permissions, upload_file
-from depotfs._parquet import check_dataset_finished
-from depotfs._patterns import check_matches_finished
 from depotfs._reader import FileReader
 from depotfs._transaction import RestoringTransaction, check_no_enclosing_transaction
 from depotfs._trees import encode_jobs
@@ -49,8 +47,6 @@ Entry = dict[str, Any]
 # Each concurrent request takes a thread and up to two file descriptors.
 DEFAULT_BATCH_SIZE = 64
 WRITE_MODES = {"overwrite": "wb", "create": "xb"}
-ZARR_GROUP_NAMES = frozenset({"zarr.json", ".zgroup"})
-ABSENT_CHUNK_NAME = "c.00"  # zarr writes no leading zeros
 # Options of s3fs and of fsspec's listings cache. They are accepted, and have no meaning here.
 IGNORED_OPTIONS = frozenset(
     """anon cache_regions client_kwargs config_kwargs default_fill_cache endpoint_url fixed_upload_size key
@@ -89,8 +85,8 @@ class DepotFileSystem(AsyncFileSystem):
     Args:
         config: The client configuration. By default it is the one that the ``depotfs`` program uses.
         executable: The ``depotfs`` program.
-        partial: Do not mark unfinished directories. By default each lists a file named ``!UNFINISHED`` that cannot be
-            read, so that a recursive copy of a part of a run raises an error.
+        partial: List and read only what is saved of an unfinished tree. By default its unfinished files, and one named
+            ``!UNFINISHED``, are listed and cannot be read, so that no program takes a part of a run for the whole.
         default_block_size: The ``block_size`` of ``open``.
         default_cache_type: The ``cache_type`` of ``open``.
         **kwargs: Passed to ``fsspec.asyn.AsyncFileSystem``.
@@ -243,17 +239,7 @@ class DepotFileSystem(AsyncFileSystem):
     async def _ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
         root, *children = await self._list_entries(path)
         entries = sorted(children, key=lambda entry: entry["name"]) if root["type"] == "directory" else [root]
-        if detail:
-            return entries
-        names = [entry["name"] for entry in entries]
-        if self.asynchronous and ZARR_GROUP_NAMES.intersection(map(posixpath.basename, names)):
-            await self._check_store_finished(root["name"])
-        return names
-
-    async def _check_store_finished(self, group: str) -> None:
-        """Keep zarr from listing only the saved arrays. The agent refuses an absent chunk of an unfinished store."""
-        with suppress(FileNotFoundError):
-            await self.client.open_with_content(posixpath.join(group, ABSENT_CHUNK_NAME))
+        return entries if detail else [entry["name"] for entry in entries]
 
     async def _find(
         self,
@@ -263,11 +249,8 @@ class DepotFileSystem(AsyncFileSystem):
         detail: bool = False,
         prefix: str = "",
         skip_unreadable: bool = False,
-        listed_paths: set[str] | None = None,
         **_: Any,
     ) -> Any:
-        """``listed_paths`` receives each path that is listed, even if ``prefix`` excludes it."""
-
         async def list_children(directory: Entry) -> list[Entry]:
             with suppress(*[PermissionError] if skip_unreadable else []):
                 return (await self._list_entries(directory["name"]))[1:]
@@ -279,8 +262,6 @@ class DepotFileSystem(AsyncFileSystem):
             root, *level = await self._list_entries(path, recursive=maxdepth is None)
         except FileNotFoundError:
             return {} if detail else []
-        listed_paths = set() if listed_paths is None else listed_paths
-        listed_paths.update(entry["name"] for entry in level)
         level = [entry for entry in level if entry["name"].startswith(posixpath.join(root["name"], prefix))]
         entries = [root, *level] if root["name"] else [*level]
         for _depth in range(1, maxdepth or 1):
@@ -289,20 +270,11 @@ class DepotFileSystem(AsyncFileSystem):
                 break
             entries += level
         found = {entry["name"]: entry for entry in entries if withdirs or entry["type"] != "directory"}
-        listed_paths.update(found)
-        if not (detail or withdirs or maxdepth):
-            check_dataset_finished(found)
         return dict(sorted(found.items())) if detail else sorted(found)
 
-    async def _glob(self, path: str, maxdepth: int | None = None, if_finished: bool = False, **kwargs: Any) -> Any:
-        """With ``if_finished``, raise ENODATA if an unfinished directory can get more matches."""
-        listed_paths: set[str] = set()
+    async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
         # As in a shell, another user's private directory does not fail "/runs/*/plot.h5".
-        options = {"skip_unreadable": True, "listed_paths": listed_paths}
-        matches = await super()._glob(stringify_path(path), maxdepth, **options, **kwargs)
-        if if_finished:
-            check_matches_finished(self._strip_protocol(path), matches, listed_paths)
-        return matches
+        return await super()._glob(stringify_path(path), maxdepth, skip_unreadable=True, **kwargs)
 
     async def _walk(self, path: str, *args: Any, **kwargs: Any) -> AsyncIterator[Any]:
         def raise_unless_missing(error: OSError) -> None:
@@ -321,7 +293,7 @@ class DepotFileSystem(AsyncFileSystem):
         """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
         paths: list[str] = []
         for pattern in self._strip_protocol(to_path_list(patterns)):
-            paths += await self._glob(pattern, maxdepth, True) if await is_pattern(self, pattern) else [pattern]
+            paths += await self._glob(pattern, maxdepth) if await is_pattern(self, pattern) else [pattern]
         if patterns and not paths:
             raise FileNotFoundError(errno.ENOENT, "Nothing matches", patterns)
         return paths
