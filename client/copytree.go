@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"iter"
 	"os"
 	"path"
@@ -66,20 +67,10 @@ func (c *Client) listCopies(ctx context.Context, source Entry, root string, opti
 			} else if entry.Unreadable {
 				err = listing.NewUnreadableError(entry.File)
 			}
-			destination := path.Join(root, name)
-			group, isKnown := groups[destination]
-			if !isKnown {
-				group, isKnown = groups[path.Dir(destination)]
-			}
-			if entry.Type == exnode.TypeDirectory && isKnown {
-				groups[destination] = group
-			}
 			recordMarks(entry.File)
 			node := exnode.ExNode{File: entry.File, Extents: reader.Extents(ctx, entry)}
-			if node.Mode = getExplicitMode(node.Mode); name == "." {
+			if node.Mode = groups.addCopy(entry.File, path.Join(root, name)); name == "." {
 				node.Mode = rootMode
-			} else if !isKnown || group != node.Group {
-				node.Mode = getModeInOtherGroup(node.File)
 			}
 			if !yield(node, err) {
 				return
@@ -91,9 +82,27 @@ func (c *Client) listCopies(ctx context.Context, source Entry, root string, opti
 	}
 }
 
-// listGroups returns, by path, the group of root's parent and of each entry at or below root, as far as they exist.
-func (c *Client) listGroups(ctx context.Context, root string) (map[string]string, error) {
-	groups := map[string]string{}
+// destinationGroups has the group of each entry of a destination by its path, as far as that is known.
+type destinationGroups map[string]string
+
+// addCopy returns the mode for the copy of source at destination, which keeps the group of the entry there, or gets its directory's.
+func (g destinationGroups) addCopy(source exnode.File, destination string) fs.FileMode {
+	group, isKnown := g[destination]
+	if !isKnown {
+		group, isKnown = g[path.Dir(destination)]
+	}
+	if isKnown && source.Type == exnode.TypeDirectory {
+		g[destination] = group
+	}
+	if source.Mode = getExplicitMode(source.Mode); isKnown && group == source.Group {
+		return source.Mode
+	}
+	return getModeInOtherGroup(source)
+}
+
+// listGroups returns the groups of root's parent and of the entries at or below root.
+func (c *Client) listGroups(ctx context.Context, root string) (destinationGroups, error) {
+	groups := destinationGroups{}
 	if parent, err := c.Stat(ctx, path.Dir(root)); err == nil {
 		groups[parent.Path] = parent.Group
 	}

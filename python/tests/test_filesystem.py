@@ -13,7 +13,7 @@ from typing import Any
 
 import fsspec
 import pytest
-from support import ProgressHook, run_depotfs, wait_until
+from support import ProgressHook, run_depotfs
 
 from depotfs import DepotFileSystem, ReadError
 
@@ -26,26 +26,6 @@ def test_another_writers_change_is_seen_at_once(run_url: str) -> None:
         subprocess.run(["depotfs", "put", "-", f"{path}/{name}"], input=b"new content", check=True)
     assert [entry["size"] for entry in filesystem.ls(path, detail=True)] == [11, 11]
     assert filesystem.cat(f"depotfs:/{path}/first") == b"new content"
-
-
-def test_unfinished_run_is_read_but_not_copied_as_whole(run_url: str, tmp_path: Path) -> None:
-    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs:///")
-    source, until_file = tmp_path / "source", tmp_path / "done"
-    source.mkdir()
-    (source / "plot.txt").write_text("first")
-    watch = ["depotfs", "put", "--watch", "--by-age", "--min-age", "10ms", "--until-file", until_file, source, f"/{path}"]
-    with subprocess.Popen(watch) as put:
-        try:
-            wait_until(lambda: filesystem.glob(f"{path}/*.txt") == [f"{path}/plot.txt"])
-            assert filesystem.cat(f"{path}/plot.txt") == b"first"
-            assert filesystem.ls(path) == [f"{path}/!UNFINISHED", f"{path}/plot.txt"]
-            with pytest.raises(OSError, match="is unfinished"):
-                filesystem.get(path, str(tmp_path / "refused"), recursive=True)
-            DepotFileSystem(partial=True).get(path, str(tmp_path / "partial"), recursive=True)
-        finally:
-            until_file.write_text("0")
-    assert put.returncode == 0
-    filesystem.get(path, str(tmp_path / "whole"), recursive=True)
 
 
 def test_missing_file_raises_file_not_found(run_url: str) -> None:

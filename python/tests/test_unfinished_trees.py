@@ -43,7 +43,7 @@ def save_by_partial_put(source: Path, url: str, *unsaved_names: str) -> None:
     run_depotfs("put", "--partial", part, url.removeprefix("depotfs://"))
 
 
-@pytest.fixture(params=[save_by_killed_put])
+@pytest.fixture(params=[save_by_killed_put, save_by_partial_put])
 def save_part(request: pytest.FixtureRequest) -> SavePart:
     return request.param
 
@@ -169,3 +169,39 @@ def test_dask_does_not_read_an_unfinished_parquet_dataset(
     assert len(dask.dataframe.read_parquet(run_url + suffix, storage_options={"partial": True})) == 1
     finish_tree(source, run_url)
     assert len(dask.dataframe.read_parquet(run_url + suffix)) == 2
+
+
+def test_published_output_of_an_open_run_is_read(run_url: str, source: Path) -> None:
+    filesystem, path, until_file = DepotFileSystem(), run_url.removeprefix("depotfs://"), source.with_name("done")
+    write_files(source, "run.log")
+    zarr.create_array(source / "plt1.tmp", shape=(4,), chunks=(2,), dtype="i4")[0] = 1
+    flags = ["--watch", "--min-age", "10ms", "--until-file", until_file, "--output", "rename:plt*"]
+    with subprocess.Popen(["depotfs", "put", "-q", source, path, *flags]) as put:
+        try:
+            wait_until(lambda: filesystem.exists(f"{path}/run.log"))
+            assert filesystem.glob(f"{path}/plt*") == []
+            (source / "plt1.tmp").rename(source / "plt1")
+            wait_until(lambda: filesystem.exists(f"{path}/plt1"))
+            filesystem.get(f"{path}/plt1", source.with_name("local"), recursive=True)
+            filesystem.copy(f"{path}/plt1", f"{path}-copy", recursive=True)
+            for store in (f"{run_url}/plt1", source.with_name("local"), f"{run_url}-copy"):
+                assert zarr.open_array(store, mode="r")[:].tolist() == [1, 0, 0, 0]
+            check_unfinished(lambda: filesystem.cat_file(f"{path}/run.log"))
+            with pytest.raises(OSError, match="is unfinished"):
+                filesystem.get(path, source.with_name("refused"), recursive=True)
+            DepotFileSystem(partial=True).get(path, source.with_name("partial"), recursive=True)
+        finally:
+            until_file.mkdir()
+    assert put.returncode == 0
+    assert filesystem.cat_file(f"{path}/run.log") == b"mass\n1\n"
+
+
+def test_absent_chunk_of_an_imported_unfinished_run_is_an_error(
+    run_url: str, source: Path, save_part: SavePart
+) -> None:
+    path, export_path = run_url.removeprefix("depotfs://"), source.with_name("run.json")
+    zarr.create_array(source / "rows", shape=(4,), chunks=(2,), dtype="i4")[:] = 1
+    save_part(source, f"{run_url}/source", "rows/c/1")
+    run_depotfs("export", "--partial", f"{path}/source", export_path)
+    assert subprocess.call(["depotfs", "import", export_path, f"{path}/copy"]) == 6
+    check_unfinished(lambda: zarr.open_array(f"{run_url}/copy/rows", mode="r")[3])

@@ -60,11 +60,12 @@ func (fakeCluster) GetManagerGroup(context.Context) (client.ManagerGroup, error)
 
 func (c fakeCluster) Stat(_ context.Context, remotePath string) (entry client.Entry, err error) {
 	entry.Path, entry.Type, entry.ExtentCount = remotePath, exnode.TypeFile, int64(len(c.extents))
-	if remotePath == "/" {
+	switch {
+	case remotePath == "/":
 		entry.Type, entry.Tree.Unfinished = exnode.TypeDirectory, c.marks
-	} else if slices.ContainsFunc(c.paths, func(other string) bool { return path.Dir(other) == remotePath }) {
+	case slices.ContainsFunc(c.paths, func(other string) bool { return path.Dir(other) == remotePath }):
 		entry.Type = exnode.TypeDirectory
-	} else if !slices.Contains(c.paths, remotePath) {
+	case !slices.Contains(c.paths, remotePath):
 		err = client.ErrNotFound
 	}
 	return entry, err
