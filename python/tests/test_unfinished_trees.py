@@ -65,9 +65,10 @@ def finish_tree(source: Path, url: str) -> None:
 
 
 def check_unfinished(read: Callable[[], object]) -> None:
-    with pytest.raises((OSError, ReadError), match="partial=True") as failure:
+    with pytest.raises(
+        (OSError, ReadError), match=rf"Errno {errno.ENODATA}\].*partial=True"
+    ):  # dask drops the attribute errno
         read()
-    assert failure.value.errno == errno.ENODATA
 
 
 def test_glob_shows_that_a_tree_is_unfinished(run_url: str, source: Path, save_part: SavePart) -> None:
@@ -205,3 +206,8 @@ def test_absent_chunk_of_an_imported_unfinished_run_is_an_error(
     run_depotfs("export", "--partial", f"{path}/source", export_path)
     assert subprocess.call(["depotfs", "import", export_path, f"{path}/copy"]) == 6
     check_unfinished(lambda: zarr.open_array(f"{run_url}/copy/rows", mode="r")[3])
+    finish_tree(source, f"{run_url}/source")
+    run_depotfs("export", f"{path}/source", export_path)
+    run_depotfs("import", export_path, f"{path}/copy")
+    assert zarr.open_array(f"{run_url}/copy/rows", mode="r")[3] == 1
+    assert not DepotFileSystem().exists(f"{run_url}/copy/!UNFINISHED")

@@ -87,6 +87,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
 	reservedBytes, d := int64(0), newDeclarations(map[string]bool{})
 	var unfinished exnode.UnfinishedError
+	isUnfinished := map[string]bool{} // by the relative path of a directory
 	// An export does not say what is missing. No source has a file of this name, so only the import of a later export confirms it.
 	restName := fmt.Sprintf("./export-%x", sha256.Sum256([]byte(u.portable.Root)))
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
@@ -95,6 +96,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 		reservedBytes += u.scaleReservation(source.comparison, source.size-source.skippedBytes)
 		if node.Type != exnode.TypeDirectory {
 			d.addFile(relativePath, source.saved != nil)
+			d.declareFileState(relativePath, isUnfinished[localsource.GetParent(relativePath)])
 			if u.options.Partial {
 				return nil
 			}
@@ -103,6 +105,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 		u.modes.SetDirectory(relativePath, node.Mode)
 		if d.addDirectory(relativePath, source, true); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
 			unfinished.AddDirectory(node.File)
+			isUnfinished[relativePath] = true
 			directory := d.addWork(relativePath)
 			directory.Names = append(directory.Names, restName)
 		} else if source.isMarked {
@@ -119,6 +122,19 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 	}
 	u.addProgress(progress)
 	return d, u.session.Reserve(u.ctx, reservedBytes)
+}
+
+// declareFileState keeps the files of a directory that lacks unknown names from being read in place, until a later import has them all.
+// A program would otherwise read them, and take the other names for absent.
+func (d *declarations) declareFileState(relativePath string, isUnfinished bool) {
+	parentPath, openName := localsource.GetParent(relativePath), "./"+path.Base(relativePath)+"/"
+	if isUnfinished {
+		parent := d.addWork(parentPath)
+		parent.Names = append(parent.Names, openName)
+	} else if d.marked[parentPath] {
+		parent := d.getDirectory(parentPath)
+		parent.ConfirmedNames = append(parent.ConfirmedNames, openName)
+	}
 }
 
 func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
