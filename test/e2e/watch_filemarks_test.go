@@ -17,6 +17,8 @@ func TestFilesOfAFailedRun(t *testing.T) {
 		"restored file has its mark":      testRestoredFileHasItsMark,
 		"overwritten file keeps its mark": testOverwrittenFileKeepsItsMark,
 		"mark outlasts killed overwrite":  testMarkOutlastsKilledOverwrite,
+		"mark follows its file":           testMarkFollowsItsFile,
+		"run finishes after move of mark": testRunFinishesAfterMoveOfMark,
 		"source outlasts mark":            testSourceOutlastsMark,
 	})
 }
@@ -104,4 +106,38 @@ func testSourceOutlastsMark(t *testing.T, user harness.User) {
 	run.endWatch(run.startWatch("--remove-source"))
 	run.requireExitCodes(map[string]int{"chk_1": 0, "": 0})
 	run.requireLocalNames()
+}
+
+func testMarkFollowsItsFile(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/followed")
+	watch := run.startWatch()
+	run.writeAndWait("moved_1", "removed_1", "resent_1", "replaced_1", "whole")
+	run.crashJob(watch)
+	user.Run("get", "--follow", "--timeout", "1s", "/followed/moved_1", t.TempDir()).RequireExitCode(1)
+	user.MustRun("mv", "/followed/moved_1", "/followed/renamed")
+	user.MustRun("mv", "/followed/renamed", "/followed-plots/")
+	user.MustRun("put", run.source+"/whole", "/followed-whole")
+	user.MustRun("mv", "/followed-whole", "/followed/replaced_1")
+	user.MustRun("rm", "/followed/removed_1")
+	run.writeFile("resent_1", "the whole file")
+	user.MustRun("put", run.source+"/resent_1", "/followed/")
+	run.requireExitCodes(map[string]int{"resent_1": 0, "replaced_1": 0})
+	run.source = t.TempDir()
+	run.endWatch(run.startWatch())
+	user.Run("get", "/followed-plots/renamed", t.TempDir()).RequireExitCode(6)
+	user.MustRun("uploads", "abort", "/followed-plots")
+	user.MustRun("get", "/followed-plots", t.TempDir())
+}
+
+func testRunFinishesAfterMoveOfMark(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/moved-marks/run"), newWatchedRun(t, user, "/moved-marks/run")
+	watch := first.startWatch()
+	first.writeAndWait("plt_1", "chk_1")
+	first.crashJob(watch)
+	user.MustRun("mv", "/moved-marks/run/plt_1", "/moved-marks/bad_1")
+	user.MustRun("mv", "/moved-marks/run/chk_1", "/moved-marks/run/restart")
+	second.writeFile("restart", "the whole file")
+	second.endWatch(second.startWatch())
+	second.runGet("").RequireExitCode(0)
+	user.Run("get", "/moved-marks/bad_1", t.TempDir()).RequireExitCode(6)
 }

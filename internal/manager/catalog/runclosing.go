@@ -24,7 +24,7 @@ type runCloser struct {
 	closure *pb.RunClosure
 	// succeeded is the run whose sealed outputs may still be published. Its attempt is nil in an abort.
 	succeeded   uploadRun
-	settledRuns []uint64 // by an abort
+	settledRuns []uint64
 }
 
 // mayCloseAddedRun reports whether an upload without a run completes one that partial uploads have left open.
@@ -105,33 +105,33 @@ func (c *runCloser) closeRun() error {
 	}
 	if err != nil {
 		return err
-	} else if err := c.settleStagedOutputs(run.record.GetId(), rootPath); err != nil {
+	} else if err := c.publishSealedOutputs(); err != nil {
 		return err
 	}
-	// A move that merges directories can bring in the marks of another run.
+	// A move can have brought in the marks of another run.
 	err = c.visitRootMarks(run.root.Path, func(_ Entry, id markID, record *pb.MarkRecord) error {
-		switch {
-		case record.GetRunId() == 0 || record.GetOwner() != run.upload.Owner:
+		if record.GetRunId() == 0 || record.GetOwner() != run.upload.Owner {
 			return nil
-		case record.GetIsFromAttempt():
+		} else if err := c.settleStagedOutputs(record.GetRunId(), run.root.Path); err != nil {
+			return err
+		} else if record.GetIsFromAttempt() {
 			return c.dropMarks(id)
-		default:
-			return c.closeMarks(id.upload, true)
 		}
+		return c.closeMarks(id.upload, true)
 	})
 	if err != nil {
 		return err
 	}
 	run.record.IsOpen = false
 	c.writeRun(run)
-	c.recordChange(Change{Kind: TreeExposed, Path: run.root.Path})
 	return c.supersedeCoveredUploads(run.upload, nil)
 }
 
-// dropMarks clears all marks of an upload with their missing names. Its mark on the run's root goes last.
+// dropMarks clears the marks of an upload with their missing names, last that on the run's root.
+// What has been moved out of the run stays unfinished.
 func (c *runCloser) dropMarks(root markID) error {
 	for directory, err := range c.scanMarkedDirectories(root.upload) {
-		if err == nil && directory.id != root.directory {
+		if err == nil && directory.id != root.directory && (directory.path == "" || exnode.IsWithin(directory.path, c.succeeded.root.Path)) {
 			err = c.dropMark(markID{root.upload, directory.id}, directory.path)
 		}
 		if err != nil {
@@ -177,12 +177,8 @@ func (c *runCloser) abortRunAt(id markID, path string) error {
 	if runID == 0 || err != nil {
 		return err
 	}
-	if !slices.Contains(c.settledRuns, runID) {
-		if err := c.settleStagedOutputs(runID, path); err != nil {
-			return err
-		}
-		c.settledRuns = append(c.settledRuns, runID)
-		c.recordChange(Change{Kind: TreeExposed, Path: path})
+	if err := c.settleStagedOutputs(runID, path); err != nil {
+		return err
 	}
 	record, err := c.getRunRecord(id.directory, mark.GetOwner())
 	if err == nil && record.GetId() == runID && record.GetIsOpen() {
@@ -194,12 +190,14 @@ func (c *runCloser) abortRunAt(id markID, path string) error {
 
 // settleStagedOutputs empties the staging directories of a run at or below path. It deletes those that have been removed.
 func (c *runCloser) settleStagedOutputs(runID uint64, path string) error {
-	// The owner of a directory above may have closed it to the caller, whose outputs must not stay hidden for that.
-	defer func() { c.access = c.NewAccess(c.caller) }()
-	if err := c.publishSealedOutputs(); err != nil {
-		return err
+	if slices.Contains(c.settledRuns, runID) {
+		return nil
 	}
+	c.settledRuns = append(c.settledRuns, runID)
+	c.recordChange(Change{Kind: TreeExposed, Path: path}) // the files outside outputs are about to become readable
+	// The owner of a directory above may have closed it to the caller, whose outputs must not stay hidden for that.
 	c.access = c.NewAccess(nil)
+	defer func() { c.access = c.NewAccess(c.caller) }()
 	for directory, err := range c.scanStagingDirectories(encodeRunScope(runID), "", nil) {
 		switch {
 		case err != nil:

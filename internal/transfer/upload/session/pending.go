@@ -37,12 +37,6 @@ func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
 	return err
 }
 
-// Rename moves an entry below the upload's root, with its marks. mergesDirectory is as in [pb.FileUpdate].
-func (s *Session) Rename(ctx context.Context, oldPath, newPath string, mergesDirectory bool) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath), MergesDirectory: mergesDirectory}, 0)
-	return err
-}
-
 // RequestReceipt stores the fingerprint of source with the entry at path, at k sites. It fails with CodeAborted unless
 // that is a file with content, or a symlink with the target of source.
 func (s *Session) RequestReceipt(ctx context.Context, path string, content exnode.ContentID, source exnode.Attributes) error {
