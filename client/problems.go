@@ -85,7 +85,8 @@ func (m ManagerStatus) addProblems(problems *problemList, hasLeader bool) {
 		problems.addProblem(CheckManagers, "Free space on its disk, or repair the disk. The manager then rejoins by itself.",
 			"%s only renews leases, because %s", m.Name, m.StorageFault)
 	case m.State == ManagerStaged:
-		problems.addProblem(CheckManagers, "Start the depots, or let it reach them. If most sites are lost for good, repeat the command with --force.",
+		problems.addProblem(CheckManagers,
+			"Start or upgrade the depots, or let it reach them. If most sites are lost for good, repeat the command with --force.",
 			"the restore or recovery at %s waits for %s", m.Name, m.activationWait)
 	case m.isDigestUnconfirmed && hasLeader:
 		problems.addProblem(CheckManagers, `Wait a minute. If all voters are up and this lasts, stop a manager whose copy is intact, and run "depotfs manager recover --force" there.`,

@@ -59,7 +59,8 @@ func (r depotRecords) repeatQuery(ctx context.Context, dialer transport.Dialer, 
 	for index := range records {
 		if record := &records[index]; record.err == nil {
 			requests.Go(func() {
-				record.ListKnownManagersResponse, record.err = directory.NewManagerListClient(client, record.depot.Address).ListKnownManagers(ctx, request)
+				service := directory.NewManagerListClient(client, record.depot.Address)
+				record.ListKnownManagersResponse, record.err = service.ListKnownManagers(ctx, request)
 			})
 		}
 	}
@@ -84,7 +85,8 @@ func (r depotRecords) listManagerAddresses() (addresses []string) {
 // groupBySite orders the sites by name, and the depots of each by ID.
 func (r depotRecords) groupBySite() (sites []depotRecords) {
 	bySite := map[exnode.Site]depotRecords{}
-	for _, record := range slices.SortedFunc(slices.Values(r), func(a, b depotRecord) int { return slices.Compare(a.depot.ID[:], b.depot.ID[:]) }) {
+	compareIDs := func(a, b depotRecord) int { return slices.Compare(a.depot.ID[:], b.depot.ID[:]) }
+	for _, record := range slices.SortedFunc(slices.Values(r), compareIDs) {
 		bySite[record.depot.Site] = append(bySite[record.depot.Site], record)
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {

@@ -119,7 +119,7 @@ func (o RebuildOptions) planRebuild(
 	case o.Backup == nil || holder == "":
 		return staged, ctx.Err()
 	case !o.Force:
-		return nil, fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it with the backup`, holder)
+		return nil, fmt.Errorf(`%s still has a catalog; run "depotfs manager recover" there, or pass --force to replace it`, holder)
 	default:
 		return staged, cmp.Or(ctx.Err(), backup.checkSharesDepot(ownDepots))
 	}

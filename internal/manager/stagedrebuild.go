@@ -100,7 +100,8 @@ func (r *stagedRebuild) describeGroup(self consensus.Member) *pb.RaftMembership 
 // adoptNewerMembers is for a restore, whose node directory and backup may both be old.
 func (r *stagedRebuild) adoptNewerMembers(replies []survey.Reply) {
 	if best := groupclient.FindMostAdvanced(replies); r.isRestore() {
-		r.Membership = consensus.SelectNewestMembership(r.Membership, &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()})
+		reported := &pb.RaftMembership{Index: best.GetAppliedIndex(), Members: best.GetMembers()}
+		r.Membership = consensus.SelectNewestMembership(r.Membership, reported)
 	}
 }
 

@@ -55,7 +55,9 @@ type managerListService struct {
 	promiseMutex  sync.Mutex
 }
 
-func (s *managerListService) AnnounceManagers(ctx context.Context, request *pb.AnnounceManagersRequest) (*pb.AnnounceManagersResponse, error) {
+func (s *managerListService) AnnounceManagers(
+	ctx context.Context, request *pb.AnnounceManagersRequest,
+) (*pb.AnnounceManagersResponse, error) {
 	select {
 	case s.announcements <- request.GetAddresses():
 		return &pb.AnnounceManagersResponse{}, nil

@@ -21,7 +21,8 @@ func TestRootChangesNothingInTheDirectoryOfAnotherAccount(t *testing.T) {
 	}
 	_, err := directory.StageRebuild(t.Context(), "", manager.RebuildOptions{})
 	require.ErrorContains(t, err, "belongs to user ID 4242")
-	require.NoError(t, directory.SaveConfig(Config{Role: identity.RoleDepot, Address: "127.0.0.1:1", Capacity: 1 << 30, MaxLease: DefaultMaxLease}))
+	depotConfig := Config{Role: identity.RoleDepot, Address: "127.0.0.1:1", Capacity: 1 << 30, MaxLease: DefaultMaxLease}
+	require.NoError(t, directory.SaveConfig(depotConfig))
 	require.NoError(t, os.Chown(directory.resolvePath(configFile), 4242, -1))
 	_, err = directory.OpenRetirement(time.Second)
 	require.ErrorContains(t, err, "belongs to user ID 4242")

@@ -14,7 +14,8 @@ func FindServingFollower(ctx context.Context, client *http.Client, replies []Rep
 	defer cancel()
 	for _, reply := range replies {
 		leader := reply.Status.GetLeader()
-		if leader != "" && !slices.ContainsFunc(replies, func(other Reply) bool { return other.Status.GetName() == leader }) && IsReady(ctx, client, reply.Address) {
+		hasAnswered := slices.ContainsFunc(replies, func(other Reply) bool { return other.Status.GetName() == leader })
+		if leader != "" && !hasAnswered && IsReady(ctx, client, reply.Address) {
 			return reply, true
 		}
 	}

@@ -78,7 +78,8 @@ func (m *queueingManager) requireExpiredChanges(t *testing.T, expectedCount int)
 }
 
 func sendChange(ctx context.Context, client *Client, byteCount int) error {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://manager.invalid/rpc", strings.NewReader(strings.Repeat("x", byteCount)))
+	body := strings.NewReader(strings.Repeat("x", byteCount))
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://manager.invalid/rpc", body)
 	response, err := client.Do(request)
 	if err != nil {
 		return err
