@@ -1,0 +1,354 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestOutputs(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, localcluster.Options{Sites: 3}, map[string]func(*testing.T, harness.User){
+		"rename and marker ignore the minimum age": testRenameAndMarkerIgnoreMinAge,
+		"newest source stays until the success":    testNewestSourceStaysUntilSuccess,
+		"subset is never published":                testSubsetIsNeverPublished,
+		"next job completes only its own outputs":  testNextJobCompletesOnlyItsOwnOutputs,
+		"failed job publishes its last good group": testFailedJobPublishesItsLastGoodGroup,
+		"restarted watch sends nothing again":      testRestartedWatchSendsNothingAgain,
+		"staged version is pruned":                 testStagedVersionIsPruned,
+		"interrupted deletion goes on":             testInterruptedDeletionGoesOn,
+		"watch without flags suggests some":        testWatchWithoutFlagsSuggestsSome,
+		"bad flags save nothing":                   testBadFlagsSaveNothing,
+		"atomic put":                               testAtomicPut,
+		"partial put":                              testPartialPut,
+		"two watches contest a run":                testTwoWatchesContestARun,
+		"parts that differ fail":                   testPartsThatDifferFail,
+		"part passes an output that it lacks":      testPartPassesAnOutputThatItLacks,
+		"part of an earlier attempt needs all":     testPartOfAnEarlierAttemptNeedsAll,
+		"parts of plain puts":                      testPartsOfPlainPuts,
+	})
+}
+
+func (r watchedRun) startPart(part string, flags ...string) *harness.Command {
+	return r.startWatch(append([]string{"--part", part, "--attempt", "job-1"}, flags...)...)
+}
+
+// listKeptNames returns the names with a leading dot directly below the root, without their version numbers.
+func (r watchedRun) listKeptNames() (names []string) {
+	for name := range strings.FieldsSeq(r.user.MustRun("ls", r.remotePath).Stdout) {
+		if strings.HasPrefix(name, ".") {
+			names = append(names, regexp.MustCompile(`~\d+~`).ReplaceAllString(strings.TrimSuffix(name, "/"), "~VERSION~"))
+		}
+	}
+	return names
+}
+
+func testRenameAndMarkerIgnoreMinAge(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/signals")
+	watch := run.startWatch("--min-age", "1h", "--output", "rename:plt#", "--output", "marker:chk#", "--remove-source", "--keep-last", "0")
+	run.writeFile("chk1.done", "older than its output")
+	time.Sleep(50 * time.Millisecond)
+	checkpoint := run.writeVersion("chk1", "a level/b", "state")
+	run.waitUntilPublished("s15/plt1", run.renameIntoPlace("s15/plt1", "Header level/data", "plot"))
+	run.waitUntilRemoved("s15/plt1")
+	run.runGet("chk1").RequireExitCode(3)
+
+	run.writeFile("chk1.done", "")
+	run.waitUntilPublished("chk1", checkpoint)
+	run.waitUntilRemoved("chk1")
+	run.requireLocalNames()
+	require.EqualValues(t, 4, run.endWatch(watch).Files)
+	require.Equal(t, "chk1/\ns15/\n", user.MustRun("ls", run.remotePath).Stdout)
+}
+
+func testNewestSourceStaysUntilSuccess(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/kept")
+	run.renameIntoPlace("chk1", "state", "fetched")
+	runPut(user, run.source, run.remotePath, "--output", "rename:chk#", "--partial", "--remove-source")
+	watch := run.startWatch("--remove-source", "--output", "rename:chk#", "--output", "rename:plt#")
+	run.writeAndWait("energy.dat", "plt1", "plt2")
+	run.waitUntilRemoved("plt1")
+	run.requireLocalNames("chk1/state", "energy.dat", "plt2")
+	run.requireExitCodes(map[string]int{"chk1": 0, "plt2": 0, "energy.dat": 6})
+	run.renameIntoPlace("chk2", "state", "new")
+	run.waitUntilRemoved("chk1")
+	require.EqualValues(t, 5, run.endWatch(watch).Files)
+	run.requireWhole("", map[string]string{"chk1/state": "fetched", "chk2/state": "new", "energy.dat": "energy.dat", "plt1": "plt1", "plt2": "plt2"})
+	run.requireLocalNames()
+}
+
+func testSubsetIsNeverPublished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/subset")
+	watch := run.startWatch("--output", "rename:chk#")
+	whole := run.renameIntoPlace("chk1", "a b", "state")
+	run.waitUntilPublished("chk1", whole)
+	run.deleteEntries("chk1/a")
+
+	// The job deletes this one before all of it is saved.
+	run.writeAndStage("chk2.temp/a")
+	closeFile := run.writeUnsavedFile("chk2.temp/b")
+	run.renameEntry("chk2.temp", "chk2")
+	run.waitForScan()
+	run.deleteEntries("chk2/b")
+	closeFile()
+	run.waitForScan()
+	run.crashJob(watch)
+	run.requireWhole("chk1", whole)
+	run.runGet("chk2").RequireExitCode(3)
+	run.deleteEntries("chk2")
+	run.endWatch(run.startWatch("--output", "rename:chk#"))
+	run.requireWhole("chk1", whole)
+	require.Equal(t, []string{".chk2.~incomplete~"}, run.listKeptNames())
+}
+
+func testNextJobCompletesOnlyItsOwnOutputs(t *testing.T, user harness.User) {
+	run, flags := newWatchedRun(t, user, "/next-job"), []string{"--output", "next:chk_#", "--remove-source"}
+	watch := run.startWatch(flags...)
+	run.writeAndStage("chk_1", "chk_2")
+	run.waitUntilSaved("chk_1", []byte("chk_1"))
+	killCommand(t, watch)
+	watch = run.startWatch(flags...)
+	run.writeAndStage("chk_3", "chk_4")
+	run.endWatch(watch)
+	require.Contains(t, run.log.String(), `1 of the outputs were never completed, and stay as ["/next-job/.chk_2.~incomplete~"]`)
+	run.requireWhole("", map[string]string{"chk_1": "chk_1", ".chk_2.~incomplete~": "chk_2", "chk_3": "chk_3", "chk_4": "chk_4"})
+	run.requireLocalNames("chk_2")
+
+	user.MustRun(append([]string{"put", run.source, run.remotePath, "--watch", "--until-file", "."}, flags...)...)
+	requireRemoteContent(t, user, run.remotePath+"/chk_2", []byte("chk_2"))
+	run.requireLocalNames()
+}
+
+func testFailedJobPublishesItsLastGoodGroup(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/failed-job")
+	watch := run.startWatch("--output", "next:rank*.#", "--min-age", "2s", "--remove-source", "--keep-last", "0")
+	run.writeVersion(".", "rank0.1 rank1.1 rank0.2", "state")
+	run.crashJob(watch)
+	run.requireExitCodes(map[string]int{"rank0.1": 0, "rank1.1": 0, "rank0.2": 3, "": 6})
+	run.requireLocalNames("rank0.1", "rank1.1", "rank0.2")
+}
+
+func testRestartedWatchSendsNothingAgain(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/restarted")
+	watch := run.startWatch("--output", "rename:plt#")
+	run.waitUntilPublished("plt1", run.renameIntoPlace("plt1", "a b", "first"))
+	run.writeAndStage("plt2.temp/a", "plt3.tmp")
+	killCommand(t, watch)
+	run.renameEntry("plt2.temp", "plt2")
+	run.renameEntry("plt3.tmp", "plt3")
+	require.Zero(t, run.endWatch(run.startWatch("--output", "rename:plt#")).TransferredBytes)
+	run.requireWhole("", readFiles(t, run.source))
+}
+
+func testStagedVersionIsPruned(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/pruned")
+	watch := run.startWatch("--output", "rename:plt#")
+	run.writeAndStage("plt1.temp/both", "plt1.temp/stale/a", "plt1.temp/file", "plt1.temp/directory/a", "plt2.temp")
+	run.crashJob(watch)
+	next := run.withNewScratch()
+	watch = next.startWatch("--output", "rename:plt#")
+	next.waitUntilPublished("plt1", next.renameIntoPlace("plt1", "both file/a directory", "new"))
+	require.NoError(t, os.MkdirAll(next.source+"/plt2.temp/empty", 0o755))
+	next.waitUntilPublished("plt2", next.renameIntoPlace("plt2", "a", "new"))
+	next.endWatch(watch)
+	requireRemoteTree(t, user, next.remotePath, next.source)
+}
+
+func testInterruptedDeletionGoesOn(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/interrupted-deletion")
+	whole := run.writeVersion("chk1", "a b", "state")
+	runPut(user, run.source, run.remotePath, "--output", "rename:chk#")
+	run.deleteEntries("chk1/a")
+	run.renameEntry("chk1", ".depotfs-deleting-7-chk1")
+	run.writeFile(".depotfs-deleting-8-chk2/b", "not in the cluster")
+	require.Contains(t, user.MustRun("put", run.source, run.remotePath, "--remove-source").Stderr, "which an interrupted removal has left")
+	run.requireLocalNames(".depotfs-deleting-8-chk2/b")
+	run.requireWhole("chk1", whole)
+}
+
+func testWatchWithoutFlagsSuggestsSome(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/no-flags")
+	watch := run.startWatch("--remove-source")
+	run.waitForMessage("without --output, all is saved, but nothing is published or removed until the run succeeds")
+	run.writeFile("plt00010.temp/Header", "header")
+	run.waitForMessage("pass --output 'rename:plt#'")
+	run.renameEntry("plt00010.temp", "plt00010")
+	run.writeAndWait("plt00020/Header")
+	run.waitUntilSaved("plt00010/Header", []byte("header"))
+	run.requireExitCodes(map[string]int{"plt00010": 6, "plt00010/Header": 6, "plt00010.temp": 3})
+	expected := readFiles(t, run.source)
+	require.Len(t, expected, 2)
+	run.endWatch(watch)
+	run.requireWhole("", expected)
+	run.requireLocalNames()
+}
+
+func testBadFlagsSaveNothing(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/bad-flags")
+	run.writeFile("plt1", "plot")
+	for flags, expected := range map[string]string{
+		"--output plt*":                          "expected rename:PATTERN, marker:PATTERN or next:PATTERN",
+		"--watch --output rename:plt[":           "is malformed",
+		"--watch --output next:plt*":             `needs a "#"`,
+		"--output next:plt###":                   `more than one "#"`,
+		"--part 2/2 --attempt a":                 "part 2/2 is out of range",
+		"--part -1/2 --attempt a":                "part -1/2 is out of range",
+		"--part 1 --attempt a":                   "expected I/N",
+		"--part 0/2":                             "needs an attempt ID",
+		"--attempt a":                            "needs a watch or a part",
+		"--atomic --watch":                       "an atomic upload is one complete output",
+		"--by-age":                               "need --watch",
+		"--watch --keep-last 1":                  "needs --watch and --remove-source",
+		"--watch --remove-source --keep-last -1": "expected at least 0",
+	} {
+		result := user.Run(append([]string{"put", run.source, run.remotePath}, strings.Fields(flags)...)...)
+		require.Contains(t, result.RequireExitCode(2).Stderr, expected)
+	}
+	user.Run("stat", run.remotePath).RequireExitCode(3)
+}
+
+func testAtomicPut(t *testing.T, admin harness.User) {
+	user := admin.LogInNewUser("atomic")
+	run := newWatchedRun(t, user, "/atomic/chk")
+	first := run.writeVersion(".", "a level/b", "first")
+	runPut(user, "--atomic", run.source, run.remotePath)
+	require.Zero(t, runPut(user, "--atomic", run.source, run.remotePath).TransferredBytes)
+
+	run.deleteEntries("level")
+	run.writeFile("a", "second")
+	harness.WriteRandomFile(t, run.source+"/large", 2<<20)
+	admin.MustRun("user", "quota", "atomic", "1MiB")
+	user.Run("put", "--atomic", run.source, run.remotePath, "--timeout", "1s").RequireExitCode(4)
+	run.requireWhole("", first)
+	admin.MustRun("user", "quota", "atomic", "unlimited")
+	put := user.Command("put", "--atomic", run.source, run.remotePath, "--bwlimit", "100K").Start()
+	run.waitUntilSending()
+	killCommand(t, put)
+	run.requireWhole("", first)
+
+	second := readFiles(t, run.source)
+	runPut(user, "--atomic", "--remove-source", run.source, run.remotePath)
+	run.requireWhole("", second)
+	require.NoDirExists(t, run.source)
+	require.Equal(t, "chk/\n", user.MustRun("ls", "/atomic").Stdout)
+}
+
+func testPartialPut(t *testing.T, user harness.User) {
+	run, flags := newWatchedRun(t, user, "/partial"), []string{"--output", "rename:chk#", "--remove-source", "--partial"}
+	watch := run.startWatch(append(flags, "--keep-last", "2")...)
+	run.writeAndWait("chk1", "chk2", "chk3", "log")
+	run.endWatch(watch)
+	run.requireLocalNames("chk2", "chk3", "log")
+	run.writeFile("chk4.tmp", "half")
+	plan := user.MustRun(append([]string{"put", run.source, run.remotePath, "--dry-run"}, flags...)...).Stdout
+	require.Equal(t, []string{"would remove " + run.source + "/chk2"}, regexp.MustCompile(`would remove.*`).FindAllString(plan, -1))
+	runPut(user, append([]string{run.source, run.remotePath}, flags...)...)
+	run.requireLocalNames("chk3", "chk4.tmp", "log")
+	runPut(user, run.source, run.remotePath, "--include", "chk3")
+	run.requireExitCodes(map[string]int{"": 6, "log": 6, "chk3": 0, "chk4": 3})
+	runPut(user, t.TempDir(), run.remotePath)
+	run.requireWhole("", map[string]string{"chk1": "chk1", "chk2": "chk2", "chk3": "chk3", ".chk4.~incomplete~": "half", "log": "log"})
+
+	runPut(user, run.source+"/chk3", run.remotePath+"/", "--partial")
+	run.runGet("").RequireExitCode(6)
+	user.Run("put", run.source+"/chk3", "/partial/chk3", "--partial").RequireExitCode(2)
+}
+
+func testTwoWatchesContestARun(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/contested"), newWatchedRun(t, user, "/contested")
+	watches := map[*watchedRun]*harness.Command{}
+	for _, run := range []*watchedRun{&first, &second} {
+		watches[run] = run.startWatch("--output", "rename:plt#", "--remove-source", "--keep-last", "0")
+		run.waitForScan()
+	}
+	for run := range watches {
+		run.renameIntoPlace("plt1", filepath.Base(run.source), "part")
+		run.waitForMessage("--part I/N --attempt ID")
+	}
+	for run, watch := range watches {
+		run.writeStatus("0")
+		watch.Wait().RequireExitCode(6)
+		require.Len(t, readFiles(t, run.source), 2)
+	}
+	first.requireExitCodes(map[string]int{"": 6, "plt1": 3})
+}
+
+func testPartsThatDifferFail(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/parts-differ"), newWatchedRun(t, user, "/parts-differ")
+	first.writeVersion("plt1", "Header rank0", "first")
+	second.writeVersion("plt1", "Header rank1", "other")
+	first.endWatch(first.startPart("0/2", "--output", "rename:plt#", "--remove-source"))
+	second.writeStatus("0")
+	require.Contains(t, second.startPart("1/2", "--output", "rename:plt#", "--remove-source").Wait().RequireExitCode(6).Stderr, "Header")
+	first.runGet("plt1").RequireExitCode(3)
+	first.requireLocalNames("plt1/Header", "plt1/rank0")
+	second.requireLocalNames("plt1/Header", "plt1/rank1")
+}
+
+func testPartPassesAnOutputThatItLacks(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/lacking"), newWatchedRun(t, user, "/lacking")
+	flags := []string{"--output", "rename:plt*", "--output", "rename:chk#", "--remove-source"}
+	firstWatch, secondWatch := first.startPart("0/2", flags...), second.startPart("1/2", flags...)
+	lone, checkpoint := first.renameIntoPlace("plt9", "rank0", "lone"), first.renameIntoPlace("chk1", "rank0", "lone")
+	first.renameIntoPlace("plt10", "rank0", "both")
+	first.waitForScan()
+	first.runGet("plt9").RequireExitCode(3)
+	second.renameIntoPlace("plt10", "rank1", "both")
+	first.waitUntilPublished("plt9", lone)
+	first.waitUntilPublished("plt10", map[string]string{"rank0": "both", "rank1": "both"})
+	first.waitUntilRemoved("plt9")
+	first.runGet("chk1").RequireExitCode(3)
+	first.writeStatus("0")
+	second.endWatch(secondWatch)
+	firstWatch.Wait().RequireExitCode(0)
+	first.requireWhole("chk1", checkpoint)
+	first.runGet("").RequireExitCode(0)
+	first.requireLocalNames()
+}
+
+// The second job has one of the first job's two disks.
+func testPartOfAnEarlierAttemptNeedsAll(t *testing.T, user harness.User) {
+	kept, fresh := newWatchedRun(t, user, "/mixed-disks"), newWatchedRun(t, user, "/mixed-disks")
+	watch := kept.startPart("0/2", "--output", "rename:plt#")
+	kept.renameIntoPlace("plt1", "rank0", "first job")
+	kept.renameIntoPlace("plt2", "rank0", "first job")
+	kept.crashJob(watch)
+	flags := []string{"--output", "rename:plt#", "--attempt", "job-2"}
+	keptWatch, freshWatch := kept.startPart("0/2", flags...), fresh.startPart("1/2", flags...)
+	kept.waitForScan()
+	kept.renameIntoPlace("plt2", "rank0", "second job")
+	fresh.renameIntoPlace("plt2", "rank1", "second job")
+	kept.waitUntilPublished("plt2", map[string]string{"rank0": "second job", "rank1": "second job"})
+	kept.endWatch(keptWatch)
+	fresh.endWatch(freshWatch)
+	kept.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
+}
+
+func testPartsOfPlainPuts(t *testing.T, user harness.User) {
+	hosts := []watchedRun{newWatchedRun(t, user, "/plain-parts"), newWatchedRun(t, user, "/plain-parts")}
+	putPart := func(index int, attempt string, flags ...string) {
+		arguments := []string{hosts[index].source, "/plain-parts", "--output", "rename:chk", "--part", fmt.Sprint(index, "/2"), "--attempt", attempt}
+		runPut(user, append(arguments, flags...)...)
+	}
+	hosts[0].writeVersion("chk", "rank0", "constant")
+	for _, attempt := range []string{"first", "second"} {
+		hosts[1].writeVersion("chk", "rank1", attempt)
+		putPart(0, attempt)
+		putPart(0, attempt)
+		hosts[0].runGet("").RequireExitCode(6)
+		putPart(1, attempt)
+		hosts[0].requireWhole("", map[string]string{"chk/rank0": "constant", "chk/rank1": attempt})
+	}
+	putPart(0, "second", "--remove-source")
+	hosts[0].requireLocalNames()
+	hosts[0].requireWhole("", map[string]string{"chk/rank0": "constant", "chk/rank1": "second"})
+}
