@@ -20,6 +20,7 @@ func testFollowerBelowAWatchWaitsForIt(t *testing.T, user harness.User) {
 
 	follower := user.Command("get", "--follow", "/chain/plots", output).Start()
 	waitForFile(t, output+"/plt1")
+	user.MustRun("get", "--follow", "/chain/chk1", t.TempDir()) // a published output does not wait
 	expected := harness.WriteRandomFile(t, source+"/plots/plt2", 100)
 	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o600))
 	watch.Wait().RequireExitCode(0)

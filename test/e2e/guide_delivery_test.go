@@ -16,35 +16,61 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
 
 var (
 	deliverySeedCount = flag.Uint64("delivery-seeds", 0, "number of seeds of the guide's recipes under faults")
+	deliveryFirstSeed = flag.Uint64("delivery-first-seed", 0, "the first of those seeds")
 	deliveryMinAge    = flag.Duration("delivery-min-age", time.Second, "their --min-age; a step of the simulation takes three times as long")
 	deliveryPython    = flag.String("delivery-python", "", "an interpreter with the depotfs package, h5py and pandas, for the guide's notebook")
 	deliveryUsesWAN   = flag.Bool("delivery-wan", false, "give the sites the addresses of bench/wan")
 )
 
 const (
-	deliveryStepCount = 10
-	// deliverySimulation copies the outputs in $EXPECTED, with a checkpoint in every other step, from which it restarts.
-	// In step $CRASH it fails, and in step $HANG it waits to be killed.
+	deliveryStepCount  = 16
+	deliveryOutputSize = 4 << 20
+	// deliverySimulation copies the outputs of each step from $EXPECTED, and restarts from $CHECKPOINT, or else from its last renamed one.
+	// It waits until a step fits into $SCRATCH_BYTES, and pauses when each file is half written. There it fails in step $CRASH, and waits
+	// to be killed in step $HANG. It records that step in $PROGRESS.
 	deliverySimulation = `#!/bin/bash -e
 cd "$1"
-last=$(cat chk????/step 2>/dev/null | tail -1)
+[ -z "$SUFFIX" ] || CHECKPOINT=${CHECKPOINT:-$(ls | grep -x 'chk[0-9]*' | tail -1)}
+last=0
+for ((step = 1; step <= STEP_COUNT; step++)); do
+	[ -n "$CHECKPOINT" ] && [ -e "$EXPECTED/$step/$CHECKPOINT" ] || continue
+	diff -r "$EXPECTED/$step/$CHECKPOINT" "$CHECKPOINT" || exit 99
+	last=$step
+done
 touch energy.dat && truncate -s $((last * 5)) energy.dat
-for ((step = last + 1; step <= $STEP_COUNT; step++)); do
-	number=$(printf %04d $step) outputs=plt$number
-	((step % 2)) || outputs+=" chk$number"
-	for name in $outputs; do rm -rf $name.temp; mkdir $name.temp; cp -r $EXPECTED/$name/Level_0 $name.temp; done
-	sleep $((2 * MIN_AGE_MS))e-3
-	[ $step != "$CRASH" ] || exit 139
-	[ $step != "$HANG" ] || sleep 10000
-	cp $EXPECTED/plt_$number.h5 next.tmp && mv next.tmp plt_$number.h5
-	echo $number >> energy.dat
-	for name in $outputs; do cp $EXPECTED/$name/step $name.temp; rm -rf $name; mv $name.temp $name; done
+measure() { find "$1" -type f -printf '%s\n' 2>/dev/null | awk '{ sum += $1 } END { print sum + 0 }'; }
+for ((step = last + 1; step <= STEP_COUNT; step++)); do
+	while (($(measure .) + $(measure $EXPECTED/$step) > SCRATCH_BYTES)); do
+		for ((later = step; later <= STEP_COUNT; later++)); do
+			for name in $(ls $EXPECTED/$later); do rm -rf $name$SUFFIX; done
+		done
+		sleep 0.2
+	done
+	for size in 100000 1G; do
+		for name in $(ls $EXPECTED/$step); do
+			for file in $(cd $EXPECTED/$step; find $name -type f); do
+				target=$name$SUFFIX${file#$name}
+				mkdir -p $(dirname $target) && head -c $size $EXPECTED/$step/$file > $target
+			done
+		done
+		[ $size != 1G ] || break
+		sleep $((2 * MIN_AGE_MS))e-3
+		echo $step > $PROGRESS
+		[ $step != "$CRASH" ] || exit 139
+		[ $step != "$HANG" ] || sleep 10000
+	done
+	printf '%04d\n' $step >> energy.dat
+	for name in $([ -z "$SUFFIX" ] || ls -r $EXPECTED/$step); do
+		[ ! -d $name ] || mv $name "$(mktemp -d $PROGRESS.XXXXXX)"
+		mv $name$SUFFIX $name
+	done
 	sleep ${MIN_AGE_MS}e-3
 done
 `
@@ -52,7 +78,7 @@ done
 	recordingAnalysis = `du() { echo "$2" $(find "$2" -type f -exec sha256sum {} + | sed 's/  /:/'); }`
 	writePlotsScript  = `import h5py, numpy, sys
 for step in range(1, int(sys.argv[2]) + 1):
-    with h5py.File(f"{sys.argv[1]}/plt_{step:04}.h5", "w") as plot:
+    with h5py.File(f"{sys.argv[1]}/{step}/plt_{step:04}.h5", "w") as plot:
         plot["density"] = numpy.full((32, 32, 32), step)`
 )
 
@@ -91,8 +117,11 @@ func (b *backgroundScript) killAndWait() {
 // deliveryScenario is a chain of jobs at one site, subscribers at three others, and a notebook at a fifth. One goroutine injects all faults.
 type deliveryScenario struct {
 	*harness.Cluster
-	t                 *testing.T
-	random            *rand.Rand
+	t             *testing.T
+	random        *rand.Rand
+	layout        layout
+	hasOwnScratch bool
+	// expectedDirectory has the outputs of each step in a directory with its number.
 	expectedDirectory string
 	subscriberShells  []guideShell
 	subscribers       []*backgroundScript
@@ -107,11 +136,11 @@ func TestGuideDeliversARunUnderFaults(t *testing.T) {
 	if *deliverySeedCount == 0 {
 		t.Skip("needs -delivery-seeds")
 	}
-	for seed := range *deliverySeedCount {
+	for seed := *deliveryFirstSeed; seed < *deliveryFirstSeed+*deliverySeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newDeliveryScenario(t, seed)
-			s.runJobChain(seed%2 == 1)
+			s.runJobChain()
 			s.checkDelivery()
 		})
 	}
@@ -122,27 +151,25 @@ func newDeliveryScenario(t *testing.T, seed uint64) *deliveryScenario {
 	for index := range topology.Sites {
 		topology.Sites[index] = localcluster.Site{Name: localcluster.FormatSiteName(index), Depots: make([]localcluster.Depot, 1)}
 		if *deliveryUsesWAN {
-			topology.Sites[index].Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(int(seed)*len(topology.Sites) + index + 1)})
+			topology.Sites[index].Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(int(seed-*deliveryFirstSeed)*len(topology.Sites) + index + 1)})
 		}
 	}
 	s := &deliveryScenario{
 		Cluster: harness.StartCluster(t, localcluster.Options{Topology: topology}), t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		expectedDirectory: t.TempDir(), eventCounts: map[string]int{},
+		layout: simulationLayouts[seed%4], hasOwnScratch: seed/4%2 == 1,
 	}
-	expected := watchedRun{t: t, source: s.expectedDirectory}
+	t.Logf("%s; each job has its own scratch disk: %t", s.layout.code, s.hasOwnScratch)
 	for step := 1; step <= deliveryStepCount; step++ {
-		for _, series := range []string{"plt", "chk"}[:2-step%2] {
-			output := fmt.Sprintf("%s%04d", series, step)
-			expected.writeFile(output+"/step", fmt.Sprintln(step))
-			for rank := range 4 {
-				harness.WriteRandomFile(t, fmt.Sprintf("%s/%s/Level_0/rank%d", s.expectedDirectory, output, rank), 2<<20)
+		for _, names := range [][]string{s.layout.plotFiles, s.layout.checkpointFiles}[:2-step%2] {
+			for _, name := range names {
+				name = fmt.Sprintf(name, step)
+				watchedRun{t: t, source: s.getStepDirectory(step)}.writeFile(name, string(sampledata.GenerateBytes(name, deliveryOutputSize/len(names))))
 			}
 		}
-		harness.WriteRandomFile(t, fmt.Sprintf("%s/plt_%04d.h5", s.expectedDirectory, step), 256<<10)
-		require.NoError(t, appendToFile(s.expectedDirectory+"/energy.dat", fmt.Appendf(nil, "%04d\n", step)))
 	}
 	s.notebookShell = newGuideShell(t, s.AdminAt(s.Sites()[4]))
-	if *deliveryPython != "" {
+	if s.hasNotebook() {
 		require.Zero(t, s.notebookShell.startScript(t.Context(), fmt.Sprintf(`%s -c "$CODE" %s %d`, *deliveryPython, s.expectedDirectory, deliveryStepCount), "CODE="+writePlotsScript)())
 	}
 	for index, siteIndex := range []int{1, 2, 5} {
@@ -150,6 +177,22 @@ func newDeliveryScenario(t *testing.T, seed uint64) *deliveryScenario {
 		s.startSubscriber(index)
 	}
 	return s
+}
+
+func (s *deliveryScenario) getStepDirectory(step int) string {
+	return fmt.Sprint(s.expectedDirectory, "/", step)
+}
+
+// hasNotebook reports whether the run also has the HDF5 files that the guide's notebook reads. The flags of AMReX match them.
+func (s *deliveryScenario) hasNotebook() bool { return *deliveryPython != "" && s.layout.isRenamed }
+
+// readExpectedFiles returns the contents of the outputs of all steps, by their paths below the run.
+func (s *deliveryScenario) readExpectedFiles() map[string]string {
+	files := map[string]string{}
+	for step := 1; step <= deliveryStepCount; step++ {
+		maps.Copy(files, readFiles(s.t, s.getStepDirectory(step)))
+	}
+	return files
 }
 
 func (s *deliveryScenario) recordEvent(event string) {
@@ -160,6 +203,7 @@ func (s *deliveryScenario) recordEvent(event string) {
 func (s *deliveryScenario) startSubscriber(index int) {
 	shell := s.subscriberShells[index]
 	recipe := strings.ReplaceAll(strings.TrimSpace(shell.readScript("## Subscribing")), "\n    ", "\n")
+	recipe = strings.Replace(recipe, "'plt*'", "'"+s.layout.plotPattern+"'", 1)
 	s.subscribers[index] = shell.startInBackground(strings.Replace(recipe, "#!/bin/sh\n", "#!/bin/sh\n"+recordingAnalysis+"\n", 1))
 }
 
@@ -186,7 +230,7 @@ func (s *deliveryScenario) injectFaults() {
 		}
 	}
 	// The notebook's file must be at a subscriber, and thus saved.
-	if *deliveryPython != "" && (s.notebook == nil || s.notebook.hasExited()) && s.readAnalyses(0)["plt_0002.h5"] != nil {
+	if s.hasNotebook() && (s.notebook == nil || s.notebook.hasExited()) && s.readAnalyses(0)["plt_0002.h5"] != nil {
 		s.waitForNotebook()
 		guide, err := os.ReadFile("../../docs/guide.md")
 		require.NoError(s.t, err)
@@ -204,19 +248,29 @@ func (s *deliveryScenario) waitForNotebook() {
 	}
 }
 
-// runJobChain lets three jobs crash or be killed, and the fourth succeed.
-func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
-	shell, scratch := newGuideShell(s.t, s.User), s.t.TempDir()
-	install := `cat > simulation <<'END'` + "\n" + deliverySimulation + "END\n"
-	script := install + shell.readScript("## From a batch script")
-	if hasOwnScratch {
-		script = strings.Replace(script, "depotfs put", shell.readScript("a scratch disk of its own")+"depotfs put", 1)
+// runJobChain lets three jobs crash or be killed, and the fourth succeed. Their scratch disk holds a third of the run.
+func (s *deliveryScenario) runJobChain() {
+	shell, scratch, progressPath, runBytes := newGuideShell(s.t, s.User), s.t.TempDir(), s.t.TempDir()+"/step", 0
+	for _, content := range s.readExpectedFiles() {
+		runBytes += len(content)
+	}
+	batchScript := shell.readScript("## From a batch script")
+	require.Contains(s.t, batchScript, simulationLayouts[0].readFlags(s.t))
+	script := "cat > simulation <<'END'\n" + deliverySimulation + "END\n" +
+		strings.Replace(batchScript, simulationLayouts[0].readFlags(s.t), s.layout.readFlags(s.t), 1)
+	// Otherwise the next job finds every complete output on its disk, and publishes it.
+	restartsFromCluster := s.hasOwnScratch || !s.layout.isRenamed
+	if restartsFromCluster {
+		recipe := strings.Replace(shell.readScript("restart from the newest published one"), "chk[0-9]*", s.layout.checkpointPattern, 1)
+		script = strings.Replace(script, "depotfs put", recipe+"depotfs put", 1)
 	}
 	startJob := func(ending string) *backgroundScript {
-		if hasOwnScratch {
+		if s.hasOwnScratch {
 			scratch = s.t.TempDir()
 		}
-		return shell.startInBackground(script, ending, "SCRATCH="+scratch, "EXPECTED="+s.expectedDirectory, fmt.Sprint("STEP_COUNT=", deliveryStepCount),
+		require.NoError(s.t, os.RemoveAll(progressPath))
+		return shell.startInBackground(script, ending, "SCRATCH="+scratch, "EXPECTED="+s.expectedDirectory, "PROGRESS="+progressPath,
+			"SUFFIX="+s.layout.getTemporarySuffix(), fmt.Sprint("STEP_COUNT=", deliveryStepCount), fmt.Sprint("SCRATCH_BYTES=", runBytes/3),
 			fmt.Sprint("MIN_AGE=", *deliveryMinAge), fmt.Sprint("MIN_AGE_MS=", deliveryMinAge.Milliseconds()))
 	}
 	injectFaultsUntil := func(description string, condition func() bool) {
@@ -225,7 +279,7 @@ func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
 		}
 	}
 	for jobIndex := range 3 {
-		step := 3 + 2*jobIndex + s.random.IntN(2)
+		step := 3 + 4*jobIndex + s.random.IntN(4)
 		if s.random.IntN(2) == 0 {
 			job := startJob(fmt.Sprint("CRASH=", step))
 			injectFaultsUntil("the job has crashed", job.hasExited)
@@ -235,8 +289,8 @@ func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
 			job := startJob(fmt.Sprint("HANG=", step))
 			injectFaultsUntil("the job is near its time limit", func() bool {
 				require.False(s.t, job.hasExited(), "the job has exited")
-				_, err := os.Stat(fmt.Sprintf("%s/run-42/plt%04d.temp", scratch, step))
-				return err == nil && (!hasOwnScratch || s.hasSavedStep(step-2) && s.hasSavedStep(step-1)) // what is unsaved would be lost with the disk
+				progress, _ := os.ReadFile(progressPath)
+				return string(progress) == fmt.Sprintln(step) && (!restartsFromCluster || s.hasSavedAllBeforeRestart(step))
 			})
 			for range s.random.IntN(15) {
 				s.injectFaults()
@@ -249,16 +303,27 @@ func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
 	job := startJob("CRASH=")
 	injectFaultsUntil("the last job has ended", job.hasExited)
 	require.Zero(s.t, job.exitCode)
-	require.Empty(s.t, readFiles(s.t, scratch+"/run-42"))
+	require.Empty(s.t, slices.Collect(maps.Keys(readFiles(s.t, scratch+"/run-42"))))
 }
 
-func (s *deliveryScenario) hasSavedStep(step int) bool {
-	for _, name := range []string{fmt.Sprintf("plt%04d", step), fmt.Sprintf("plt_%04d.h5", step), fmt.Sprintf("chk%04d", max(2, step-step%2))} {
-		if s.Run("export", "/runs/42/"+name, "-").ExitCode != 0 {
-			return false
+// hasSavedAllBeforeRestart reports whether a kill in currentStep loses only what the next job writes again. That job restarts
+// from the newest checkpoint that has its signal, or from an earlier one.
+func (s *deliveryScenario) hasSavedAllBeforeRestart(currentStep int) bool {
+	lastStep := (currentStep - 1) &^ 1
+	if !s.layout.isRenamed {
+		lastStep = currentStep&^1 - 2
+	}
+	published := strings.Fields(strings.ReplaceAll(s.Run("ls", "/runs/42").Stdout, "/", ""))
+	for step := 1; step <= lastStep; step++ {
+		outputs, err := os.ReadDir(s.getStepDirectory(step))
+		require.NoError(s.t, err)
+		for _, output := range outputs {
+			if !slices.Contains(published, output.Name()) && (step < lastStep || s.layout.isPlot(output.Name())) {
+				return false
+			}
 		}
 	}
-	return strings.Contains(s.Run("cat", "/runs/42/energy.dat").Stdout, fmt.Sprintf("%04d\n", step))
+	return lastStep == 0 || strings.Contains(s.Run("cat", "/runs/42/energy.dat", "--length", "1000").Stdout, fmt.Sprintf("%04d\n", lastStep))
 }
 
 // readAnalyses returns, for each output and each analysis of it, the digests by the path below the run.
@@ -285,9 +350,9 @@ func computeDigests(contents map[string]string) map[string]string {
 }
 
 func (s *deliveryScenario) checkDelivery() {
-	endedAt, expected, byOutput := time.Now(), computeDigests(readFiles(s.t, s.expectedDirectory)), map[string]map[string]string{}
+	endedAt, expected, byOutput := time.Now(), computeDigests(s.readExpectedFiles()), map[string]map[string]string{}
 	for name, digest := range expected {
-		if output, _, _ := strings.Cut(name, "/"); strings.HasPrefix(output, "plt") {
+		if output, _, _ := strings.Cut(name, "/"); s.layout.isPlot(output) {
 			if byOutput[output] == nil {
 				byOutput[output] = map[string]string{}
 			}
@@ -310,11 +375,16 @@ func (s *deliveryScenario) checkDelivery() {
 		}
 	}
 	s.t.Logf("the subscribers are done %v after the last job", time.Since(endedAt).Round(100*time.Millisecond))
-	if s.waitForNotebook(); *deliveryPython != "" {
+	if s.waitForNotebook(); s.hasNotebook() {
 		require.Equal(s.t, 32, strings.Count(s.MustRun("cat", "/analysis/42/mean.csv").Stdout, ",2.0\n"))
 	}
 	destination := s.t.TempDir()
 	s.MustRun("get", "/runs/42", destination)
+	var energies string
+	for step := range deliveryStepCount {
+		energies += fmt.Sprintf("%04d\n", step+1)
+	}
+	maps.Copy(expected, computeDigests(map[string]string{"energy.dat": energies}))
 	require.Equal(s.t, expected, computeDigests(readFiles(s.t, destination)))
 	s.t.Log("events:", s.eventCounts)
 }

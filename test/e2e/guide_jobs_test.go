@@ -100,7 +100,7 @@ func testJobChainOfTheGuide(t *testing.T, user harness.User) {
 	endTimeLimit()
 	require.Equal(t, -1, waitForJob())
 
-	job = strings.Replace(job, "depotfs put", shell.readScript("a scratch disk of its own")+"depotfs put", 1)
+	job = strings.Replace(job, "depotfs put", shell.readScript("restart from the newest published one")+"depotfs put", 1)
 	require.Zero(t, shell.startScript(t.Context(), job, "SCRATCH="+lastScratch)())
 	require.Zero(t, shell.startScript(t.Context(), follow)())
 	require.Zero(t, shell.startScript(t.Context(), checksums)())

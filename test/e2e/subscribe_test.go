@@ -353,6 +353,7 @@ func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
 	var outputs []string
 	for _, output := range []string{"plt10", "plt20"} {
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Level_0/data", 1<<20)
+		harness.WaitUntil(t, output+" is prefetched", func() bool { return s.countMatches(".depotfs-*/Level_0/data") == 1 })
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Header", 100)
 		require.NoError(t, os.Rename(source+"/"+output+".temp", source+"/"+output))
 		outputs = append(outputs, output)

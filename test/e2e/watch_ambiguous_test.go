@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -203,6 +204,7 @@ var hostCases = map[string]ambiguousCase{
 	"host restarts after the other has removed a shared header": func(first, second watchedRun) {
 		firstWatch, secondWatch := first.startPart("0/2", removalFlags...), second.startPart("1/2", renameFlags...)
 		second.renameIntoPlace("plt1", "Header rank1", "part")
+		time.Sleep(50 * time.Millisecond) // so that the headers have different times
 		first.renameIntoPlace("plt1", "Header rank0", "part")
 		first.waitUntilRemoved("plt1")
 		killCommand(first.t, secondWatch)

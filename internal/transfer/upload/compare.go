@@ -97,7 +97,7 @@ func (p *pipeline) comparePage(ctx context.Context, page []task, chooseRereadByt
 		} else if !includeExtents {
 			return p.comparePage(ctx, page, chooseRereadBytes, true)
 		}
-		comparisons[index], err = p.compareContent(ctx, page[index].Entry, remotes[index])
+		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
 	}
 	if err == nil {
 		err = p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
@@ -139,9 +139,11 @@ func (p *pipeline) trustsTimes(entry *localsource.Entry) bool {
 	return !p.options.Checksum && !isRemovalCandidate && entry.HasReliableTimes()
 }
 
-func (p *pipeline) compareContent(ctx context.Context, entry *localsource.Entry, remote listing.Entry) (c comparison, err error) {
-	c = newMismatch(&remote.File)
-	if c.prefix, err = p.findPrefix(ctx, entry, entry, remote); c.prefix == nil || remote.Size < entry.Size() {
+func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.Entry) (c comparison, err error) {
+	entry := t.Entry
+	if c = newMismatch(&remote.File); t.output == nil && p.isSuccessorOfRemoved(entry, remote) { // an output that repeats itself is no new version
+		return c, nil
+	} else if c.prefix, err = p.findPrefix(ctx, entry, entry, remote); c.prefix == nil || remote.Size < entry.Size() {
 		return c, err
 	} else if entry.CheckUnchanged() != nil {
 		return newMismatch(&remote.File), nil //nolint:nilerr // the send stage saves the new version
@@ -152,11 +154,15 @@ func (p *pipeline) compareContent(ctx context.Context, entry *localsource.Entry,
 	return c, err
 }
 
+// isSuccessorOfRemoved reports whether entry is new since the removal of remote's source. It may still begin with
+// the same bytes, as a log does that repeats its first line.
+func (p *pipeline) isSuccessorOfRemoved(entry *localsource.Entry, remote listing.Entry) bool {
+	return p.options.RemoveSource && remote.Size > 0 && fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && !remote.ModTime.Equal(entry.ModTime())
+}
+
 // findPrefix returns nil unless data, which is that of entry, begins with all bytes of remote.
 func (p *pipeline) findPrefix(ctx context.Context, entry *localsource.Entry, data io.ReaderAt, remote listing.Entry) (*savedPrefix, error) {
-	// A file that is new since the removal of remote's source may begin with the same bytes, as a log does that repeats its first line.
-	isOtherFile := p.options.RemoveSource && remote.Size > 0 && fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && !remote.ModTime.Equal(entry.ModTime())
-	if remote.Type != exnode.TypeFile || remote.Size > entry.Size() || remote.Unreadable || isOtherFile {
+	if remote.Type != exnode.TypeFile || remote.Size > entry.Size() || remote.Unreadable {
 		return nil, nil
 	}
 	var shortCount, shortOffset int64 // of the last run of short extents

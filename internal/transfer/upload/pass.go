@@ -281,6 +281,9 @@ func (p *pass) sendPlan() error {
 	} else if err != nil {
 		return err
 	}
+	if len(p.tasks)+len(p.staged) == 0 && p.session.GetRunStatus().GetHasSucceeded() { // this command only repeats a finished part
+		p.declarations = newDeclarations(p.marked)
+	}
 	waitForDeclarations, hasLaterDeclarations := p.startDeclarations(p.declarations), len(p.vanished)+len(p.staged) > 0
 	if err := p.checkComparedDirectories(p.declarations); err != nil {
 		return err

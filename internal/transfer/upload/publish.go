@@ -165,7 +165,7 @@ func (p *pipeline) isPublished(c *candidate) bool {
 	case p.watch != nil || p.isPartial || len(p.options.Include)+len(p.options.Exclude) > 0 || remote.entryCount == int64(len(c.entries)):
 		return true
 	default: // fewer entries are a new version, unless they are what a removal of the sources has left
-		return p.options.RemoveSource && !slices.ContainsFunc(c.compared, func(t task) bool { return !t.IsDir() && !t.hasOnlyCopy })
+		return p.options.RemoveSource && !slices.ContainsFunc(c.compared, func(t task) bool { return !t.IsDir() && (!t.hasOnlyCopy || !t.isUnchanged()) })
 	}
 }
 
@@ -210,7 +210,7 @@ func (p *pipeline) sealOutput(c *candidate, staged []task) (err error) {
 			return err
 		}
 	}
-	if staged[0].remote.entryCount != part.EntryCount || len(directories) > 0 && slices.ContainsFunc(staged, lacksContent) {
+	if staged[0].remote.entryCount != part.EntryCount || slices.ContainsFunc(staged, lacksContent) {
 		if err := p.discardStaleEntries(staged); err != nil {
 			return err
 		}

@@ -128,7 +128,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string
 		return nil, err
 	}
 	comparisons := []comparison{newMismatch(&remotes[0].File)}
-	if reusesPrefix {
+	if reusesPrefix && !p.isSuccessorOfRemoved(entry, remotes[0]) {
 		if comparisons[0].prefix, err = p.findPrefix(p.ctx, entry, file, remotes[0]); err != nil {
 			return nil, err
 		}

@@ -85,7 +85,7 @@ func (o *operation) checkFinished() error {
 		o.sendNotice(fmt.Sprintf("%s %v: upload %d by %s is running", o.root, errStillUnfinished, listed.GetUploads()[index].GetId(), listed.GetUploads()[index].GetOwner()))
 		return nil
 	}
-	reason := fmt.Sprintf("more is to come from %s", root.Tree.Unfinished[0])
+	reason := fmt.Sprintf(`more is to come from %s, whose run a put with "--watch --until-file ." would close`, root.Tree.Unfinished[0])
 	if missing := listed.GetMissingPaths(); len(missing) > 0 {
 		reason = fmt.Sprintf("entries that an upload has declared are missing, such as %q", missing)
 	}

@@ -32,7 +32,7 @@ type queuedFile struct {
 
 // openRootDirectory declares that more is to come.
 func (w *watch) openRootDirectory() error {
-	if !w.tree.IsDirectory() {
+	if !w.tree.IsDirectory() || w.session.GetRunStatus().GetHasSucceeded() {
 		return nil
 	}
 	d := newDeclarations(w.marked)
