@@ -26,6 +26,10 @@ on a shared machine under load, gave 43,500, 39,700 and 45,700 files a second be
 The first version kept the reservation of a directory that had been recreated and opened with `chmod`. It came back private once its later
 tombstones were displaced, which `TestPrivateSubdirectoryOutlastsManyLaterParents` showed. `chmod` and `chown` now end it.
 
+The first version also charged every reservation to the directory's owner. A move refunds nothing, and only the caller's quota is checked: on real
+processes, six moves of a shared project took a colleague with 6,000 private directories from 3.8 to 13 MiB, past her quota of 10 MiB. A move now charges
+its caller. Checking the owner's quota instead would let one full quota block every move of the project. Only the owner or an admin can release that charge.
+
 ## What stays
 
 The tombstones and the rules for a taken path were meant to go. They stay, because log entries of format 4 need them, because paths that were

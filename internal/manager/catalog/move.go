@@ -90,7 +90,7 @@ type treeMover struct {
 }
 
 func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
-	m.writeTombstone(source)
+	m.writeTombstone(source, m.caller.GetName())
 	destination, err := m.findTarget(destinationPath)
 	err = cmp.Or(err, m.checkSymlinkPath(source, destinationPath))
 	switch existing := destination.existing; {

@@ -166,10 +166,10 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 		} else if err := cmp.Or(s.writeAccessTombstones(*existing), s.inheritPolicies(*existing, source)); err != nil {
 			return err
 		}
-		s.writeTombstone(*existing)
+		s.writeTombstone(*existing, s.caller.GetName())
 		renamed = s.inheritAccess(*existing, source)
 	}
-	s.writeTombstone(renamed)
+	s.writeTombstone(renamed, s.caller.GetName())
 	if err := cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath)); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 	if err := cmp.Or(err, marksErr, t.abortUploadsInto(root), t.recordRemoval(root, "")); err != nil {
 		return nil, err
 	}
-	t.writeTombstone(root)
+	t.writeTombstone(root, "")
 	if request.GetIfRecreatable() {
 		t.holdPath(root)
 	}

@@ -13,7 +13,7 @@ import (
 
 // A job may go on saving at the path of a private or group directory that has been moved or removed. Whoever created a directory there
 // would see the names that it saves, so the path stays reserved until it is released. A reservation is a tombstone that is never evicted.
-// Its owner is charged for it as for an entry.
+// It is charged like an entry: to its owner after a removal, which refunds as much, and to the caller of a move, which refunds nothing.
 
 // A tree with more entries on the way to its protected subdirectories, or more of those, is reserved as a private one.
 var maxReservationEntries, maxReservationsPerTree = 1 << 17, 1 << 15
@@ -31,10 +31,11 @@ func (e Entry) needsReservation() bool {
 	return e.hidesMoreThanParent() && e.modePendingFrom != anyUpload || e.hasOwnGroup()
 }
 
-// chargeReservation never charges more than the removal of the directory refunds, so no quota refuses that.
+// chargeReservation never charges more than the removal of the directory refunds, so no quota refuses a removal.
 func (t *transaction) chargeReservation(path string, record *pb.TombstoneRecord, sign int64) {
 	_, name := splitPath(path)
-	t.charges.addToAccount(record.GetEntry().GetOwner(), account{catalogBytes: sign * int64(entryCost+len(name))})
+	user := cmp.Or(record.GetChargedUser(), record.GetEntry().GetOwner())
+	t.charges.addToAccount(user, account{catalogBytes: sign * int64(entryCost+len(name))})
 }
 
 func (r *reader) getReservation(path string) (*pb.TombstoneRecord, bool, error) {
@@ -58,7 +59,8 @@ func (t *transaction) deleteReservation(path string) error {
 }
 
 // reservePaths is called for an entry that is about to leave its path. It returns the entry as it is to be recreated.
-func (t *transaction) reservePaths(root Entry) (Entry, error) {
+// If chargedUser is empty, each directory's owner is charged.
+func (t *transaction) reservePaths(root Entry, chargedUser string) (Entry, error) {
 	if !root.IsDirectory() || t.predatesFormat(5) {
 		return root, nil
 	}
@@ -74,6 +76,7 @@ func (t *transaction) reservePaths(root Entry) (Entry, error) {
 	for _, directory := range protected {
 		err = cmp.Or(err, t.deleteReservation(directory.Path))
 		record := t.encodeDirectoryTombstone(directory, t.revision)
+		record.ChargedUser = chargedUser
 		t.setMessage(encodeReservedPathKey(directory.Path), record)
 		t.chargeReservation(directory.Path, record, 1)
 		clear(t.reservations.hasNoneBelow)

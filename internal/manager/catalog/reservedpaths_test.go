@@ -111,6 +111,24 @@ func TestReservationsAreChargedUntilTheyAreReleased(t *testing.T) {
 	require.Zero(t, s.GetView().GetCatalogBytes("alice"))
 }
 
+func TestMoveChargesItsReservationsToTheCaller(t *testing.T) {
+	s := startSession(t)
+	bob := s.switchUser("bob")
+	bob.saveDirectoryWithMode("/project", 0o777, "")
+	s.saveDirectoryWithMode("/project/private", 0o700, "")
+	ownerBytes, moverBytes := s.GetView().GetCatalogBytes("alice"), s.GetView().GetCatalogBytes("bob")
+
+	require.NoError(t, bob.moveTree("/project", "/renamed"))
+	require.Equal(t, ownerBytes, s.GetView().GetCatalogBytes("alice"))
+	require.EqualValues(t, moverBytes+256+int64(len("private")), s.GetView().GetCatalogBytes("bob"))
+	bob.requireReserved("/project/private/file")
+	require.Zero(t, bob.mustReleasePaths("/"))
+
+	require.EqualValues(t, 1, s.mustReleasePaths("/"))
+	require.Equal(t, ownerBytes, s.GetView().GetCatalogBytes("alice"))
+	require.Equal(t, moverBytes, s.GetView().GetCatalogBytes("bob"))
+}
+
 func TestTreeThatIsTooLargeToSearchIsRecreatedPrivate(t *testing.T) {
 	catalog.SetMaxReservationEntries(t, 8)
 	s := startSession(t)

@@ -108,9 +108,9 @@ func (t *transaction) protectsPath(entry Entry, directory *Directory) bool {
 	return entry.hidesMoreThanParent() || entry.hasOwnGroup() || hasPrivateSubdirectory || t.hasChildTombstones(entry)
 }
 
-// writeTombstone is called for an entry that is about to leave its path.
-func (t *transaction) writeTombstone(entry Entry) {
-	recreated, err := t.reservePaths(entry)
+// writeTombstone is called for an entry that is about to leave its path. chargedUser is that of reservePaths.
+func (t *transaction) writeTombstone(entry Entry, chargedUser string) {
+	recreated, err := t.reservePaths(entry, chargedUser)
 	t.writeErr = cmp.Or(t.keepEarlierTombstone(entry), err, t.writeErr)
 	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), recreated, t.revision)
 	t.keepFormerPathsThrough(entry)

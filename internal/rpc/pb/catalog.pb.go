@@ -3374,6 +3374,7 @@ type TombstoneRecord struct {
 	Item            *TrashRecord           `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
 	QueueOwner      string                 `protobuf:"bytes,4,opt,name=queue_owner,json=queueOwner,proto3" json:"queue_owner,omitempty"`                   // whose queue sequence belongs to; empty for the shared one
 	OwnLinkRevision uint64                 `protobuf:"varint,5,opt,name=own_link_revision,json=ownLinkRevision,proto3" json:"own_link_revision,omitempty"` // from format 4 on: when the directory had got its name in its parent
+	ChargedUser     string                 `protobuf:"bytes,170,opt,name=charged_user,json=chargedUser,proto3" json:"charged_user,omitempty"`              // of a reservation that a move has made; empty for the directory's owner
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3441,6 +3442,13 @@ func (x *TombstoneRecord) GetOwnLinkRevision() uint64 {
 		return x.OwnLinkRevision
 	}
 	return 0
+}
+
+func (x *TombstoneRecord) GetChargedUser() string {
+	if x != nil {
+		return x.ChargedUser
+	}
+	return ""
 }
 
 // Ancestor is a directory above a path.
@@ -4836,14 +4844,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x12records_provenance\x18\xac\x01 \x01(\bR\x11recordsProvenance\"W\n" +
 	"\bFileMark\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12.\n" +
-	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xd6\x01\n" +
+	"\x06record\x18\x02 \x01(\v2\x16.depotfs.v1.MarkRecordR\x06record\"\xfa\x01\n" +
 	"\x0fTombstoneRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
 	"\x04item\x18\x03 \x01(\v2\x17.depotfs.v1.TrashRecordR\x04item\x12\x1f\n" +
 	"\vqueue_owner\x18\x04 \x01(\tR\n" +
 	"queueOwner\x12*\n" +
-	"\x11own_link_revision\x18\x05 \x01(\x04R\x0fownLinkRevision\"m\n" +
+	"\x11own_link_revision\x18\x05 \x01(\x04R\x0fownLinkRevision\x12\"\n" +
+	"\fcharged_user\x18\xaa\x01 \x01(\tR\vchargedUser\"m\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
