@@ -18,6 +18,9 @@ The set costs one row. `FinishRestore` then asks the present state: is each item
 and was none purged? It checks 8,192 rows in each command. The client has every overlapping restore of its user checked, so a parent's or a
 subdirectory's restore finishes the earlier one. The record follows its directory by ID.
 
+At first only a restore's own user could finish it. In a run of random kills, an owner continued an admin's killed restore and exited 0 with all 400 files,
+but the tree stayed unfinished. Whoever may write the directory of a restore in place can now have it checked, against all parts, hidden ones too.
+
 The client lost its special order, its search for uploads at other paths and its own judgement of completeness.
 
 ## Cost
@@ -26,4 +29,4 @@ Two rows for each restored item, for 12 W, and one more command for each 8,192 i
 
 ## Limits
 
-A restore by `--id` finishes no other restore; repeating that one does. A restore that was interrupted before format 5 has no record.
+A restore by `--id` finishes no other restore; repeating that one does. One to another path is finished only by its own user or an admin. A restore that was interrupted before format 5 has no record.

@@ -132,7 +132,7 @@ func (r RestoreRecords) FindInterval(item TrashItem) (latest *pb.RemovalInterval
 func (a *Access) ListOpenRestores(records RestoreRecords) (open []*pb.OpenRestore) {
 	for source, ofSource := range records {
 		for _, record := range ofSource {
-			if !record.GetIsFinished() && a.IsOwner(record.GetOwner()) {
+			if !record.GetIsFinished() && a.mayFinishRestore(record) {
 				open = append(open, &pb.OpenRestore{
 					UploadId: record.GetUploadId(), Source: []byte(source), Destination: record.GetDestination(),
 				})
@@ -142,11 +142,21 @@ func (a *Access) ListOpenRestores(records RestoreRecords) (open []*pb.OpenRestor
 	return open
 }
 
+// mayFinishRestore also admits the other users who can continue a restore in place. Its record tells them no other path.
+func (a *Access) mayFinishRestore(record *pb.RestoreRecord) bool {
+	if a.IsOwner(record.GetOwner()) {
+		return true
+	}
+	destination := string(record.GetDestination())
+	root, found, err := a.GetEntry(destination)
+	return err == nil && found && a.MayWrite(root) && destination == string(record.GetRestore().GetSource())
+}
+
 // finishRestore checks one batch of the parts of a restore. If its destination has the last one too, the upload and its marks end.
 func (t *transaction) finishRestore(request *pb.FinishRestoreRequest) (*pb.FinishRestoreResponse, error) {
 	id, source := UploadID(request.GetUploadId()), string(request.GetSource())
 	record, found, err := rowstore.Get(&t.rows, encodeRestoreKey(source, id), decodeExpiringRow[pb.RestoreRecord])
-	if err != nil || !found || !t.access.IsOwner(record.GetOwner()) {
+	if err != nil || !found || !t.access.mayFinishRestore(record) {
 		return nil, cmp.Or(err, reject(connect.CodeNotFound, "%s has no restore of %q with upload_id %d", t.caller.GetName(), source, id))
 	} else if record.GetIsFinished() {
 		return &pb.FinishRestoreResponse{}, nil
@@ -155,7 +165,11 @@ func (t *transaction) finishRestore(request *pb.FinishRestoreRequest) (*pb.Finis
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.checkRestoredParts(record.GetRestore(), destination, request.GetCursor())
+	access := t.access
+	if !access.IsOwner(record.GetOwner()) { // the owner may know of parts that the caller does not
+		access = t.NewAccess(nil)
+	}
+	response, err := access.checkRestoredParts(record.GetRestore(), destination, request.GetCursor())
 	if err != nil || response.GetIsMissingPart() || len(response.GetNextCursor()) > 0 {
 		return response, err
 	}
@@ -183,14 +197,14 @@ func (t *transaction) locateRestoreDestination(record *pb.RestoreRecord) (string
 }
 
 // checkRestoredParts visits the items that are still in the trash, and then those that have been restored. The cursor is the key of a row.
-func (t *transaction) checkRestoredParts(restore *pb.TreeRestore, destination string, cursor []byte) (*pb.FinishRestoreResponse, error) {
+func (a *Access) checkRestoredParts(restore *pb.TreeRestore, destination string, cursor []byte) (*pb.FinishRestoreResponse, error) {
 	source, interval, rowCount := string(restore.GetSource()), restore.GetInterval(), 0
 	for _, prefix := range []key{newKey(tableTrashPath), encodeRestoredPartKey("")} {
 		keys := rowstore.WithPrefix(slices.Clip(prefix).withString(exnode.DirectoryPrefix(source))).StartAfter(cursor)
-		for row, err := range rowstore.ScanRange(&t.rows, keys, t.newPartDecoder(prefix)) {
+		for row, err := range rowstore.ScanRange(&a.reader.rows, keys, a.newPartDecoder(prefix)) {
 			isPresent := true
 			if err == nil && containsRevision(interval, row.part.GetRemovedRevision()) {
-				isPresent, err = t.hasPartAt(path.Join(destination, strings.TrimPrefix(row.path, source)), row.part)
+				isPresent, err = a.hasPartAt(path.Join(destination, strings.TrimPrefix(row.path, source)), row.part)
 			}
 			if rowCount++; err != nil || !isPresent {
 				return &pb.FinishRestoreResponse{IsMissingPart: true}, err
@@ -200,7 +214,7 @@ func (t *transaction) checkRestoredParts(restore *pb.TreeRestore, destination st
 		}
 	}
 	purged := map[string]uint64{}
-	response, err := &pb.FinishRestoreResponse{}, t.access.AddPurgedRemovals(purged, source)
+	response, err := &pb.FinishRestoreResponse{}, a.AddPurgedRemovals(purged, source)
 	for _, revision := range purged {
 		response.IsMissingPart = response.GetIsMissingPart() || revision > interval.GetAfterRevision()
 	}
@@ -218,7 +232,7 @@ type partRow struct {
 }
 
 // newPartDecoder returns the decoder of the rows with prefix, which the cursor of a trash item follows.
-func (t *transaction) newPartDecoder(prefix key) rowstore.Decoder[partRow] {
+func (a *Access) newPartDecoder(prefix key) rowstore.Decoder[partRow] {
 	return func(suffix, value []byte) (row partRow, err error) {
 		row.key = newKey(prefix[0]).withBytes(suffix)
 		var name string
@@ -226,17 +240,17 @@ func (t *transaction) newPartDecoder(prefix key) rowstore.Decoder[partRow] {
 			row.part, err = decodeExpiringRow[pb.RestoredPartRecord](suffix, value)
 			return row, err
 		}
-		item, err := t.requireTrashItem(name)
-		if err == nil && !item.Overwritten && t.access.MayKnowOfRemoval(item) {
-			row.part, err = t.describePart(item)
+		item, err := a.reader.requireTrashItem(name)
+		if err == nil && !item.Overwritten && a.MayKnowOfRemoval(item) {
+			row.part, err = a.reader.describePart(item)
 		}
 		return row, err
 	}
 }
 
 // hasPartAt accepts any entry for a file, since a restore overwrites no newer one. A tree must be the restored one.
-func (t *transaction) hasPartAt(path string, part *pb.RestoredPartRecord) (bool, error) {
-	entry, found, err := t.access.GetEntry(path)
+func (a *Access) hasPartAt(path string, part *pb.RestoredPartRecord) (bool, error) {
+	entry, found, err := a.GetEntry(path)
 	if err != nil && ignoreRefusal(err) == nil {
 		return true, nil // the caller cannot read it either
 	}

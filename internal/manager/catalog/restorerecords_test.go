@@ -63,7 +63,7 @@ func TestRestoreIsFinishedOnlyWithEveryPart(t *testing.T) {
 	}
 }
 
-func TestOnlyItsOwnerOrAnAdminFinishesARestore(t *testing.T) {
+func TestOnlyItsOwnerOrAnAdminFinishesARestoreToAnotherPath(t *testing.T) {
 	s := startRestore(t)
 	s.mustRestoreParts(0, 1, 2, 3, 4)
 	_, err := s.switchUser("bob").finishRestore(s.token.GetId())
@@ -71,6 +71,39 @@ func TestOnlyItsOwnerOrAnAdminFinishesARestore(t *testing.T) {
 	require.Equal(t, []string{"/copy"}, s.listUnfinished())
 	_, err = s.asAdmin().finishRestore(s.token.GetId())
 	require.NoError(t, err)
+	require.Empty(t, s.listUnfinished())
+}
+
+func TestWriterOfTheDestinationFinishesAnotherUsersRestoreInPlace(t *testing.T) {
+	s := startSession(t)
+	paths := []string{"/run/public", "/run/private/first"}
+	s.saveFileWithMode(paths[0], 0o644)
+	s.saveDirectoryWithMode("/run/private", 0o700, "")
+	s.addGroup("team", "alice", "bob")
+	s.mustSetMode("/run", 0o775, "team")
+	for _, path := range paths {
+		require.NoError(t, s.removeTree(path))
+	}
+	s = s.startDeclaredTree("/run", "restore", "restore")
+	s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_RestoreTrash{RestoreTrash: &pb.RestoreTrashRequest{
+		Path: []byte(paths[0]), Destination: []byte(paths[0]), UploadId: s.token.GetId(),
+		Tree: &pb.TreeRestore{Source: []byte("/run"), Interval: &pb.RemovalInterval{LastRevision: math.MaxUint64}},
+	}}})
+	records, err := s.GetView().ListRestores("/")
+	require.NoError(t, err)
+	require.Len(t, s.GetView().NewAccess(&pb.Caller{Name: "bob"}).ListOpenRestores(records), 1)
+	require.Empty(t, s.GetView().NewAccess(&pb.Caller{Name: "carol"}).ListOpenRestores(records))
+
+	isFinished, err := s.switchUser("bob").finishRestore(s.token.GetId())
+	require.NoError(t, err)
+	require.False(t, isFinished, "a part that bob cannot see is still in the trash")
+
+	require.NoError(t, s.restore(paths[1], paths[1]))
+	_, err = s.switchUser("carol").finishRestore(s.token.GetId())
+	requireErrorCode(t, connect.CodeNotFound, err)
+	isFinished, err = s.switchUser("bob").finishRestore(s.token.GetId())
+	require.NoError(t, err)
+	require.True(t, isFinished)
 	require.Empty(t, s.listUnfinished())
 }
 
