@@ -15,7 +15,7 @@ import (
 
 // File reads one content of a remote file. It returns only verified bytes: an
 // extent with no readable replica is a [MissingExtentsError], and once the
-// file has been replaced or removed and its space freed, uncached reads fail with
+// file has been replaced or removed and purged from the trash, uncached reads fail with
 // [ErrConflict] instead of returning the new content.
 //
 // Read, Seek and WriteTo share one offset, and must not be called

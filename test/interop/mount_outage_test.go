@@ -3,8 +3,10 @@
 package interop
 
 import (
+	"bytes"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -48,7 +50,7 @@ func TestMountWaitsOutAnOutageUnlessItIsSoft(t *testing.T) {
 	callers.Go(func() {
 		content, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(expected))))
 		assert.NoError(t, err)
-		assert.True(t, string(content) == string(expected))
+		assert.True(t, bytes.Equal(expected, content))
 	})
 	time.Sleep(timeout + timeout/2)
 	cluster.Start(nodes...)
@@ -57,4 +59,26 @@ func TestMountWaitsOutAnOutageUnlessItIsSoft(t *testing.T) {
 	require.NoError(t, directory.Close())
 	require.Contains(t, hard.stop(), "still trying")
 	soft.stop()
+}
+
+func TestReplacedOpenFileSurvivesTheMoveOfItsReplicas(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1}), t.TempDir()
+	expected := harness.WriteRandomFile(t, source+"/large", 2<<20)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User, "--timeout", "5s")
+	file, err := os.Open(mount.directory + "/large")
+	require.NoError(t, err)
+	entry, err := cluster.NewClient("site-01").StatRange(t.Context(), "/run/large", 0, 0)
+	require.NoError(t, err)
+	cluster.MustRun("augment", "/run/large", "--replicas", "3")
+	cluster.Command("put", "-", "/run/large").WithStdin(strings.NewReader("new")).Run().RequireExitCode(0)
+	cluster.Kill(cluster.SelectNodes(func(node localcluster.Node) bool {
+		return node.Address == entry.FirstExtents[0].Replicas[0].Depot.Address
+	})...)
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, content))
+	require.NoError(t, file.Close())
+	mount.stop()
 }

@@ -43,7 +43,11 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 		return nil, err
 	}
 	defer page.view.Close()
-	content, err := page.access.RequireFile(exnode.ContentID(request.GetContentId()))
+	id := exnode.ContentID(request.GetContentId())
+	content, err := page.access.RequireFile(id)
+	if connect.CodeOf(err) == connect.CodeNotFound && len(request.GetKnownDigest()) > 0 {
+		content.Content, err = page.access.RequireRemovedContent(id, request.GetKnownOffset(), request.GetKnownDigest())
+	}
 	if err != nil {
 		return nil, err
 	}

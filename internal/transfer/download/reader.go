@@ -91,8 +91,29 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver fu
 	if offset < 0 || length < 0 {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d and length %d must not be negative", offset, length))
 	}
-	read := rangeRead{ctx: ctx, cache: r.cache, entry: &r.entry, start: offset, end: offset + min(length, r.entry.Size-offset)}
-	return read.run(deliver)
+	end := offset + min(length, r.entry.Size-offset)
+	for isRetry := false; ; isRetry = true {
+		read := rangeRead{ctx: ctx, cache: r.cache, entry: &r.entry, start: offset, end: end}
+		err := read.run(deliver)
+		if !errors.Is(err, fetch.ErrSuperseded) || isRetry && read.offset == offset || !r.loadRemovedExtents(ctx, read.offset) {
+			return err
+		}
+		offset = read.offset
+	}
+}
+
+// loadRemovedExtents reports whether it has found the current extents from offset on, of a content that has gone to the trash.
+func (r *Reader) loadRemovedExtents(ctx context.Context, offset int64) bool {
+	known := r.entry.FirstExtents
+	if len(known) == 0 {
+		known = r.entry.RangeExtents
+	}
+	if len(known) == 0 {
+		return false
+	}
+	page, err := r.cache.engine.catalog.ReadRemovedExtentPage(ctx, r.entry.Content, known[0], offset)
+	r.getExtentIndex().addPages(page.Extents)
+	return err == nil
 }
 
 // findLaterMissing extends known with the extents up to end that cannot be read. After searchTime

@@ -203,8 +203,20 @@ type ExtentPage struct {
 // ReadExtentPage returns up to limit extents, starting at the first that ends
 // after offset. A limit of zero selects the manager's maximum.
 func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, offset int64, limit int) (ExtentPage, error) {
+	return r.readExtentPage(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit)})
+}
+
+// ReadRemovedExtentPage is ReadExtentPage for a content that may be in the trash. known is any of its extents.
+func (r Reader) ReadRemovedExtentPage(ctx context.Context, content exnode.ContentID, known exnode.Extent, offset int64) (ExtentPage, error) {
+	return r.readExtentPage(ctx, &pb.ListExtentsRequest{
+		ContentId: uint64(content), Offset: offset, KnownOffset: known.Offset, KnownDigest: known.Digest[:],
+	})
+}
+
+func (r Reader) readExtentPage(ctx context.Context, request *pb.ListExtentsRequest) (ExtentPage, error) {
 	sentAt := time.Now()
-	response, err := r.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit), SkipLeaseWait: r.SkipLeaseWait})
+	request.SkipLeaseWait = r.SkipLeaseWait
+	response, err := r.Files.ListExtents(ctx, request)
 	if err != nil {
 		return ExtentPage{}, err
 	}
