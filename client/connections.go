@@ -21,7 +21,10 @@ const (
 )
 
 func (c Config) newDialer(credentials *identity.Credentials, router *transport.Router, maxConnections int) transport.Dialer {
-	return transport.Dialer{Credentials: credentials, Router: router, SourceAddress: c.SourceAddress, Limit: transport.NewConnectionLimit(max(2, maxConnections))}
+	return transport.Dialer{
+		Credentials: credentials, Router: router, SourceAddress: c.SourceAddress, Timeout: c.Timeout,
+		Limit: transport.NewConnectionLimit(max(2, maxConnections)),
+	}
 }
 
 // depotLinks is a client's connections to depots, and its model of the network between them.

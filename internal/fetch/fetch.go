@@ -71,7 +71,9 @@ type Config struct {
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
 	Timeout time.Duration
-	Network *link.Network
+	// ProbesSilentDepots extends that wait for a depot that answers probes. It is for a reader that has no caller to look for other sources.
+	ProbesSilentDepots bool
+	Network            *link.Network
 }
 
 // Range is a part of one extent to read, either into Buffer or to OnBlock.

@@ -23,6 +23,7 @@ type operation struct {
 	mutex sync.Mutex
 	// lastBlockTimes has the time of the last new block from each depot.
 	lastBlockTimes map[exnode.Depot]time.Time
+	probeStates    map[exnode.Depot]probeState
 }
 
 func (o *operation) checkCutOff(now time.Time) error {

@@ -26,8 +26,6 @@ const (
 	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
 	minTimeoutRetention = 20 * time.Second
 	maxTimedOutDepots   = 4096
-	// maxStarvedTimeouts bounds the wait, in multiples of the timeout, for a depot that sends only other ranges.
-	maxStarvedTimeouts = 10
 )
 
 var errSilent = fmt.Errorf("%w: %w", depotclient.ErrUnreachable, depotclient.ErrStalled)
@@ -50,6 +48,9 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 		return
 	}
 	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+		if j.config.ProbesSilentDepots {
+			j.reviewSilentRequests(t, now)
+		}
 		if j.idleTime >= t.Timeout && !j.isStarved(t, now) {
 			j.operation.hasTimedOut.Store(true)
 			j.failTask(t, now)
@@ -81,14 +82,6 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 			j.finishedLookups <- lookups
 		}()
 	}
-}
-
-// isStarved reports whether a depot with a replica of the task has sent the operation other blocks within the timeout.
-// On a full link, TCP can give one connection less than a block in that time while the others advance.
-func (j *job) isStarved(t *task, now time.Time) bool {
-	return j.idleTime/maxStarvedTimeouts < t.Timeout && slices.ContainsFunc(t.Extent.Replicas, func(replica exnode.Replica) bool {
-		return !IsReplicaFault(t.origin.Failures[replica.Depot.ID]) && j.operation.hasReceivedBlockSince(replica.Depot, now.Add(-t.Timeout))
-	})
 }
 
 // isUnrecoverable reports whether no listed replica is worth trying or waiting for.

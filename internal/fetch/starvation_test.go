@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // starvingLoader delivers no block of one extent before resumeAt. If err is set, it ends each request for the extent after a second.
@@ -93,13 +93,51 @@ func TestStarvedRangeWaitsWhileItsDepotServesTheOperation(t *testing.T) {
 	}
 }
 
-func TestOnlyRangeOfAReadSurvivesAStarvedConnection(t *testing.T) {
-	var err error
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		starved := &Range{Extent: f.StoreExtent(0, f.data[:100], f.Depots[0]), Buffer: make([]byte, 100)}
-		loader := starvingLoader{Loader: f.Network, digest: starved.Extent.Digest, resumeAt: time.Now().Add(2 * testTimeout)}
-		New(Config{Loader: loader, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")}).Fetch(t.Context(), []*Range{starved})
-		err = starved.Err
-	})
-	knownbug.ExpectFailure(t, err == nil, "a read reports missing extents if a full link starves all its connections to a live depot")
+// stalledConnectionLoader never answers its first stalledCount requests.
+type stalledConnectionLoader struct {
+	Loader
+	stalledCount *atomic.Int32
+}
+
+func (l stalledConnectionLoader) Load(
+	ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc,
+) ([]depotclient.LoadResult, error) {
+	if l.stalledCount.Add(-1) >= 0 {
+		<-ctx.Done()
+		return []depotclient.LoadResult{{Err: context.Cause(ctx)}}, context.Cause(ctx)
+	}
+	return l.Loader.Load(ctx, depot, items, deliver)
+}
+
+func TestOnlyRangeOfAReadWaitsWhileItsDepotAnswersProbes(t *testing.T) {
+	for name, test := range map[string]struct {
+		starvationTime         time.Duration
+		stalledConnectionCount int32
+		isPaused               bool
+		expectedErr            error
+		expectedDuration       time.Duration
+	}{
+		"starved link":            {starvationTime: 2 * testTimeout, expectedDuration: 2 * testTimeout},
+		"one stalled connection":  {stalledConnectionCount: 1, expectedDuration: testTimeout},
+		"two stalled connections": {stalledConnectionCount: 2, expectedDuration: 3 * testTimeout},
+		"extent hangs":            {starvationTime: 100 * testTimeout, expectedErr: ErrMissing, expectedDuration: 4 * testTimeout},
+		"depot hangs":             {isPaused: true, expectedErr: ErrMissing, expectedDuration: testTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				startedAt, stalledCount := time.Now(), &atomic.Int32{}
+				stalledCount.Store(test.stalledConnectionCount)
+				starved := &Range{Extent: f.StoreExtent(0, f.data[:100], f.Depots[0]), Buffer: make([]byte, 100)}
+				f.SetBehavior(fetchtest.Behavior{IsPaused: test.isPaused}, f.Depots...)
+				loader := starvingLoader{stalledConnectionLoader{f.Network, stalledCount}, starved.Extent.Digest, startedAt.Add(test.starvationTime), nil}
+				fetcher := New(Config{Loader: loader, Timeout: testTimeout, ProbesSilentDepots: true, Network: f.NewLinkNetwork(t.Context(), "")})
+				fetcher.Fetch(t.Context(), []*Range{starved})
+				require.ErrorIs(t, starved.Err, test.expectedErr)
+				require.InDelta(t, test.expectedDuration.Seconds(), time.Since(startedAt).Seconds(), 5)
+				if test.expectedErr == nil {
+					require.Equal(t, f.data[:100], starved.Buffer)
+				}
+			})
+		})
+	}
 }

@@ -18,6 +18,8 @@ type task struct {
 	// isStarted means that a request has been sent for it, after which it is not divided.
 	isStarted     bool
 	replacedCount int
+	// reconnectionCount is the number of its silent requests that have been ended for a new connection.
+	reconnectionCount int
 	// filled is the length of the prefix that has arrived. Every
 	// attempt starts there, so a failover repeats at most one block.
 	filled int64

@@ -567,6 +567,9 @@ type ListExtentsRequest struct {
 	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`                                      // the page starts at the first extent that ends after this offset
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                        // zero selects the manager's maximum
 	SkipLeaseWait bool                   `protobuf:"varint,4,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"` // as in StatRequest
+	// The offset and digest of any extent of the content. With them, a caller who may read the file also gets a content in the trash.
+	KnownOffset   int64  `protobuf:"varint,140,opt,name=known_offset,json=knownOffset,proto3" json:"known_offset,omitempty"`
+	KnownDigest   []byte `protobuf:"bytes,141,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +630,20 @@ func (x *ListExtentsRequest) GetSkipLeaseWait() bool {
 		return x.SkipLeaseWait
 	}
 	return false
+}
+
+func (x *ListExtentsRequest) GetKnownOffset() int64 {
+	if x != nil {
+		return x.KnownOffset
+	}
+	return 0
+}
+
+func (x *ListExtentsRequest) GetKnownDigest() []byte {
+	if x != nil {
+		return x.KnownDigest
+	}
+	return nil
 }
 
 type ListExtentsResponse struct {
@@ -3388,13 +3405,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\"\n" +
 	"\rnext_sort_key\x18\a \x01(\fR\vnextSortKey\x12C\n" +
-	"\x14unfinished_ancestors\x18\x14 \x03(\v2\x10.depotfs.v1.FileR\x13unfinishedAncestorsJ\x04\b\x06\x10\a\"\x89\x01\n" +
+	"\x14unfinished_ancestors\x18\x14 \x03(\v2\x10.depotfs.v1.FileR\x13unfinishedAncestorsJ\x04\b\x06\x10\a\"\xd1\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
-	"\x0fskip_lease_wait\x18\x04 \x01(\bR\rskipLeaseWait\"\x82\x01\n" +
+	"\x0fskip_lease_wait\x18\x04 \x01(\bR\rskipLeaseWait\x12\"\n" +
+	"\fknown_offset\x18\x8c\x01 \x01(\x03R\vknownOffset\x12\"\n" +
+	"\fknown_digest\x18\x8d\x01 \x01(\fR\vknownDigest\"\x82\x01\n" +
 	"\x13ListExtentsResponse\x12,\n" +
 	"\aextents\x18\x01 \x03(\v2\x12.depotfs.v1.ExtentR\aextents\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x12\n" +

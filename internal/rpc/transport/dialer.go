@@ -3,9 +3,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -27,8 +29,10 @@ const (
 	acknowledgmentTimeout = 8 * time.Second
 	pingTimeout           = 30 * time.Second
 	// A proxy's kernel acknowledges data for a tunnel that has lost its upstream connection, so only a ping detects that.
-	// The sum must be well below a client's default timeout.
+	// Dialer.Timeout shortens them in proportion, so that their sum stays below half of it.
 	proxyPingInterval, proxyPingTimeout = 4 * time.Second, 20 * time.Second
+	// minProxyTimeout keeps a very short Dialer.Timeout from disconnecting every distant peer.
+	minProxyTimeout = 5 * time.Second
 )
 
 // Dialer describes the local end of outgoing connections.
@@ -40,6 +44,8 @@ type Dialer struct {
 	Limit *ConnectionLimit
 	// Router, if set, adds a proxy and relays. Nodes have none.
 	Router *Router
+	// Timeout, if set, is how long the caller waits without progress. A tunnel that has stalled at a proxy is replaced before that.
+	Timeout time.Duration
 	// HidesPaths makes InspectPath report every path as unknown. Tests set it to compress over loopback.
 	HidesPaths bool
 
@@ -69,7 +75,8 @@ func (d Dialer) NewMultiplexedTransport(serverRole identity.Role) *http.Transpor
 	transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, StrictMaxConcurrentRequests: true}
 	if d.Router != nil && d.Router.hasProxyURL {
-		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = proxyPingInterval, proxyPingTimeout
+		timeout := max(cmp.Or(d.Timeout, time.Duration(math.MaxInt64)), minProxyTimeout)
+		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = min(proxyPingInterval, timeout/15), min(proxyPingTimeout, timeout/3)
 	}
 	return transport
 }

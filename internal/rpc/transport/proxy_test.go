@@ -17,7 +17,6 @@ import (
 
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func TestMalformedProxyURLIsReportedWithoutItsPassword(t *testing.T) {
@@ -38,10 +37,11 @@ func TestMalformedProxyURLIsReportedWithoutItsPassword(t *testing.T) {
 }
 
 // measureStalledTunnelLifetime returns how long a multiplexed connection stays open whose peer reads everything and sends nothing.
-func measureStalledTunnelLifetime(t *testing.T) (lifetime time.Duration) {
+func measureStalledTunnelLifetime(t *testing.T, timeout time.Duration) (lifetime time.Duration) {
 	t.Setenv("https_proxy", "127.0.0.1:0")
 	authority := identitytest.NewAuthority(t)
 	dialer := Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleUser, "ana", "here"), Router: NewRouter(Routes{})}
+	dialer.Timeout = timeout
 	certificate := identitytest.Issue(t, authority, identity.RoleDepot, "depot", "there").Certificate()
 	now := time.Now()
 	synctest.Test(t, func(t *testing.T) {
@@ -65,10 +65,9 @@ func measureStalledTunnelLifetime(t *testing.T) (lifetime time.Duration) {
 	return lifetime
 }
 
-func TestStalledProxyTunnelClosesWithinHalfTheDefaultTimeout(t *testing.T) {
-	require.Less(t, measureStalledTunnelLifetime(t), 30*time.Second)
-}
-
-func TestStalledProxyTunnelClosesWithinAShortTimeout(t *testing.T) {
-	knownbug.ExpectFailure(t, measureStalledTunnelLifetime(t) < 15*time.Second, "put with a short --timeout fails after a proxy stalls its open tunnels")
+func TestStalledProxyTunnelClosesWithinHalfTheTimeout(t *testing.T) {
+	require.Less(t, measureStalledTunnelLifetime(t, 0), 30*time.Second)
+	for _, timeout := range []time.Duration{5 * time.Second, 30 * time.Second, time.Minute} {
+		require.Less(t, measureStalledTunnelLifetime(t, timeout), timeout/2)
+	}
 }

@@ -61,6 +61,7 @@ func NewEngine(config Config) *Engine {
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}
+	fetchConfig.ProbesSilentDepots = true
 	engine.fetcher = fetch.New(fetchConfig)
 	engine.reads = newReadCache(engine)
 	return engine

@@ -77,7 +77,8 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 	for index := range transports {
 		added := dialer.NewMultiplexedTransport(identity.RoleManager)
 		added.DialContext, transports[index].Transport = client.timeDials(added.DialContext), added
-		added.HTTP2.SendPingTimeout, added.HTTP2.PingTimeout = pingInterval, pingTimeout
+		added.HTTP2.SendPingTimeout = min(added.HTTP2.SendPingTimeout, pingInterval)
+		added.HTTP2.PingTimeout = min(added.HTTP2.PingTimeout, pingTimeout)
 	}
 	client.endpoints.Store(new([]*endpoint))
 	client.addEndpoints(managers)
