@@ -51,6 +51,8 @@ func TestAPI(t *testing.T) {
 		"multipart-abort":    testMultipartAbort,
 		"part-during-abort":  testPartInFlightDuringAbort,
 		"refused-empty-put":  testRefusedEmptyPutGetsContinue,
+		"open-run":           testOnlyPublishedOutputsOfAnOpenRunCanBeRead,
+		"outputs":            testWriteInsideAnOutputMakesItAnOrdinaryDirectory,
 		"overwrites":         testReadsDuringOverwrites,
 		"response-fields":    testResponseFields,
 		"sizes":              testSizes,

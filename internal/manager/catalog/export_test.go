@@ -41,7 +41,7 @@ func (r *reader) CheckDirectories() error {
 			return err
 		}
 	}
-	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableMarkCount, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
+	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableMarkCount, tableMarkedName, tableFormat4Missing, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
 		keys := rowstore.WithPrefix(newKey(table))
 		if table == tableDirectory {
 			keys = keys.StartAfter(encodeDirectoryKey(lastReservedDirectory))
@@ -72,6 +72,14 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
 		rowCounts[tableMark]++
+		mark, err := r.getFirstMark(upload, encodeMarkKey(upload, entry.Directory))
+		if err != nil {
+			return nil, err
+		} else if r.isIndexed(upload) {
+			rowCounts[tableMarkedName] += int(mark.record.GetMissingCount()) + min(len(mark.record.GetFileName()), 1)
+		} else {
+			rowCounts[tableFormat4Missing] += int(mark.record.GetMissingCount())
+		}
 	}
 	for child, err := range r.scanChildren(entry, "") {
 		if err != nil {
