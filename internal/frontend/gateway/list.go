@@ -116,7 +116,9 @@ type objectListElements struct {
 // listObjects returns a page, and the start key of the next one if there is one. It sets request.LacksMarker for that one.
 func (c *call) listObjects(request *listRequest, includeOwner bool) (elements objectListElements, nextStart string, err error) {
 	position := listPosition{c.name.Bucket, request.Prefix, request.Delimiter, request.StartAfter}
-	request.LacksMarker = request.LacksMarker || c.server.unmarkedListings.Contains(position)
+	if c.query.Get("continuation-token") == "" {
+		request.LacksMarker = request.StartAfter != "" && !c.server.markedListings.Contains(position)
+	}
 	page, err := c.store.ListObjects(c.ctx, c.name.Bucket, request.ListQuery)
 	if err != nil {
 		return elements, "", err
@@ -135,8 +137,8 @@ func (c *call) listObjects(request *listRequest, includeOwner bool) (elements ob
 	}
 	if page.IsTruncated {
 		nextStart, position.startAfter = page.LastKey, page.LastKey
-		if request.LacksMarker = !page.HasMarker && (request.LacksMarker || request.StartAfter == ""); request.LacksMarker {
-			c.server.unmarkedListings.Add(position, struct{}{})
+		if request.LacksMarker = !page.HasMarker && (request.LacksMarker || request.StartAfter == ""); !request.LacksMarker {
+			c.server.markedListings.Add(position, struct{}{})
 		}
 	}
 	return elements, nextStart, nil

@@ -53,15 +53,15 @@ type Server struct {
 	listener net.Listener
 
 	selfCopies *expirable.LRU[objectstore.Name, *connectionState]
-	// unmarkedListings has the next pages of the listings that have had no unfinished marker. Version 1 has no token that could say so.
-	unmarkedListings *expirable.LRU[listPosition, struct{}]
+	// markedListings has the next pages of the listings that have had an unfinished marker. Version 1 has no token that could say so.
+	markedListings *expirable.LRU[listPosition, struct{}]
 }
 
 // Listen opens the gateway's socket. The caller must call Serve.
 func Listen(config Config) (server *Server, err error) {
 	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
 	server.selfCopies = expirable.NewLRU[objectstore.Name, *connectionState](maxSelfCopies, nil, maxMoveInterval)
-	server.unmarkedListings = expirable.NewLRU[listPosition, struct{}](maxListPositions, nil, maxPageInterval)
+	server.markedListings = expirable.NewLRU[listPosition, struct{}](maxListPositions, nil, maxPageInterval)
 	if config.SocketPath != "" {
 		server.listener, err = net.Listen("unix", config.SocketPath)
 		return server, err

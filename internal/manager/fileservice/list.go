@@ -157,7 +157,7 @@ func newMoveError(path string) error {
 func (l *listing) readPage(ctx context.Context, page *page, limit int) (response *pb.ListResponse, err error) {
 	page.extentReader = page.view.NewExtentReader()
 	defer page.extentReader.Close()
-	response = &pb.ListResponse{Revision: uint64(page.view.Revision())}
+	response = &pb.ListResponse{Revision: uint64(page.view.Revision()), InPlace: page.isInPlace}
 	if !l.hasSentRoot {
 		if response.Root, err = page.addRoot(l.root, l.request.GetIncludeExtents()); err != nil {
 			return nil, err

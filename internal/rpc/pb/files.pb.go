@@ -477,6 +477,7 @@ type ListResponse struct {
 	NextSortKey    []byte                 `protobuf:"bytes,7,opt,name=next_sort_key,json=nextSortKey,proto3" json:"next_sort_key,omitempty"` // that of the entry which followed next_start_after at revision
 	// With continues_revision: the directories above start_after that themselves have a mark, which they may have got since they were listed.
 	UnfinishedAncestors []*File `protobuf:"bytes,20,rep,name=unfinished_ancestors,json=unfinishedAncestors,proto3" json:"unfinished_ancestors,omitempty"`
+	InPlace             bool    `protobuf:"varint,140,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // as in the request, which a manager of an earlier release ignores
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *ListResponse) GetUnfinishedAncestors() []*File {
 		return x.UnfinishedAncestors
 	}
 	return nil
+}
+
+func (x *ListResponse) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
 }
 
 // ListExtentsRequest fails with not_found once the content has been replaced or removed.
@@ -3397,7 +3405,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
 	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\x12\x1a\n" +
 	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlace\x12%\n" +
-	"\x0einclude_staged\x18d \x01(\bR\rincludeStagedJ\x04\b\x0e\x10\x0f\"\xbc\x02\n" +
+	"\x0einclude_staged\x18d \x01(\bR\rincludeStagedJ\x04\b\x0e\x10\x0f\"\xd8\x02\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
@@ -3405,7 +3413,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\"\n" +
 	"\rnext_sort_key\x18\a \x01(\fR\vnextSortKey\x12C\n" +
-	"\x14unfinished_ancestors\x18\x14 \x03(\v2\x10.depotfs.v1.FileR\x13unfinishedAncestorsJ\x04\b\x06\x10\a\"\xd1\x01\n" +
+	"\x14unfinished_ancestors\x18\x14 \x03(\v2\x10.depotfs.v1.FileR\x13unfinishedAncestors\x12\x1a\n" +
+	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlaceJ\x04\b\x06\x10\a\"\xd1\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +

@@ -2,9 +2,11 @@ package listing
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -18,6 +20,9 @@ const (
 	// streamStallTimeout is how long a stream may be silent before a unary call, which can fail over, takes its place.
 	streamStallTimeout = 3 * time.Second
 )
+
+var errNoPlaceholders = connect.NewError(connect.CodeUnimplemented,
+	errors.New("the managers run an older release, which cannot list what is unfinished; upgrade the managers before the clients"))
 
 // Page is one response of a listing.
 type Page struct {
@@ -36,7 +41,10 @@ func (r Reader) ReadPages(ctx context.Context, request *pb.ListRequest, options 
 		defer cancel()
 		for {
 			page, err := Page{SentAt: time.Now()}, error(nil)
-			if page.ListResponse, err = r.Files.List(ctx, request); err != nil {
+			if page.ListResponse, err = r.Files.List(ctx, request); err == nil && request.GetInPlace() && !page.GetInPlace() {
+				err = errNoPlaceholders
+			}
+			if err != nil {
 				yield(Page{}, err)
 				return
 			}
