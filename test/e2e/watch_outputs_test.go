@@ -24,6 +24,7 @@ func TestOutputs(t *testing.T) {
 		"next job completes only its own outputs":  testNextJobCompletesOnlyItsOwnOutputs,
 		"failed job publishes its last good group": testFailedJobPublishesItsLastGoodGroup,
 		"restarted watch sends nothing again":      testRestartedWatchSendsNothingAgain,
+		"identical rewrite is no new version":      testIdenticalRewriteIsNoNewVersion,
 		"staged version is pruned":                 testStagedVersionIsPruned,
 		"interrupted deletion goes on":             testInterruptedDeletionGoesOn,
 		"watch without flags suggests some":        testWatchWithoutFlagsSuggestsSome,
@@ -147,6 +148,18 @@ func testRestartedWatchSendsNothingAgain(t *testing.T, user harness.User) {
 	run.renameEntry("plt3.tmp", "plt3")
 	require.Zero(t, run.endWatch(run.startWatch("--output", "rename:plt#")).TransferredBytes)
 	run.requireWhole("", readFiles(t, run.source))
+}
+
+func testIdenticalRewriteIsNoNewVersion(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/identical")
+	watch := run.startWatch(removalFlags...)
+	run.publishAndRemove("plt1", "a b", "whole")
+	run.writeAndStage("plt1.temp/a")
+	expected := run.publishAndRemove("plt1", "a b", "whole")
+	run.endWatch(watch)
+	run.requireWhole("plt1", expected)
+	require.Empty(t, run.listKeptNames())
+	require.Equal(t, 1, strings.Count(run.log.String(), "published /identical/plt1"))
 }
 
 func testStagedVersionIsPruned(t *testing.T, user harness.User) {

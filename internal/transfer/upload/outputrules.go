@@ -112,3 +112,10 @@ func (p *put) lookupStagedSource(name, rest string) (entry *localsource.Entry, e
 	}
 	return entry, err
 }
+
+func (p *put) hasTemporarySource(name string) bool {
+	return slices.ContainsFunc(temporarySuffixes, func(suffix string) bool {
+		_, err := p.tree.Lookup(name + suffix)
+		return !localsource.IsAbsent(err)
+	})
+}

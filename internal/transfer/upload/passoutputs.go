@@ -102,7 +102,7 @@ func (p *pass) planOutputs() error {
 	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
 	isStaged := map[string]bool{}
 	for _, c := range changed {
-		if c.isTemporary() && p.session.GetRunStatus() == nil {
+		if c.isTemporary && p.session.GetRunStatus() == nil {
 			p.sendNotice(fmt.Sprintf("skipped %s: an output with a temporary name is never published", c.entries[0].Path))
 		} else if !isStaged[c.name] {
 			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
@@ -125,6 +125,7 @@ func (p *pass) planOutputs() error {
 // publishOutputs follows the commits. It surveys each staged output again, and seals those that are complete.
 func (p *pass) publishOutputs() error {
 	var surveyed, complete []*candidate
+	end, _ := p.readEnd() // a success may have been withdrawn
 	for _, c := range p.staged {
 		entries, err := p.surveyOutput(c.output)
 		if len(entries) > 0 {
@@ -136,7 +137,7 @@ func (p *pass) publishOutputs() error {
 		} // otherwise the walk has reported the same error
 	}
 	for _, c := range surveyed {
-		if p.readSignal(c, p.end); c.isComplete {
+		if p.readSignal(c, end); c.isComplete {
 			complete = append(complete, c)
 		}
 	}
@@ -176,7 +177,7 @@ func (p *pipeline) listRemovableOutputs(found *foundOutputs, isRunClosed bool) (
 	for _, c := range found.ordered {
 		_, awaitsParts := p.sealedPaths[c.name]
 		isPublished := c.result == outputPublished || c.result == outputSealed && !awaitsParts || p.options.DryRun && c.isComplete
-		if isPublished && !c.isTemporary() && !c.newestWrite.IsZero() && (c.isComplete || p.watch != nil && p.outputs.isUntouched(c.output)) {
+		if isPublished && !c.isTemporary && !c.newestWrite.IsZero() && (c.isComplete || p.watch != nil && p.outputs.isUntouched(c.output)) {
 			published = append(published, c.output)
 		}
 	}

@@ -40,8 +40,8 @@ type candidate struct {
 	// sealedPath is set if this part has sealed the output, which then waits there for the others.
 	sealedPath string
 	// isInherited means that no file is of this attempt, and that the caller has not declared the output complete.
-	isComplete, isInherited, needsEveryPart bool
-	isNew                                   bool // its path is unused
+	isComplete, isFromAttempt, isInherited, needsEveryPart bool
+	isNew                                                  bool // its path is unused
 
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState
@@ -87,7 +87,8 @@ func (p *put) readMarker(o *output) (marker *localsource.Entry) {
 func (p *pipeline) readSignal(c *candidate, end runEnd) {
 	c.isComplete, c.sealedPath = p.outputs.isComplete(c.output, end), p.sealedPaths[c.name]
 	c.isInherited = end != runIsComplete && c.newestWrite.Before(p.outputs.attemptStart)
-	c.needsEveryPart = end != runIsComplete && p.outputs.distrustsEarlierParts && !p.outputs.isFromAttempt(c.output)
+	c.isFromAttempt = p.outputs.isFromAttempt(c.output)
+	c.needsEveryPart = end != runIsComplete && p.outputs.distrustsEarlierParts && !c.isFromAttempt
 }
 
 // newTask returns the task that compares entry, of o, with the version of o at remotePath.
@@ -151,7 +152,29 @@ func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate,
 			changed = append(changed, c)
 		}
 	}
-	return changed, nil
+	return changed, p.discardRepetitions(candidates)
+}
+
+// discardRepetitions deletes what was staged of each output that this attempt has written again exactly as it is published.
+func (p *pipeline) discardRepetitions(candidates []*candidate) error {
+	var stagedPaths []string
+	for _, c := range candidates {
+		if c.result == outputPublished && c.isComplete && c.isFromAttempt && p.watch != nil {
+			stagedPaths = append(stagedPaths, p.getStagedPath(c.output))
+		}
+	}
+	for page := range slices.Chunk(stagedPaths, maxPageEntries) {
+		remotes, err := p.statPaths(p.ctx, page, false)
+		for index, remote := range remotes {
+			if name := p.getRelativePath(getFinalPath(page[index])); err == nil && remote.Type != "" && !p.hasTemporarySource(name) {
+				err = p.session.DiscardStaged(p.ctx, page[index])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isPublished reports whether the remote output has all that c has, so that c is no new version.

@@ -40,10 +40,9 @@ type put struct {
 	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
 	isCatalogRebuilt, hasLostFiles bool
 
-	outputs     *outputTable
-	isPartial   bool
-	isContested bool
-	keepCount   int
+	outputs   *outputTable
+	isPartial bool
+	keepCount int
 	// clockOffset is by how much the clock of the source's file system is ahead of this host's.
 	clockOffset time.Duration
 	// remainders has the relative paths of the directories that a killed Put was deleting.
@@ -98,8 +97,10 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 			return result, errors.Join(err, state.removals.getError())
 		}
 		state.isCatalogRebuilt = state.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
-		if p.session != nil && state.upload.Run != nil && !errorkind.IsCatalogRebuilt(err) {
-			state.upload.Run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
+		if run := state.upload.Run; run != nil && errorkind.IsCatalogRebuilt(err) {
+			run.AttemptRevision = 0
+		} else if run != nil && p.session != nil {
+			run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
 		}
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)

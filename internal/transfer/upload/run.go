@@ -116,7 +116,7 @@ func (p *pipeline) checkUncontested() error {
 			return p.explainContest(session.ErrContested)
 		} else if state != pb.RunState_RUN_STATE_WAITING {
 			break
-		} else if err := wait.Sleep(p.ctx, uploadPollInterval); err != nil {
+		} else if err := wait.Sleep(p.ctx, partPollInterval); err != nil {
 			return err
 		}
 	}

@@ -25,10 +25,11 @@ const (
 
 // output is a local file or directory that is published as a whole. Its paths are relative.
 type output struct {
-	// source is its local path, and name the one at which it is published. Like rule and group, they never change.
+	// source is its local path, and name the one at which it is published. Like the next three fields, they never change.
 	source, name string
 	rule         *outputRule
 	group        *outputGroup
+	isTemporary  bool
 
 	// These are of the file system's clock. The write times are those of files, and oldestWrite is exact only after a survey.
 	oldestWrite, newestWrite, newestChange, markerWrite time.Time
@@ -120,7 +121,7 @@ func (t *outputTable) addOutput(source, name string, rule *outputRule, counter s
 		t.groups[key] = &outputGroup{key: key}
 	}
 	t.groups[key].memberCount++
-	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key]}
+	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key], isTemporary: temporaryPattern.MatchString(source)}
 	return t.bySource[source]
 }
 
@@ -162,8 +163,6 @@ func (t *outputTable) recordSurvey(o *output, entries []*localsource.Entry, getC
 	o.oldestWrite = oldest.WriteTime()
 }
 
-func (o *output) isTemporary() bool { return temporaryPattern.MatchString(o.source) }
-
 // isFromAttempt reports whether every file of o was written since the attempt began.
 func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Before(t.attemptStart) }
 
@@ -181,7 +180,7 @@ func (t *outputTable) hasSuccessor(o *output) bool {
 func (t *outputTable) isComplete(o *output, end runEnd) bool {
 	isQuiet := time.Since(o.group.changedAt) >= t.minAge
 	switch {
-	case o.isTemporary():
+	case o.isTemporary:
 		return false
 	case end == runIsComplete, end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
 		return true

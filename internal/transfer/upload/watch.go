@@ -54,9 +54,9 @@ type watch struct {
 	hints     *outputHints // nil once there is an output
 
 	// byState has the outputs for which something remains to be done. A published one leaves it for the remove stage, if any.
-	byState           [outputPublished + 1]map[*output]bool
-	hasNewPublication bool
-	partsUpdatedAt    time.Time
+	byState                        [outputPublished + 1]map[*output]bool
+	hasNewPublication, isContested bool
+	partsUpdatedAt                 time.Time
 	// isSending has the remote paths of the files in the send stage, and sendCounts their number by the name of their output.
 	isSending  map[string]bool
 	sendCounts map[string]int

@@ -65,7 +65,7 @@ func (w *watch) readSignals() error {
 
 // isDue reports whether the publish stage should get o. An incomplete output may still equal the published one.
 func (w *watch) isDue(o *output) bool {
-	return (w.outputs.isComplete(o, runGoesOn) && !w.isContested || !o.isCompared && !o.isTemporary() && w.outputs.isUntouched(o)) &&
+	return (w.outputs.isComplete(o, runGoesOn) && !w.isContested || !o.isCompared && !o.isTemporary && w.outputs.isUntouched(o)) &&
 		w.sendCounts[o.name] == 0 && !w.isSealing[o.name] && time.Now().After(o.retryAt) && w.scanner.IsSaved(o.source)
 }
 
@@ -127,8 +127,10 @@ func (w *watch) sealQueued(queued []queuedOutput) {
 func (w *watch) recordSealResult(c *candidate) {
 	switch c.isCompared = true; {
 	case errors.Is(c.err, session.ErrContested):
+		if !w.isContested {
+			w.sendNotice(errors.Unwrap(w.explainContest(c.err)).Error())
+		}
 		w.isContested = true
-		w.reportOnce(errors.Unwrap(w.explainContest(c.err)))
 	case c.err != nil:
 		w.reportOnce(c.err)
 		c.retryAt = time.Now().Add(failedEntryDelay)
@@ -190,7 +192,7 @@ func (w *watch) retryKeptOutput(r removal, entry *localsource.Entry, err error) 
 // hasAgingOutput reports whether the signal "next" of an output lacks only the minimum age, which a failed run can still provide.
 func (w *watch) hasAgingOutput() bool {
 	for o := range w.byState[outputUnsealed] {
-		if !o.isTemporary() && w.outputs.hasSuccessor(o) && !w.outputs.isComplete(o, runFailed) {
+		if !o.isTemporary && w.outputs.hasSuccessor(o) && !w.outputs.isComplete(o, runFailed) {
 			return true
 		}
 	}

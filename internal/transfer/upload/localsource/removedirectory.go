@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -83,7 +84,14 @@ func RemoveDirectory(entries []*Entry, checkContent func(index int, data io.Read
 	} else if isHidden {
 		r.moveTo(fmt.Sprint(deletingPrefix, root.version.Inode, "-", name))
 	}
-	if err := r.visitFiles(func(_ int, filePath string) error { return unlinkEntry(parent, filePath) }); err != nil {
+	var isPartial atomic.Bool
+	if err := r.visitFiles(func(_ int, filePath string) error {
+		err := unlinkEntry(parent, filePath)
+		isPartial.CompareAndSwap(false, err == nil)
+		return err
+	}); err != nil && isHidden && !isPartial.Load() { // as in a read-only directory
+		return errors.Join(err, restoreEntry(parent, r.name, name))
+	} else if err != nil {
 		return err
 	}
 	for index := len(entries) - 1; index >= 0; index-- {
