@@ -6,5 +6,6 @@
 - **Fix:** They count as the user's if the follower has created a directory above them, or if one had changed since the start when the follower first used it. Each is checked again by inode before an old file is replaced, because another may have taken its name.
 - **Test:** `TestFollowerKeepsTheFilesOfADirectoryThatIsMovedIn`, `TestFollowerKeepsTheFilesOfADirectoryThatReplacesOneInUse`.
 - **Cost:** One `stat` and one key in memory for each existing directory, and one `stat` of each directory above an old file that is replaced. An earlier download's files are kept too if the user changes their directory first.
-- **Still open:** A follower keeps a version that only another download into the same LOCAL has seen,
-  because that looks like a file that the user has copied there with its time. `TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen` is expected to fail.
+- **Left open at first:** A follower keeps a version that only another download into the same LOCAL has seen,
+  because that looks like a file that the user has copied there with its time. `TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen` was expected to fail.
+- **Later fix:** Such a file now has a [label](../delivery-records.md#files-of-other-downloads), and the test passes.

@@ -6,6 +6,7 @@
 - **Fix:** A removal from an output in the backlog is reported if it took data that was not delivered. The rest is still delivered, because removing a file is also how an owner corrects an output.
 - **Test:** `TestSubscriberReportsWhatLeftBeforeItsDelivery`.
 - **Cost:** After such a removal the feed waits for the running deliveries, as after a rename. Not measured.
-- **Still open:** the rest gets the output's name, as it does with `get`. The first removal of a deletion file by file is the same request as an owner's correction, and the first
+- **Left open at first:** the rest gets the output's name, as it does with `get`. The first removal of a deletion file by file is the same request as an owner's correction, and the first
   expiry of an output is the same change as that of a scratch file with a shorter retention. Withholding would never deliver the corrected output, and would give up the last copy of the
-  remaining files. So no default is safe in both. `TestOutputThatHasLostAFileDoesNotGetItsName` is expected to fail.
+  remaining files. So no default is safe in both. `TestOutputThatHasLostAFileDoesNotGetItsName` was expected to fail.
+- **Later fix:** The rest arrives as [`NAME.~incomplete~`](../delivery-records.md#the-unit), and the test passes.

@@ -106,6 +106,7 @@ func TestSubscribe(t *testing.T) {
 			"below a watch": testFollowerBelowAWatchWaitsForIt,
 			"orphan":        testInterruptedProgramEndsBeforeItsRepetition,
 			"watched run":   testSubscriptionToWatchedRun,
+			"kept version":  testKeptVersionIsNoNewOutput,
 			"refusals":      testSubscriptionRefusals,
 			"guide":         testSubscriptionRecipe,
 		} {
@@ -353,12 +354,17 @@ func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
 	var outputs []string
 	for _, output := range []string{"plt10", "plt20"} {
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Level_0/data", 1<<20)
-		harness.WaitUntil(t, output+" is prefetched", func() bool { return s.countMatches(".depotfs-*/Level_0/data") == 1 })
+		harness.WaitUntil(t, output+" is prefetched", func() bool {
+			followerCopies, _ := filepath.Glob(followed + "/.depotfs-*/Level_0/data")
+			return s.countMatches(".depotfs-*/Level_0/data") == 1 && len(followerCopies) == 1
+		})
+		require.NoDirExists(t, followed+"/"+output)
 		harness.WriteRandomFile(t, source+"/"+output+".temp/Header", 100)
 		require.NoError(t, os.Rename(source+"/"+output+".temp", source+"/"+output))
 		outputs = append(outputs, output)
 		s.requireDelivered(outputs...)
 		require.NoError(t, sampledata.CompareContents(source+"/"+output, s.localDirectory+"/"+output))
+		waitForFile(t, followed+"/"+output)
 	}
 	user.MustRun("chmod", "g+w", "/watched/plt10/Header")
 	harness.WriteRandomFile(t, source+"/plt.log", 100)
@@ -369,4 +375,29 @@ func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
 	follower.Wait().RequireExitCode(0)
 	require.NoError(t, sampledata.CompareContents(source, followed))
 	require.Empty(t, s.readLog("stderr"))
+}
+
+func testKeptVersionIsNoNewOutput(t *testing.T, user harness.User) {
+	s, source, followed := startSubscriber(t, user, "/kept"), t.TempDir(), t.TempDir()
+	follower := user.Command("get", "--follow", "--linger", "1h", "/kept", followed).Start()
+	var contents [][]byte
+	for version := range 2 {
+		contents = append(contents, harness.WriteRandomFile(t, source+"/chk/data", 100))
+		harness.WriteRandomFile(t, fmt.Sprint(source, "/chk/", version), 1)
+		user.MustRun("put", source, "/kept", "--output", "rename:chk", "--remove-source")
+		s.requireDelivered(slices.Repeat([]string{"chk"}, version+1)...)
+		waitForFile(t, fmt.Sprint(followed, "/chk/", version))
+	}
+	putText(user, "/kept/last", "text").RequireExitCode(0)
+	s.requireDelivered("chk", "chk", "last")
+	waitForFile(t, followed+"/last")
+	for _, localDirectory := range []string{s.localDirectory, followed} {
+		harness.RequireFileContent(t, localDirectory+"/chk/data", contents[1])
+		require.NoFileExists(t, localDirectory+"/chk/0")
+	}
+	keptPaths, _ := filepath.Glob(followed + "/.chk.~*~/data")
+	require.Len(t, keptPaths, 1)
+	harness.RequireFileContent(t, keptPaths[0], contents[0])
+	require.NoError(t, follower.Process.Kill())
+	follower.Wait()
 }

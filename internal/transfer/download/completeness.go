@@ -15,7 +15,9 @@ import (
 func (e *Engine) addTree(ctx context.Context, t *treeDownload, nodes iter.Seq2[exnode.ExNode, error]) error {
 	for node, err := range nodes {
 		if err = errors.Join(err, ctx.Err()); err == nil && !node.Unreadable {
-			err = t.openDestination(node.File)
+			if err = t.openDestination(node.File); err == nil {
+				err = t.separateFormerVersion(ctx, node.File)
+			}
 		}
 		t.recordMarks(node.File)
 		switch {

@@ -236,6 +236,7 @@ func (j *fileJob) publishOrRestart(ctx context.Context, onResult func(error)) {
 	const maxRestartCount = 8
 	if j.partial != nil && j.hasSucceeded() {
 		j.partial.BeforeReplace = func() error { return j.transfer.preserveUserFile(j.localName, j.node.Version) }
+		j.partial.Extents = j.node.CheckedExtents()
 		j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
 	}
 	if !errors.Is(j.err, destination.ErrPartialLost) || j.restartCount == maxRestartCount {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
@@ -315,4 +317,52 @@ func TestGetShowsNoStagedOutput(t *testing.T) {
 		_, err = f.engine.Get(t.Context(), "/run/plt", f.localRoot, Options{})
 		require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
 	})
+}
+
+func TestRepeatedGetNeverMixesTwoVersionsOfAnOutput(t *testing.T) {
+	const replacement = "publish /run/chk/a=2 /run/chk/b/c=2"
+	for name, test := range map[string]struct{ remotePath, script, expected string }{
+		"unchanged":      {"/run", "edit chk/notes", "chk/a=1 chk/b=1 chk/sub/old=1 chk/notes=user"},
+		"replaced":       {"/run", replacement, "chk/a=2 chk/b/c=2 chk.~N~/b=1 chk.~N~/sub/old=1"},
+		"unchanged root": {"/run/chk", "edit notes", "a=1 b=1 sub/old=1 notes=user"},
+		"grown root":     {"/run/chk", "publish /run/chk/a=2 /run/chk/b=2 /run/chk/sub/old=2 /run/chk/c=2", "a=2 b=2 c=2 sub/old=2"},
+		"replaced root":  {"/run/chk", replacement, "a=1 b=1 sub/old=1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newScriptFixture(t)
+				f.runScript("publish /run/chk/a=1 /run/chk/b=1 /run/chk/sub/old=1")
+				_, err := f.engine.Get(t.Context(), test.remotePath, f.localRoot, Options{Partial: true})
+				require.NoError(t, err)
+				f.runScript(test.script)
+				if _, err = f.engine.Get(t.Context(), test.remotePath, f.localRoot, Options{Partial: true}); name == "replaced root" {
+					require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+				} else {
+					require.NoError(t, err)
+				}
+				f.requireEntries(test.expected)
+			})
+		})
+	}
+}
+
+func TestPublicationDuringAListingFailsItOnlyIfThatReplacesAnOutput(t *testing.T) {
+	for output, isAborted := range map[string]bool{"/run/plt": false, "/run/chk": true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			f.runScript("publish /run/chk/a=1 /run/chk/b=1 /run/chk/c=1; stage " + output + "/a=2 " + output + "/c=2")
+			var publication sync.Once
+			f.files.OnMessage = func(message proto.Message) error {
+				if request, isListing := message.(*pb.ListRequest); isListing {
+					if request.Limit = 2; len(request.GetStartAfter()) > 0 {
+						publication.Do(func() { f.sealOutput(output) })
+					}
+				}
+				return nil
+			}
+			_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{Partial: true})
+			require.Equal(t, isAborted, connect.CodeOf(err) == connect.CodeAborted, err)
+			require.Equal(t, isAborted, err != nil, err)
+		})
+	}
 }

@@ -61,6 +61,7 @@ type treeDownload struct {
 	// listedRoot is remoteRoot at the start of its listing, under its resolved path.
 	listedRoot listing.Entry
 	unfinished exnode.UnfinishedError
+	outputCopy outputCopy
 
 	jobs    sync.WaitGroup          // counts unfinished files
 	pending map[string]*pendingFile // by remote path

@@ -145,3 +145,29 @@ func TestSubscriberKeepsAFileThatIsEditedDuringTheSyncOfItsSuccessor(t *testing.
 		f.requireEntries("a a.~N~=user")
 	})
 }
+
+func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
+	for _, isEdited := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.saveFile("/run/a", []byte("1"), 64)
+			waitForFollower := f.startFollow(time.Minute)
+			synctest.Wait()
+			modTime := f.saveFile("/run/a", []byte("22222"), 3).ModTime
+			f.mutex.Lock()
+			f.changes = f.changes[:len(f.changes)-1] // a follower that lags never sees this version
+			f.mutex.Unlock()
+			_, err := f.getRun(Options{})
+			require.NoError(t, err)
+			expected := map[string][]byte{"a": []byte("333")}
+			if isEdited {
+				expected["a.~0~"] = []byte("edit!")
+				require.NoError(t, os.Chmod(f.localRoot+"/a", 0o600))
+				require.NoError(t, os.WriteFile(f.localRoot+"/a", expected["a.~0~"], 0o600))
+				require.NoError(t, os.Chtimes(f.localRoot+"/a", modTime, modTime))
+			}
+			f.saveFile("/run/a", expected["a"], 64)
+			require.NoError(t, waitForFollower())
+			f.requireLocalFiles(expected)
+		})
+	}
+}

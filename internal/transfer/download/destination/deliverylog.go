@@ -104,7 +104,10 @@ func readRecords(input io.Reader) map[deliveryRecord]bool {
 // HasUserFile reports whether name is a file or symlink whose size, modification time or content no download has given it.
 func (t *Tree) HasUserFile(name string) bool {
 	stat, err := t.statEntry(name)
-	return err == nil && !hasType(stat, unix.S_IFDIR) && (!t.options.DeliveryLog.hasRecord(newFileRecord(stat)) || t.hasOtherContent(name, stat))
+	if err != nil || hasType(stat, unix.S_IFDIR) {
+		return false
+	}
+	return (!t.options.DeliveryLog.hasRecord(newFileRecord(stat)) || t.hasOtherContent(name, stat)) && !t.hasValidLabel(name, stat)
 }
 
 // HasEditedFile is HasUserFile, except for a file that has not changed since before the log began. A download may replace that.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/atomicfile"
 )
 
@@ -31,6 +33,8 @@ const resumableMode fs.FileMode = 0o600
 type Partial struct {
 	// BeforeReplace, if set, is called by Publish after its slow steps, just before the final name changes. An error stops that.
 	BeforeReplace func() error
+	// Extents, if set, are those of the content, from which Publish computes the file's label.
+	Extents iter.Seq2[exnode.Extent, error]
 
 	tree             *Tree
 	name, contentKey string

@@ -28,6 +28,7 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		}
 		hidden := final.getSibling(p.hiddenName)
 		if !p.isStaged {
+			p.setLabel(size, attributes)
 			if err := p.makeDurable(hidden, attributes); err != nil {
 				return err
 			}

@@ -75,6 +75,7 @@ type Tree struct {
 	// mayUnlockRoot means that the root has its mode from a download. unlockedModes has the former mode of each directory that changeParent made writable.
 	mayUnlockRoot atomic.Bool
 	unlockedModes sync.Map
+	skipsLabels   atomic.Bool
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -165,6 +166,7 @@ func newTree(root *os.File, isNew bool, options Options) *Tree {
 	rootState := tree.getDirectory(RootName)
 	rootState.exists, rootState.isNew = true, isNew
 	tree.mayUnlockRoot.Store(isNew)
+	tree.skipsLabels.Store(isNew && options.DeliveryLog == nil)
 	tree.directorySyncs.SetLimit(GetSyncLimit())
 	return tree
 }
