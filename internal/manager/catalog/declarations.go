@@ -127,9 +127,11 @@ func (s *fileSaver) applyExpectation(directory Entry, declaration *pb.Declaratio
 	isShared := expectation == pb.Expectation_EXPECTATION_SHARED
 	if isShared && s.predatesFormat(4) {
 		return nil
+	} else if (isShared || expectation == pb.Expectation_EXPECTATION_FORMAT4_OPEN || len(otherIDs) > 0) && !s.predatesFormat(5) {
+		return newOutdatedWatchError()
 	}
 	switch expectation {
-	case pb.Expectation_EXPECTATION_OPEN, pb.Expectation_EXPECTATION_SHARED:
+	case pb.Expectation_EXPECTATION_OPEN, pb.Expectation_EXPECTATION_FORMAT4_OPEN, pb.Expectation_EXPECTATION_SHARED:
 		if err := s.markUnfinished(s.upload, directory); err != nil {
 			return err
 		}
@@ -185,9 +187,6 @@ func (t *transaction) confirmName(upload Upload, directory Entry, name string) e
 		if err := t.confirmName(upload, directory, getOpenName(name)); err != nil {
 			return err
 		}
-	}
-	if err := t.confirmFormat4Guesses(upload, directory, name); err != nil {
-		return err
 	}
 	return t.visitMarksWithName(directory, name, func(id markID, record *pb.MarkRecord) error {
 		switch {

@@ -133,8 +133,9 @@ func (s session) listPaths() (paths []string) {
 	return paths
 }
 
-func TestReceiptMakesAnOnlyCopyThatCommitsAndRenamesPreserve(t *testing.T) {
-	s := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened).declare("/run/plt1", &pb.Declaration{})
+func TestReceiptMakesAnOnlyCopyThatCommitsAndPublicationsPreserve(t *testing.T) {
+	p := startSession(t).startWatch("disk", "job", 0, 0)
+	s := p.declare("/run", opened).declare("/run/plt1", &pb.Declaration{})
 	saveOnlyCopy := func(path string) (version uint64) {
 		saved := s.saveFile(catalogtest.NewFile(path, 1))
 		receipt := &pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{IsReceipt: true, KeepContentId: saved.GetContentId() + 1, Attributes: &pb.Attributes{
@@ -153,25 +154,12 @@ func TestReceiptMakesAnOnlyCopyThatCommitsAndRenamesPreserve(t *testing.T) {
 	displaced, err := s.GetView().RequireEntry("/run/plt1")
 	require.NoError(t, err)
 	for _, name := range []string{"second", "third"} {
-		s.declare("/run/plt1.temp", opened).mustSaveFile(catalogtest.NewFile("/run/plt1.temp/"+name, 1))
-		require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp")}).GetErrorMessage())
+		p.publish("/run/plt1", name+"=1")
 	}
 	numbered := fmt.Sprintf("/run/.plt1.~%d~", displaced.Revision)
 	require.ElementsMatch(t, []string{"/run", "/run/log", fmt.Sprintf("/run/.log.~%d~", logVersion), numbered, numbered + "/first", "/run/plt1", "/run/plt1/third"}, s.listPaths())
-	require.Equal(t, []string{"/run", "/run/plt1"}, s.listUnfinished())
+	require.Equal(t, []string{"/run", numbered}, s.listUnfinished())
 	checkInvariants(t, s.GetView())
-}
-
-// Another host's rename has taken the directory away, so the commit creates it again, private until its mode arrives.
-func TestMergeOfAnImplicitParentKeepsTheModesOfItsFiles(t *testing.T) {
-	s := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened).declare("/run/plt1", opened)
-	late := catalogtest.NewFile("/run/plt1.temp/late", 1)
-	late.Commit.Attributes.Mode = 0o644
-	s.mustSaveFile(late)
-	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp"), MergesDirectory: true}).GetErrorMessage())
-	merged, err := s.GetView().RequireEntry("/run/plt1/late")
-	require.NoError(t, err)
-	require.EqualValues(t, 0o644, merged.Attributes.GetMode())
 }
 
 // The model is a set of reasons, each with its directory and its upload. A directory is unfinished if one is at or below it.

@@ -324,23 +324,6 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 	}
 }
 
-func TestRenameOfAnUploadOpensNothingToTheGroupOfWhatItReplaces(t *testing.T) {
-	for _, renamingUser := range []string{"alice", "bob"} {
-		admin := startSession(t).asAdmin()
-		alice, bob := admin.switchUser("alice"), admin.switchUser("bob")
-		admin.addGroup("team", "alice")
-		admin.addGroup("others", "bob")
-		secret := alice.mustSaveFile(catalogtest.NewFile("/shared/secret", 1))
-		alice.mustSetMode("/shared", 0o777, "")
-		alice.mustSetMode("/shared/secret", 0o640, "team")
-		bob.mustSaveFile(catalogtest.NewFile("/shared/decoy", 1))
-		bob.mustSetMode("/shared/decoy", 0o660, "others")
-		renaming := admin.switchUser(renamingUser).startTree("/shared", "source")
-		require.Zero(t, renaming.saveFile(&pb.FileUpdate{Path: []byte("/shared/decoy"), RenamedFrom: []byte("/shared/secret")}).GetErrorMessage())
-		require.False(t, admin.mayRead("bob", secret), "after a rename by %s", renamingUser)
-	}
-}
-
 func TestRecreatedDirectoryIsNoMoreOpenThanItWas(t *testing.T) {
 	s := startSession(t)
 	s.addGroup("team", "alice", "bob")
@@ -459,40 +442,4 @@ func TestMissingPathsNameNothingInADirectoryThatCannotBeListed(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, paths, expectedCount, listedPath)
 	}
-}
-
-func TestChmodOutlastsTheRenamesOfAnUpload(t *testing.T) {
-	s := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened)
-	renameEntry := func(oldPath, newPath string) {
-		require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath)}).GetErrorMessage())
-	}
-	savePublicFile := func(filePath string) *pb.FileResult {
-		update := catalogtest.NewFile(filePath, 1)
-		update.Commit.Attributes.Mode = 0o644
-		result := s.mustSaveFile(update)
-		s.declare(path.Dir(filePath), opened)
-		return result
-	}
-	for _, name := range []string{"public", "secret", "late", "sub/inner"} {
-		savePublicFile("/run/chk/" + name)
-	}
-	for _, name := range []string{"secret", "late", "sub"} {
-		s.mustSetMode("/run/chk/"+name, 0o700, "")
-	}
-	for _, hasBackup := range []bool{false, true, false} {
-		public, secret, inner := savePublicFile("/run/chk.tmp/public"), savePublicFile("/run/chk.tmp/secret"), savePublicFile("/run/chk.tmp/sub/inner")
-		if hasBackup {
-			renameEntry("/run/chk", "/run/chk.old")
-		}
-		renameEntry("/run/chk.tmp", "/run/chk")
-		require.NoError(t, s.emptyTrash("/"))
-		require.Equal(t, []bool{true, false, false}, []bool{s.mayRead("bob", public), s.mayRead("bob", secret), s.mayRead("bob", inner)})
-	}
-	require.False(t, s.mayRead("bob", savePublicFile("/run/chk/late")))
-
-	s.mustSetMode("/run/chk/secret", 0o644, "")
-	reopened := savePublicFile("/run/chk.tmp/secret")
-	renameEntry("/run/chk.tmp", "/run/chk")
-	require.True(t, s.mayRead("bob", reopened))
-	checkInvariants(t, s.GetView())
 }

@@ -1,21 +1,53 @@
 package catalog
 
-import "strings"
+import (
+	"cmp"
 
-// Up to format 4, a watch guessed which files form an output, and replayed its source's renames.
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Up to format 4, a watch guessed which files form an output, and which other watches shared its root.
 // This file has what the marks and the log entries of such a watch still need.
 
-// confirmFormat4Guesses follows the upload of a tree that has saved or confirmed a file. It confirms the names
-// that an earlier release has declared for the rest of that file, and for its unknown siblings.
-func (t *transaction) confirmFormat4Guesses(upload Upload, directory Entry, name string) error {
-	if t.predatesFormat(5) || !upload.isTree() || strings.Contains(name, "/") {
+func newOutdatedWatchError() error {
+	return reject(connect.CodeFailedPrecondition, "this client guesses the outputs of a run; upgrade depotfs, and name them with --output")
+}
+
+// closeSharedDirectories closes what the completed uploads of a root have left open for the others, once none has that root open.
+func (t *transaction) closeSharedDirectories(path string) error {
+	if t.predatesFormat(4) {
 		return nil
 	}
-	record, err := t.getDirectory(directory.Directory)
-	if err != nil || len(t.selectUnindexed(record.directMarks)) == 0 {
-		return err
-	} else if err := t.confirmName(upload, directory, undeclaredRest+name); err != nil {
-		return err
+	var completed []UploadID
+	isOpen := false
+	err := t.visitRootMarks(path, func(_ Entry, id markID, record *pb.MarkRecord) error {
+		if isOpen = isOpen || !record.GetIsClosed() && len(record.GetFileName()) == 0; record.GetIsShared() {
+			completed = append(completed, id.upload)
+		}
+		return nil
+	})
+	for _, id := range completed {
+		if err == nil && !isOpen {
+			err = t.closeAllDirectories(id)
+		}
 	}
-	return t.confirmName(upload, directory, getOpenName(name))
+	return err
+}
+
+// closeCompletedUpload closes all directories of an upload, or only its root if that is shared. It then returns the root's mark.
+func (t *transaction) closeCompletedUpload(upload Upload) (shared *pb.MarkRecord, _ error) {
+	if t.predatesFormat(4) {
+		return nil, t.closeAllDirectories(upload.ID)
+	}
+	root, _, err := t.GetEntry(upload.Root)
+	if err == nil && root.IsDirectory() {
+		var record *pb.MarkRecord
+		if record, err = t.editMark(markID{upload.ID, root.Directory}); record.GetIsShared() {
+			record.IsClosed = true
+			return record, err
+		}
+	}
+	return nil, cmp.Or(err, t.closeAllDirectories(upload.ID))
 }

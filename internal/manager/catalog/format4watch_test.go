@@ -4,25 +4,30 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// startInterruptedFormat4Watch returns a catalog in which such a watch has finished and removed plt1, and was killed during plt2.
-func startInterruptedFormat4Watch(t *testing.T) session {
+func startFormat4Session(t *testing.T) session {
 	fixture := catalogtest.New(t)
 	fixture.Log.CommandFormat = 4
-	s := startSessionOn(t, fixture).startDeclaredTree("/run", "disk", "")
-	s.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_OPEN, Names: splitNames("./log/ plt2/")})
-	s.declare("/run/plt2", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_OPEN, Names: splitNames("./a b")})
+	return startSessionOn(t, fixture)
+}
+
+// startInterruptedFormat4Watch returns a catalog in which such a watch has finished and removed plt1, and was killed during plt2.
+func startInterruptedFormat4Watch(t *testing.T) session {
+	s := startFormat4Session(t).startDeclaredTree("/run", "disk", "")
+	s.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_FORMAT4_OPEN, Names: splitNames("./log/ plt2/")})
+	s.declare("/run/plt2", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_FORMAT4_OPEN, Names: splitNames("./a b")})
 	for _, path := range []string{"log", "plt1/a", "plt2/a"} {
 		s.mustSaveFile(newTextUpdate("/run/"+path, "old"))
 	}
 	require.Zero(t, s.requestReceipt("/run/plt1/a").GetErrorCode())
 	s.AdvanceTime(time.Minute)
-	fixture.Log.CommandFormat = 0
+	s.Log.CommandFormat = 0
 	return s
 }
 
@@ -34,7 +39,7 @@ func TestWatchFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 		require.Len(t, s.listMarks("/run/log"), 1)
 		require.NotEmpty(t, p.publish("/run/plt1", "a=new").GetKeptPath(), "the first version has lost its source")
 		require.Empty(t, p.publish("/run/plt2", "a=old", "b=new").GetKeptPath())
-		p.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("log")})
+		p.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("./log/")})
 		require.Equal(t, []string{"/run"}, s.listUnfinished())
 		p.requireFinish(runClosed)
 		require.Empty(t, s.listUnfinished())
@@ -45,7 +50,7 @@ func TestWatchFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 func TestPlainUploadFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	s := startInterruptedFormat4Watch(t).startPublisher("/run", "other disk", nil)
-	s.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("log")}).declare("/run/plt2", &pb.Declaration{ConfirmedNames: splitNames("a")})
+	s.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("./log/")}).declare("/run/plt2", &pb.Declaration{ConfirmedNames: splitNames("./a")})
 	s.mustSaveFile(newTextUpdate("/run/plt2/b", "new"))
 	s.completeUpload()
 	require.Empty(t, s.listUnfinished())
@@ -59,5 +64,19 @@ func TestHalfWrittenOutputOfAnEarlierReleaseStaysUnfinished(t *testing.T) {
 		require.Equal(t, []string{"/run", "/run/plt2"}, s.listUnfinished())
 		require.NoError(t, s.abortRun("/run"))
 		require.Empty(t, s.listUnfinished())
+	}
+}
+
+func TestWatchOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
+	t.Parallel()
+	s := startInterruptedFormat4Watch(t)
+	for _, update := range []*pb.FileUpdate{
+		{Path: []byte("/run"), Declaration: &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_FORMAT4_OPEN}},
+		{Path: []byte("/run"), Declaration: &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_SHARED}},
+		{Path: []byte("/run/plt3"), RenamedFrom: []byte("/run/plt2")},
+	} {
+		result := s.saveFile(update)
+		require.EqualValues(t, connect.CodeFailedPrecondition, result.GetErrorCode())
+		require.Contains(t, result.GetErrorMessage(), "upgrade depotfs")
 	}
 }

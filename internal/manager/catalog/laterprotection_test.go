@@ -19,19 +19,6 @@ func TestTemporaryNameGetsNoWiderGroupThanItsParent(t *testing.T) {
 	s.asAdmin().mustSetMode("/run/plt", 0o775, "others")
 	saved := s.saveTreeWithModes("/run/plt.tmp", 0o750, 0o644)
 	require.False(t, s.mayRead("bob", saved))
-	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), RenamedFrom: []byte("/run/plt.tmp")}).GetErrorMessage())
-	require.True(t, s.mayRead("bob", saved), "the rename gives the group")
-}
-
-func TestChmodOfATemporaryNameKeepsItsGroupAtTheRename(t *testing.T) {
-	s := startSession(t)
-	s.addGroup("team", "alice", "bob")
-	s.saveTreeWithModes("/run/plt", 0o755, 0o644)
-	s.mustSetMode("/run/plt", 0o750, "team")
-	saved := s.saveTreeWithModes("/run/plt.tmp", 0o755, 0o644)
-	s.mustSetMode("/run/plt.tmp", 0o750, "")
-	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), RenamedFrom: []byte("/run/plt.tmp")}).GetErrorMessage())
-	require.False(t, s.mayRead("bob", saved))
 }
 
 func TestTemporaryNameIsNoMoreOpenThanItsOwnPath(t *testing.T) {
@@ -77,17 +64,6 @@ func TestRestoreKeepsTheNarrowerGroup(t *testing.T) {
 	require.NoError(t, s.restore("/run/file", ""))
 	require.False(t, s.mayRead("bob", secret))
 	require.True(t, s.mayRead("carol", secret))
-}
-
-func TestNewNamesInATemporaryDirectoryGetTheGroupAtTheRename(t *testing.T) {
-	s := startSession(t)
-	s.addGroup("team", "alice", "bob")
-	s.saveTreeWithModes("/run/out", 0o750, 0o640)
-	s.mustSetMode("/run/out", 0o750, "team")
-	old := s.saveTreeWithModes("/run/out.tmp", 0o750, 0o640)
-	added := []*pb.FileResult{s.saveFileWithMode("/run/out.tmp/new", 0o640), s.saveFileWithMode("/run/out.tmp/sub/new", 0o640)}
-	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/out"), RenamedFrom: []byte("/run/out.tmp")}).GetErrorMessage())
-	require.Equal(t, []bool{false, true, true}, []bool{s.mayRead("bob", old), s.mayRead("bob", added[0]), s.mayRead("bob", added[1])})
 }
 
 func TestTrashHonoursAMoveIntoAPrivateDirectory(t *testing.T) {

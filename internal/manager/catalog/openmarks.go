@@ -67,43 +67,6 @@ func (t *transaction) markRestoredPart(id UploadID, path string) error {
 	return t.openUndeclared(upload, path)
 }
 
-// closeSharedDirectories closes what the completed uploads of a root have left open for the others, once none has that root open.
-func (t *transaction) closeSharedDirectories(path string) error {
-	if t.predatesFormat(4) {
-		return nil
-	}
-	var completed []UploadID
-	isOpen := false
-	err := t.visitRootMarks(path, func(_ Entry, id markID, record *pb.MarkRecord) error {
-		if isOpen = isOpen || !record.GetIsClosed() && len(record.GetFileName()) == 0; record.GetIsShared() {
-			completed = append(completed, id.upload)
-		}
-		return nil
-	})
-	for _, id := range completed {
-		if err == nil && !isOpen {
-			err = t.closeAllDirectories(id)
-		}
-	}
-	return err
-}
-
-// closeCompletedUpload closes all directories of an upload, or only its root if that is shared. It then returns the root's mark.
-func (t *transaction) closeCompletedUpload(upload Upload) (shared *pb.MarkRecord, _ error) {
-	if t.predatesFormat(4) {
-		return nil, t.closeAllDirectories(upload.ID)
-	}
-	root, _, err := t.GetEntry(upload.Root)
-	if err == nil && root.IsDirectory() {
-		var record *pb.MarkRecord
-		if record, err = t.editMark(markID{upload.ID, root.Directory}); record.GetIsShared() {
-			record.IsClosed = true
-			return record, err
-		}
-	}
-	return nil, cmp.Or(err, t.closeAllDirectories(upload.ID))
-}
-
 // ListFileMarks describes the uploads that have declared that a file may be half written, or that have saved it in a run that is open.
 func (r *reader) ListFileMarks(file Entry) (marks []Mark, _ error) {
 	candidates, err := r.listMarksWithName(file.parent, getOpenName(file.name))

@@ -28,21 +28,6 @@ func TestCommitOfAConfirmedNameReopensItsTree(t *testing.T) {
 	checkInvariants(t, slow.GetView())
 }
 
-func TestSharedDirectoriesStayOpenUntilTheLastUploadEnds(t *testing.T) {
-	for _, isSlowHostKilled := range []bool{false, true} {
-		slow := startSession(t).startDeclaredTree("/run", "slow", "").declare("/run", opened)
-		slow.startDeclaredTree("/run", "fast", "").declare("/run/plt1", opened).declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_SHARED}).completeUpload()
-		if isSlowHostKilled {
-			slow.AdvanceTime(time.Minute)
-			slow = slow.startDeclaredTree("/run", "next job", "")
-		}
-		require.Equal(t, []string{"/run", "/run/plt1"}, slow.listUnfinished())
-		slow.completeUpload()
-		require.Empty(t, slow.listUnfinished())
-		checkInvariants(t, slow.GetView())
-	}
-}
-
 func TestRestoredPartIsUnfinishedUntilItsUploadCompletes(t *testing.T) {
 	s := startSession(t)
 	s.mustSaveFile(catalogtest.NewFile("/run/plt1/a", 1))
@@ -61,35 +46,6 @@ func TestRestoredPartIsUnfinishedUntilItsUploadCompletes(t *testing.T) {
 	s.startDeclaredTree("/copy", "restore", "restore").completeUpload()
 	require.Empty(t, s.listUnfinished())
 	checkInvariants(t, s.GetView())
-}
-
-func TestRenameSendsALargeTreeWithoutOnlyCopiesToTheTrash(t *testing.T) {
-	s := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened).declare("/run/plt1", opened).declare("/run/plt1.temp", opened)
-	s.saveEmptyFiles("/run/plt1/%d", 8300)
-	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp")}).GetErrorMessage())
-	require.Equal(t, []string{"/run/plt1"}, s.listTrash())
-}
-
-func TestSharedCompletionKeepsTheRunOfAHostThatHasJustFailed(t *testing.T) {
-	failed := startSession(t).startDeclaredTree("/run", "failed", "").declare("/run", opened)
-	good := failed.startDeclaredTree("/run", "good", "")
-	good.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_SHARED, OtherUploadIds: []uint64{failed.token.GetId()}})
-	failed.closeUpload(true)
-	good.completeUpload()
-	require.Equal(t, []string{"/run"}, good.listUnfinished())
-	good.startDeclaredTree("/run", "next job", "").completeUpload()
-	require.Empty(t, good.listUnfinished())
-	checkInvariants(t, good.GetView())
-}
-
-func TestLastPartClosesTheNamedMarksOfOtherSelections(t *testing.T) {
-	first := startSession(t).startDeclaredTree("/run", "first", "").declare("/run", opened).declare("/run/plt1", opened)
-	closed := &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_CLOSED, OtherUploadIds: []uint64{first.token.GetId()}}
-	first.switchUser("bob").startDeclaredTree("/run", "stranger", "").declare("/run/plt1", closed)
-	last := first.startDeclaredTree("/run", "last", "no locks").declare("/run/plt1", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_CLOSED})
-	require.Equal(t, []string{"/run", "/run/plt1"}, first.listUnfinished())
-	last.declare("/run/plt1", closed)
-	require.Equal(t, []string{"/run"}, first.listUnfinished())
 }
 
 func TestHalfWrittenFileHasItsMarkUntilItIsAborted(t *testing.T) {

@@ -149,7 +149,7 @@ func (t *transaction) publishOutput(staged Entry, path string, stagedSince Revis
 	if replaced := destination.existing; replaced != nil {
 		if err := t.checkStep(); err != nil && replaced.IsDirectory() {
 			return nil, err
-		} else if err := t.checkReplaceable(*replaced); err != nil {
+		} else if err := cmp.Or(t.checkDetachable(*replaced), t.access.checkRemoveDescendants(*replaced)); err != nil {
 			return nil, err
 		} else if isSubset, err := t.compareVersions(staged, *replaced, stagedSince); err != nil {
 			return nil, err
@@ -173,15 +173,17 @@ func (t *transaction) publishOutput(staged Entry, path string, stagedSince Revis
 	return result, cmp.Or(t.confirmOutput(published), t.deleteEmptyStagingDirectory(stagingDirectory))
 }
 
-// confirmOutput confirms both spellings of an output's name, since it may replace an entry of another type.
-func (t *transaction) confirmOutput(published Entry) error {
-	upload, parent := t.saving.upload, *published.above
-	return cmp.Or(t.confirmName(upload, parent, published.name), t.confirmName(upload, parent, published.name+"/"))
+// confirmOutput confirms every name that can stand for an output or for its predecessor, which may have had another type.
+func (t *transaction) confirmOutput(published Entry) (err error) {
+	for _, name := range []string{published.name, published.name + "/", undeclaredRest + published.name, getOpenName(published.name)} {
+		err = cmp.Or(err, t.confirmName(t.saving.upload, *published.above, name))
+	}
+	return err
 }
 
-// checkReplaceable rejects taking an entry from its path if the caller may not remove it, or another user is saving into it.
-func (t *transaction) checkReplaceable(entry Entry) error {
-	if err := cmp.Or(t.propagateChanges(), t.access.Check(RightUnlink, entry)); err != nil || !entry.IsDirectory() {
+// checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.
+func (t *transaction) checkDetachable(entry Entry) error {
+	if err := cmp.Or(t.propagateChanges(), t.access.Check(RightUnlink, entry), t.access.checkNotShared(entry, "move")); err != nil || !entry.IsDirectory() {
 		return err
 	}
 	marks, err := t.access.ListMarksAt(entry.Path)
@@ -190,7 +192,7 @@ func (t *transaction) checkReplaceable(entry Entry) error {
 	}) {
 		return reject(connect.CodeFailedPrecondition, "another user is saving into %q", entry.Path)
 	}
-	return cmp.Or(err, t.access.checkNotShared(entry, "replace"), t.access.checkRemoveDescendants(entry))
+	return err
 }
 
 // compareVersions visits the descendants of staged only if it may be a mere subset of replaced, or replaced has changed since

@@ -86,10 +86,9 @@ func TestExpiryInsideARemovedTreeCountsAsAPurge(t *testing.T) {
 func TestRestoreOfAnOverwrittenTreeReportsAnExpiredPart(t *testing.T) {
 	s := startSession(t)
 	s.saveFileWithMode("/run/whole/file", 0o644)
-	s.saveFileWithMode("/next/file", 0o644)
 	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
 	command := &pb.ExpireFilesCommand{Contents: []uint64{s.saveFileWithMode("/run/expiring/file", 0o644).GetContentId()}}
-	require.Empty(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run"), RenamedFrom: []byte("/next")}).GetErrorMessage())
+	s.startPublisher("/run", "disk", nil).publish("/run", "file=1")
 	s.AdvanceTime(time.Minute)
 	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
 	for _, path := range []string{"/run/whole", "/run"} {

@@ -83,7 +83,7 @@ func (r *reader) describeMark(mark Mark) (*pb.UploadInfo, error) {
 	if name := string(mark.record.GetFileName()); name != "" {
 		root = joinPath(root, name)
 	}
-	if info.Root = []byte(root); rootID == 0 || r.predatesFormat(4) {
+	if info.Root = []byte(root); rootID == 0 || r.predatesFormat(4) || !r.predatesFormat(5) {
 		return info, nil
 	}
 	rootMark, err := r.getFirstMark(mark.Upload, encodeMarkKey(mark.Upload, rootID))

@@ -16,7 +16,7 @@ import (
 )
 
 func TestSeriesOfShortCommandsOnALargeTreeIsRateLimited(t *testing.T) {
-	alice := startSession(t)
+	alice := startFormat4Session(t)
 	bob := alice.switchUser("bob")
 	alice.SaveFiles(alice.ctx, alice.token, newEmptyFiles("/alice/0", 500)...)
 	bob.SaveFiles(bob.ctx, bob.token, newEmptyFiles("/bob/0", 500)...)

@@ -34,7 +34,7 @@ func newRenameChain(parent string, count int) (updates []*pb.FileUpdate) {
 func TestWorkOfAllUpdatesOfACommandIsLimited(t *testing.T) {
 	for name, limits := range map[string]struct{ rowCount, byteCount int }{"rows": {20_000, math.MaxInt}, "bytes": {math.MaxInt, 1 << 20}} {
 		t.Run(name, func(t *testing.T) {
-			s, parent := startSession(t), "/"+strings.Repeat("d", 250)
+			s, parent := startFormat4Session(t), "/"+strings.Repeat("d", 250)
 			s.SaveFiles(s.ctx, s.token, newEmptyFiles(parent+"/0", 100)...)
 			require.NoError(t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(parent + "/0"), Recursive: true, ModeChanges: newModeAssignment(0o700)}))
 			catalog.SetWorkLimits(t, limits.rowCount, limits.byteCount)

@@ -21,15 +21,8 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	}
 	for _, info := range response.GetUploads() {
 		upload, _, uploadErr := view.GetUpload(catalog.UploadID(info.GetId()))
-		if err = cmp.Or(err, uploadErr); upload.Owner == catalog.GetCaller(ctx).GetName() {
-			info.Source = upload.Source
-		}
-		if info.Run, uploadErr = view.DescribeAttempt(upload); err == nil {
-			err = uploadErr
-		}
-		if info.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE {
-			info.OpenRevision = upload.Epoch
-		}
+		run, runErr := view.DescribeAttempt(upload)
+		info.Run, err = run, cmp.Or(err, uploadErr, runErr)
 	}
 	return response, cmp.Or(err, access.TruncateHiddenRoots(response.GetUploads(), string(request.GetPath())))
 }

@@ -82,28 +82,30 @@ type Expectation int32
 const (
 	Expectation_EXPECTATION_UNSPECIFIED Expectation = 0 // as before
 	// The directory stays open until it is closed, or an upload onto the same root completes.
-	Expectation_EXPECTATION_OPEN     Expectation = 1
-	Expectation_EXPECTATION_CLOSED   Expectation = 2 // also for the other uploads that have opened it
-	Expectation_EXPECTATION_VANISHED Expectation = 3 // its source is gone, so it is deleted if nothing is saved or declared in it
-	// For the upload's root: like OPEN, but the directories below it stay open after the completion, until no upload has the root open.
-	Expectation_EXPECTATION_SHARED Expectation = 4
+	Expectation_EXPECTATION_OPEN         Expectation = 100
+	Expectation_EXPECTATION_FORMAT4_OPEN Expectation = 1 // the same, from a watch that guesses its outputs; only in log entries up to catalog format 4
+	Expectation_EXPECTATION_CLOSED       Expectation = 2 // also for the other uploads that have opened it
+	Expectation_EXPECTATION_VANISHED     Expectation = 3 // its source is gone, so it is deleted if nothing is saved or declared in it
+	Expectation_EXPECTATION_SHARED       Expectation = 4 // only in log entries of catalog format 4
 )
 
 // Enum value maps for Expectation.
 var (
 	Expectation_name = map[int32]string{
-		0: "EXPECTATION_UNSPECIFIED",
-		1: "EXPECTATION_OPEN",
-		2: "EXPECTATION_CLOSED",
-		3: "EXPECTATION_VANISHED",
-		4: "EXPECTATION_SHARED",
+		0:   "EXPECTATION_UNSPECIFIED",
+		100: "EXPECTATION_OPEN",
+		1:   "EXPECTATION_FORMAT4_OPEN",
+		2:   "EXPECTATION_CLOSED",
+		3:   "EXPECTATION_VANISHED",
+		4:   "EXPECTATION_SHARED",
 	}
 	Expectation_value = map[string]int32{
-		"EXPECTATION_UNSPECIFIED": 0,
-		"EXPECTATION_OPEN":        1,
-		"EXPECTATION_CLOSED":      2,
-		"EXPECTATION_VANISHED":    3,
-		"EXPECTATION_SHARED":      4,
+		"EXPECTATION_UNSPECIFIED":  0,
+		"EXPECTATION_OPEN":         100,
+		"EXPECTATION_FORMAT4_OPEN": 1,
+		"EXPECTATION_CLOSED":       2,
+		"EXPECTATION_VANISHED":     3,
+		"EXPECTATION_SHARED":       4,
 	}
 )
 
@@ -835,13 +837,9 @@ type FileUpdate struct {
 	PendingMode *uint32           `protobuf:"varint,10,opt,name=pending_mode,json=pendingMode,proto3,oneof" json:"pending_mode,omitempty"`
 	Progress    DirectoryProgress `protobuf:"varint,11,opt,name=progress,proto3,enum=depotfs.v1.DirectoryProgress" json:"progress,omitempty"` // only without sends_declarations
 	// If set, path is a directory of a tree upload. The update's commit, if any, is applied first.
-	Declaration *Declaration `protobuf:"bytes,12,opt,name=declaration,proto3" json:"declaration,omitempty"`
-	// If set, the update only moves the entry at this path, below the upload's root, to path, with its marks.
-	// An entry at path goes to the trash, or to NAME.~VERSION~ if it is or holds a file whose source was removed.
-	RenamedFrom []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
-	// A directory at path stays, and takes the renamed one's contents and marks. Only files are displaced.
-	// After a rejection, a part of the contents may have moved.
-	MergesDirectory bool `protobuf:"varint,14,opt,name=merges_directory,json=mergesDirectory,proto3" json:"merges_directory,omitempty"`
+	Declaration     *Declaration `protobuf:"bytes,12,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	RenamedFrom     []byte       `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`              // only in log entries up to catalog format 4
+	MergesDirectory bool         `protobuf:"varint,14,opt,name=merges_directory,json=mergesDirectory,proto3" json:"merges_directory,omitempty"` // the same
 	// 0070 and 0007 for the classes of users that may not search one of the source's directories above the entry.
 	// Below a directory that does not take the source's mode, such as another user's, the entry's own mode excludes them.
 	ClosedBits uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
@@ -978,8 +976,7 @@ func (x *FileUpdate) GetDiscardsStaged() bool {
 // upload's root, have the upload's mark while a declared name is missing or the directory is open. A name is missing
 // until any upload saves or confirms it. That of a subdirectory ends in "/", and is missing until the subdirectory has a
 // declaration of its own. The name "./" stands for the rest of a list that takes several requests. "./NAME" stands for
-// all that the source has beside the file NAME. No commit saves it, and an upload that has listed such a source confirms it.
-// "./NAME/" stands likewise for the rest of the file NAME, which may be half written. A listing of that file shows the mark.
+// entries that the upload cannot name, and "./NAME/" for the rest of the file NAME, which may be half written.
 // Confirming "./.unlisted-" confirms every name with that prefix in the marks that the same source has left.
 type Declaration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -987,9 +984,7 @@ type Declaration struct {
 	ConfirmedNames [][]byte               `protobuf:"bytes,2,rep,name=confirmed_names,json=confirmedNames,proto3" json:"confirmed_names,omitempty"` // found to be saved already
 	WithdrawnNames [][]byte               `protobuf:"bytes,3,rep,name=withdrawn_names,json=withdrawnNames,proto3" json:"withdrawn_names,omitempty"` // declared by this upload, and gone from its source
 	Expectation    Expectation            `protobuf:"varint,4,opt,name=expectation,proto3,enum=depotfs.v1.Expectation" json:"expectation,omitempty"`
-	// The other uploads of the root that the client has seen. CLOSED also closes their marks if they have another selection.
-	// After SHARED, the completion of this upload does not take them for earlier jobs.
-	OtherUploadIds []uint64 `protobuf:"varint,5,rep,packed,name=other_upload_ids,json=otherUploadIds,proto3" json:"other_upload_ids,omitempty"`
+	OtherUploadIds []uint64               `protobuf:"varint,5,rep,packed,name=other_upload_ids,json=otherUploadIds,proto3" json:"other_upload_ids,omitempty"` // only in log entries of catalog format 4
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1998,9 +1993,7 @@ type UploadInfo struct {
 	IdleNanos       int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                    // since its last request; zero if it has ended
 	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was last opened; zero if it has ended
 	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
-	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since
-	Source          []byte                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`                                           // as in OpenUploadRequest; only from ListUploads, for the caller's uploads that have not ended
-	OpenRevision    uint64                 `protobuf:"varint,11,opt,name=open_revision,json=openRevision,proto3" json:"open_revision,omitempty"`          // at which its client has opened or resumed it; only from ListUploads, if it is active
+	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since; only in results of catalog format 4
 	Run             *RunRequest            `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`                                                // its attempt and part, if it belongs to an open run; only from ListUploads
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2111,20 +2104,6 @@ func (x *UploadInfo) GetHasOpenRoot() bool {
 		return x.HasOpenRoot
 	}
 	return false
-}
-
-func (x *UploadInfo) GetSource() []byte {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *UploadInfo) GetOpenRevision() uint64 {
-	if x != nil {
-		return x.OpenRevision
-	}
-	return 0
 }
 
 func (x *UploadInfo) GetRun() *RunRequest {
@@ -2600,7 +2579,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xe9\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xb8\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2615,11 +2594,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12\"\n" +
-	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12\x16\n" +
-	"\x06source\x18\n" +
-	" \x01(\fR\x06source\x12#\n" +
-	"\ropen_revision\x18\v \x01(\x04R\fopenRevision\x12(\n" +
-	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\"g\n" +
+	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12(\n" +
+	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03runJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2647,10 +2624,11 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"UploadKind\x12\x1b\n" +
 	"\x17UPLOAD_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10UPLOAD_KIND_FILE\x10\x01\x12\x14\n" +
-	"\x10UPLOAD_KIND_TREE\x10\x02*\x8a\x01\n" +
+	"\x10UPLOAD_KIND_TREE\x10\x02*\xa8\x01\n" +
 	"\vExpectation\x12\x1b\n" +
 	"\x17EXPECTATION_UNSPECIFIED\x10\x00\x12\x14\n" +
-	"\x10EXPECTATION_OPEN\x10\x01\x12\x16\n" +
+	"\x10EXPECTATION_OPEN\x10d\x12\x1c\n" +
+	"\x18EXPECTATION_FORMAT4_OPEN\x10\x01\x12\x16\n" +
 	"\x12EXPECTATION_CLOSED\x10\x02\x12\x18\n" +
 	"\x14EXPECTATION_VANISHED\x10\x03\x12\x16\n" +
 	"\x12EXPECTATION_SHARED\x10\x04*{\n" +

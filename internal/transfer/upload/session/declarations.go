@@ -20,7 +20,6 @@ type Declaration struct {
 	Commit                                *pb.FileCommit
 	Names, ConfirmedNames, WithdrawnNames []string
 	Expectation                           pb.Expectation
-	OtherUploadIDs                        []uint64
 	// IsComplete states that the source has no unsaved entry but Names, whatever earlier uploads have left undeclared.
 	IsComplete bool
 	// HasUnknownNames overrides that for a source that cannot be listed, and leaves the directory unfinished.
@@ -53,7 +52,6 @@ func (d *Declaration) takeUpdate(nameLimit int) (_ *pb.FileUpdate, nameCount int
 		return taken
 	}
 	message := &pb.Declaration{WithdrawnNames: takeNames(&d.WithdrawnNames), ConfirmedNames: takeNames(&d.ConfirmedNames), Names: takeNames(&d.Names), Expectation: d.Expectation}
-	message.OtherUploadIds = d.OtherUploadIDs
 	update := &pb.FileUpdate{Path: []byte(d.Path), Commit: d.Commit, Declaration: message}
 	if isLast = nameCount < nameLimit; !isLast || d.HasUnknownNames {
 		message.Names, d.IsComplete = append(message.Names, []byte(undeclaredRest)), true
