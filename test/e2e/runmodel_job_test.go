@@ -114,9 +114,10 @@ func (m *runModel) writeStep(layout outputLayout, step int) error {
 
 func (m *runModel) writePart(layout outputLayout, part hostPart, contents map[string]string) error {
 	name, suffix := part.version.name, ""
-	if layout.signal == "rename" {
+	switch layout.signal {
+	case "rename":
 		suffix = ".temp"
-	} else if layout.signal == "marker" {
+	case "marker":
 		require.NoError(m.t, os.RemoveAll(filepath.Join(part.disk, name+".done")))
 	}
 	m.discardLocal(part.disk, name+suffix, name)

@@ -22,11 +22,11 @@ const (
 	runClosed = pb.RunState_RUN_STATE_CLOSED
 )
 
-// stageManyFiles saves empty files in directories of 1,000.
-func (p publisher) stageManyFiles(output string, fileCount int) *pb.Seal {
+// stageManyFiles stages /run/plt with empty files in directories of 1,000.
+func (p publisher) stageManyFiles(fileCount int) *pb.Seal {
 	var updates []*pb.FileUpdate
 	for index := range fileCount {
-		updates = append(updates, catalogtest.NewFile(fmt.Sprintf("%s/%d/%d", p.getStagedPath(output), index/1000, index), 0))
+		updates = append(updates, catalogtest.NewFile(fmt.Sprintf("%s/%d/%d", p.getStagedPath("/run/plt"), index/1000, index), 0))
 	}
 	for batch := range slices.Chunk(updates, 2000) {
 		p.SaveFiles(p.ctx, p.token, batch...)
@@ -45,7 +45,7 @@ func TestPublishingTouchesTheSameRowsAtAnySize(t *testing.T) {
 	countRows := func(fileCount int) (rowCounts []int) {
 		p := startSession(t).startWatch("disk", "job", 0, 0)
 		for range 2 { // the second version replaces the first
-			seal := p.stageManyFiles("/run/plt", fileCount)
+			seal := p.stageManyFiles(fileCount)
 			rowCount, err := p.Store.CountCommandRows(p.newSealCommand("/run/plt", seal))
 			require.NoError(t, err)
 			require.Equal(t, published, p.saveFile(&pb.FileUpdate{Path: []byte("/run/plt"), Seal: seal}).GetSeal().GetState())
@@ -63,10 +63,10 @@ func BenchmarkPublish(b *testing.B) {
 			fixture := catalogtest.New(b)
 			fixture.AddSites(3)
 			p := session{Fixture: fixture, t: b}.switchUser("alice").startWatch("disk", "job", 0, 0)
-			p.requireSeal(published, "/run/plt", p.stageManyFiles("/run/plt", fileCount))
+			p.requireSeal(published, "/run/plt", p.stageManyFiles(fileCount))
 			for b.Loop() {
 				b.StopTimer()
-				seal := p.stageManyFiles("/run/plt", fileCount)
+				seal := p.stageManyFiles(fileCount)
 				rowCount, err := p.Store.CountCommandRows(p.newSealCommand("/run/plt", seal))
 				require.NoError(b, err)
 				b.StartTimer()
@@ -83,8 +83,8 @@ func TestLargePartsMergeInBoundedCommands(t *testing.T) {
 	catalog.SetMaxStepEntries(t, 50)
 	s := startSession(t)
 	first, second := s.startWatch("a", "job", 0, 2), s.startWatch("b", "job", 1, 2)
-	first.requireSeal(sealed, "/run/plt", first.stageManyFiles("/run/plt", 300))
-	seal, stepCount := second.stageManyFiles("/run/plt", 900), 0
+	first.requireSeal(sealed, "/run/plt", first.stageManyFiles(300))
+	seal, stepCount := second.stageManyFiles(900), 0
 	second.afterStep = func() {
 		if stepCount++; stepCount == 1 {
 			second.requireRejected(connect.CodeFailedPrecondition, catalogtest.NewFile(second.getStagedPath("/run/plt")+"/late", 0))
@@ -313,7 +313,7 @@ func TestRunFollowsItsDirectory(t *testing.T) {
 	p := s.startWatch("disk", "job", 0, 0)
 	p.mustSaveFile(newTextUpdate("/run/log", "1"))
 	for _, directory := range []string{"/run/kept", "/run/removed"} {
-		p.mustSaveFile(newDirectoryUpdate(directory, 0o755))
+		p.mustSaveFile(newDirectoryUpdate(directory, 0o750))
 		p.stage(directory+"/plt", "a=1")
 	}
 	require.NoError(t, s.removeTree("/run/removed"))
