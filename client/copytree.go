@@ -59,7 +59,8 @@ func (c *Client) listCopies(ctx context.Context, source Entry, root string, opti
 		}
 		reader := listing.Reader{Files: c.files, SkipLeaseWait: true}
 		for entry, err := range reader.List(ctx, source.Path, listing.Options{
-			Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true, Exclude: options.Exclude, OnUnfinished: recordMarks,
+			Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true,
+			Exclude: options.Exclude, OnUnfinished: recordMarks,
 		}) {
 			name := cmp.Or(strings.TrimPrefix(strings.TrimPrefix(entry.Path, source.Path), "/"), ".")
 			if err == nil && !filter.IsSelected(name, entry.Type == exnode.TypeDirectory) {

@@ -26,7 +26,11 @@ A file beyond 32 MiB is already streaming to its path when it turns out to be un
 
 At exit, a buffered file is saved aside but stays open: fsspec's text wrapper flushes only in its finalizer, and a later exit handler may still close it.
 
-**What it costs.** A wrapper that calls `close` from its own finalizer (`zip://` chains, pyarrow's streams), or hides the exception that it received, now
+**Wrong guesses,** which a tester (a model) found. The finalizer of pyarrow's `ParquetWriter` then closed that open file, and published the part of a crashed program; a
+`close` while the interpreter shuts down now counts as a finalizer's. And the finalizer of an `io` wrapper abandoned the file, so `json.dump(value, io.TextIOWrapper(file))`
+spoiled a clean `with`; it now leaves the file open.
+
+**What it costs.** A wrapper that calls `close` from its own finalizer before exit (`zip://` chains, pyarrow's writers), or hides the exception that it received, now
 publishes a part, as on a local disk; the inspection had caught some of those. `simplecache::` closes a file by `put([cache_file], [path])` and never says when it
 opened it, so any handled exception counts there. The cache's file name tells that call from a user's `put` of a report. Recording the time in `_strip_protocol`
 would be exact more often, but is the kind of guess that this change removes. `fsspec.generic.rsync` ignores errors and modes again, as with every file system;

@@ -50,7 +50,8 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 	if err != nil {
 		return err
 	}
-	if err := a.printResult(jsonObject{"socket": socketPath, "protocol": agent.ProtocolVersion}, "%s", socketPath); err != nil || listener == nil {
+	announcement := jsonObject{"socket": socketPath, "protocol": agent.ProtocolVersion}
+	if err := a.printResult(announcement, "%s", socketPath); err != nil || listener == nil {
 		return err
 	}
 	budget.ReduceGarbage()

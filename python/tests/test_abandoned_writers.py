@@ -4,6 +4,7 @@ import errno
 import gc
 import gzip
 import io
+import json
 import os
 import pickle
 import subprocess
@@ -168,6 +169,26 @@ def test_bytes_that_a_wrapper_flushes_at_exit_are_saved(file_url: str) -> None:
     result = run_program("output = fsspec.open(url, 'w').open()\noutput.write('new')", file_url)
     assert "its bytes are in" in result.stderr
     assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"old", [b"new"])
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("open_file", [open_output, fsspec.open])
+def test_finalizer_of_a_temporary_wrapper_leaves_the_file_open(
+    file_url: str, open_file: Callable[..., Any], compression: str | None
+) -> None:
+    with open_file(file_url, "wb", compression=compression) as output:
+        json.dump([1], io.TextIOWrapper(output))
+    with fsspec.open(file_url, compression=compression) as saved:
+        assert (saved.read(), read_unclosed_files(file_url)) == (b"[1]", [])
+
+
+def test_close_by_a_finalizer_at_exit_keeps_the_previous_file(file_url: str) -> None:
+    program = """import pyarrow.parquet
+table = pyarrow.table({"mass": [1]})
+writer = pyarrow.parquet.ParquetWriter(url.removeprefix("depotfs://"), table.schema, filesystem=fs)
+raise KeyError(writer.write_table(table))"""
+    assert "its bytes are in" in run_program(program, file_url).stderr
+    assert DepotFileSystem().cat_file(file_url) == b"old"
 
 
 def test_exit_handler_can_close_a_file(file_url: str) -> None:

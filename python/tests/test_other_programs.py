@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import fsspec
-import pyarrow
+import pyarrow.parquet
 import pytest
 from fsspec.asyn import AsyncFileSystem
 from fsspec.generic import rsync
@@ -63,6 +63,12 @@ def close_in_destructor(url: str) -> None:
     raise KeyError(output.write(b"part"))
 
 
+def close_in_finalizer_of_parquet_writer(url: str) -> None:
+    table = pyarrow.table({"mass": [1]})
+    writer = pyarrow.parquet.ParquetWriter(url.partition("://")[2], table.schema, filesystem=get_filesystem(url))
+    raise KeyError(writer.write_table(table))
+
+
 def close_in_finalizer_of_archive(url: str) -> None:
     with fsspec.open(f"zip://member::{url}", "wb", zip={"mode": "w"}) as output:
         raise KeyError(output.write(b"part"))
@@ -77,6 +83,7 @@ def close_in_finalizer_of_archive(url: str) -> None:
         lambda url: close_after_failed_callback(closing(get_filesystem(url).open(url, "wb"))),
         lambda url: close_after_failed_callback(io.BufferedWriter(get_filesystem(url).open(url, "wb"))),
         close_in_destructor,
+        close_in_finalizer_of_parquet_writer,
         close_in_finalizer_of_archive,
     ],
 )

@@ -133,7 +133,8 @@ func (t *transfer) takeReport(isLast bool) transferReport {
 // getTransferErrno is getErrno, except that an error without a kind may be that of a local file.
 func getTransferErrno(err error) syscall.Errno {
 	errno := getErrno(err)
-	if local, isLocal := errors.AsType[*fs.PathError](err); isLocal && errno == syscall.EIO && !errors.As(err, new(*client.MissingExtentsError)) {
+	local, isLocal := errors.AsType[*fs.PathError](err)
+	if isLocal && errno == syscall.EIO && !errors.As(err, new(*client.MissingExtentsError)) {
 		errors.As(local, &errno)
 	}
 	return errno

@@ -7,6 +7,7 @@ from typing import Any
 
 from fsspec.implementations.cache_mapper import HashCacheMapper
 
+from depotfs._arguments import to_path_list
 from depotfs._client import TRANSFER_BLOCK_SIZE, Client
 from depotfs._writer import make_unclosed_path, raise_unpublished, save_unclosed
 
@@ -17,11 +18,11 @@ def check_cached_files_complete(client: Client, sources: Any, paths: Any) -> Non
     The cache does not say when it has opened a file, so every exception counts as newer.
     """
     error, get_cache_name = sys.exception(), HashCacheMapper()
-    if error is None or not (isinstance(sources, list) and isinstance(paths, list)):
+    if error is None or not (isinstance(sources, str | list) and isinstance(paths, str | list)):
         return
     messages = []
-    for source, path in zip(sources, paths, strict=True):
-        if isinstance(path, str) and os.path.basename(source) == get_cache_name(path):
+    for source, path in zip(to_path_list(sources), to_path_list(paths), strict=False):
+        if os.path.basename(source) == get_cache_name(path):
             with open(source, "rb") as file:
                 chunks = iter(functools.partial(file.read, TRANSFER_BLOCK_SIZE), b"")
                 messages.append(save_unclosed(client, path, "wb", make_unclosed_path(path), chunks))

@@ -30,7 +30,21 @@ WRITE_BUFFER_SIZE = 32 << 20
 MAX_NAME_BYTES = 255
 
 
-class FileWriter(AbstractBufferedFile):
+class WrappedFile:
+    """Stays open when a wrapper from module ``io`` is finalized, as in ``json.dump(value, io.TextIOWrapper(file))``."""
+
+    _is_wrapper_finalizing = False
+
+    def _dealloc_warn(self, _wrapper: object) -> None:
+        """Such a finalizer calls this method, and then ``close``."""
+        self._is_wrapper_finalizing = True
+
+    def _is_closed_by_wrapper_finalizer(self) -> bool:
+        is_finalizing, self._is_wrapper_finalizing = self._is_wrapper_finalizing, False
+        return is_finalizing
+
+
+class FileWriter(WrappedFile, AbstractBufferedFile):
     """Publishes a file atomically when it is closed, or when its transaction is committed.
 
     ``arguments`` are those of the write request.
@@ -47,7 +61,7 @@ class FileWriter(AbstractBufferedFile):
         self._handled_at_open = sys.exc_info()[1:]
         # During the exit of a with block, one element: its exception, or None.
         self._exit_errors: list[BaseException | None] = []
-        self._is_abandoned = self._is_discarded = self.is_saved = False
+        self.is_abandoned = self._is_discarded = self.is_saved = False
         self._unclosed_path, self._unclosed_size = make_unclosed_path(path), -1
         self._request: Request | None = None
         self._last_chunk = b""
@@ -67,14 +81,16 @@ class FileWriter(AbstractBufferedFile):
         close_outermost()
 
     def close(self) -> None:
-        if self.closed:
+        if self._is_closed_by_wrapper_finalizer() or self.closed:
             return
+        # While the interpreter shuts down, only finalizers run, such as that of pyarrow's ParquetWriter.
+        self.is_abandoned |= sys.is_finalizing()
         error = self._exit_errors[0] if self._exit_errors else self._get_newer_error()
         if self._pid != os.getpid():  # a forked child must not save its parent's file
             self.discard()
-            if self._last_writer_pid == os.getpid() and not self._is_abandoned:
+            if self._last_writer_pid == os.getpid() and not self.is_abandoned:
                 raise OSError(errno.EBADF, "Only the process that has opened a file can save it", self.path)
-        elif self.is_saved or (error is None and not self._is_abandoned):
+        elif self.is_saved or (error is None and not self.is_abandoned):
             super().close()
         elif self._exit_errors and error is not None and not isinstance(error, GeneratorExit | SystemExit):
             self.discard()
@@ -84,7 +100,7 @@ class FileWriter(AbstractBufferedFile):
                 message = self._save_unclosed()
             finally:
                 self.discard()
-            if error is not None and not self._is_abandoned:
+            if error is not None and not self.is_abandoned:
                 raise_unpublished(error, message)
             warn_unpublished(message)
 
@@ -161,22 +177,18 @@ class FileWriter(AbstractBufferedFile):
         self.closed: bool = True
         self.autocommit = True  # the commit of its transaction skips it
 
-    def _dealloc_warn(self, _source: object) -> None:
-        """Record that a finalizer calls ``close``. Those of the wrappers in module ``io`` call this method first."""
-        self._is_abandoned = True
-
     def __del__(self) -> None:
-        self._is_abandoned = True
+        self.is_abandoned = True
         if not (self.closed or self._is_discarded):
             self.close()
 
 
-class CompressedWriter(io.BufferedIOBase):
+class CompressedWriter(WrappedFile, io.BufferedIOBase):
     """Closes ``writer`` after ``codec``, which writes to it. fsspec's codecs leave it open, and so unsaved."""
 
     def __init__(self, codec: BinaryIO, writer: FileWriter) -> None:
         self._codec, self._writer = codec, writer
-        self.exit_block, self._dealloc_warn = writer.exit_block, writer._dealloc_warn
+        self.exit_block = writer.exit_block
         register_wrapper(self, codec)
 
     @property
@@ -202,7 +214,7 @@ class CompressedWriter(io.BufferedIOBase):
         self._codec.flush()
 
     def close(self) -> None:
-        if not self.closed:
+        if not (self._is_closed_by_wrapper_finalizer() or self.closed):
             try:
                 self._codec.close()
             except BaseException:
@@ -214,7 +226,7 @@ class CompressedWriter(io.BufferedIOBase):
         self.exit_block(error, self.close)
 
     def __del__(self) -> None:
-        self._dealloc_warn(self)
+        self._writer.is_abandoned = True
         self.close()
 
     save_at_exit = __del__
