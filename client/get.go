@@ -27,8 +27,8 @@ type GetOptions struct {
 	// everything is delivered and no upload has been open for Linger.
 	Follow bool
 	Linger time.Duration
-	// Partial accepts a tree that an upload has not finished. Otherwise Get delivers what is saved, and then
-	// fails with [ErrConflict] and an [UnfinishedError].
+	// Partial accepts a tree that an upload has not finished, and also downloads its unpublished outputs. Otherwise
+	// Get delivers what is saved or published, and then fails with [ErrConflict] and an [UnfinishedError].
 	Partial bool
 	// SkipSync returns without waiting for the disk, which mostly speeds up small files
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong

@@ -12,7 +12,7 @@ import (
 // SubscribeOptions configures [Client.Subscribe]. Every field is optional.
 type SubscribeOptions struct {
 	// Include and Exclude are as in [GetOptions]. An output is the outermost file or
-	// directory that an Include matches, or each file if there is no Include.
+	// directory that an Include matches, or without Include each published output and each file outside those.
 	Include, Exclude []string
 	// FromNow skips what exists at the first start.
 	FromNow bool

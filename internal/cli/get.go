@@ -67,7 +67,7 @@ matches nothing is an error.`,
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
 	flags.BoolVar(&options.Follow, "follow", false, "wait for REMOTE to appear, and download while it is being uploaded")
 	flags.Var((*units.Duration)(&options.Linger), "linger", "with --follow, wait this long for another upload before finishing")
-	flags.BoolVar(&options.Partial, "partial", false, "succeed even if an upload has not finished the tree")
+	flags.BoolVar(&options.Partial, "partial", false, "accept an unfinished tree, and download its unpublished outputs too")
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
 	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")

@@ -25,9 +25,9 @@ func (a *app) newSubscribeCommand() *cobra.Command {
 		Short: "Deliver each new output, until stopped",
 		Long: `Deliver each output below REMOTE into the directory LOCAL, once, until stopped.
 
-An output is a file or directory that an --include matches, or each file if there
-is none. It gets its name in LOCAL only when it is whole. One that changes is
-delivered again; one that you delete is not.
+An output is a file or directory that an --include matches. Without one, it is each
+published output, and each file outside those. It gets its name in LOCAL only when
+it is whole. One that changes is delivered again; one that you delete is not.
 
 The position is stored in LOCAL, so the same command continues where it stopped.
 It waits through outages and a full disk, and says on standard error what it may
