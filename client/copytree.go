@@ -11,8 +11,10 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
 // CopyTree is [Client.Import] for the directory source, from [Client.Stat], whose contents go into remotePath. It leaves out what
@@ -31,18 +33,26 @@ func (c *Client) CopyTree(ctx context.Context, source Entry, remotePath, tempora
 	defer file.Close()
 	_ = os.Remove(file.Name()) // the open file outlives its name
 	header := exnode.PortableHeader{Root: source.Path, Authority: c.dialer.Credentials.Authority.Raw}
-	if err := exnode.WritePortable(file, header, c.listCopies(ctx, source, root, options)); err != nil {
+	copyRecords := map[string][]byte{}
+	if err := exnode.WritePortable(file, header, c.listCopies(ctx, source, root, options, copyRecords)); err != nil {
 		return PutResult{}, classifyError(err)
 	}
 	portable, err := exnode.OpenPortable(file)
 	if err != nil {
 		return PutResult{}, err
 	}
-	return c.Import(ctx, portable, root, options)
+	return c.runUpload(root, options, func(destination upload.Destination) (upload.Result, error) {
+		uploadOptions := options.toInternal()
+		uploadOptions.CopyRecords = copyRecords
+		return c.uploads.Import(ctx, portable, destination, uploadOptions)
+	})
 }
 
 // listCopies yields the entries at and below source, each with the mode of its copy at or below root.
-func (c *Client) listCopies(ctx context.Context, source Entry, root string, options PutOptions) iter.Seq2[exnode.ExNode, error] {
+// It adds the files whose copies inherit the protection of an only copy to copyRecords.
+func (c *Client) listCopies(
+	ctx context.Context, source Entry, root string, options PutOptions, copyRecords map[string][]byte,
+) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
 		filter, filterErr := pattern.NewFilter(nil, options.Exclude)
 		rootMode, modeErr := c.GetCopyMode(ctx, source, root)
@@ -69,6 +79,9 @@ func (c *Client) listCopies(ctx context.Context, source Entry, root string, opti
 				err = listing.NewUnreadableError(entry.File)
 			}
 			recordMarks(entry.File)
+			if record := fingerprint.RecordCopy(entry.SourceFingerprint, uint64(entry.Content)); record != nil {
+				copyRecords[entry.Path] = record
+			}
 			node := exnode.ExNode{File: entry.File, Extents: reader.Extents(ctx, entry)}
 			if node.Mode = groups.addCopy(entry.File, path.Join(root, name)); name == "." {
 				node.Mode = rootMode

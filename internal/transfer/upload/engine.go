@@ -56,6 +56,8 @@ type Options struct {
 	RemoveSource bool
 	// Partial makes Put leave the destination unfinished, and Import save the export of an unfinished tree as a finished one.
 	Partial bool
+	// CopyRecords has, by exported path, the results of fingerprint.RecordCopy that Import saves. A portable exNode has no content IDs.
+	CopyRecords map[string][]byte
 	// DryRun makes Put only report its actions.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.

@@ -143,6 +143,7 @@ func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
 
 func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourceFile {
 	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
+	source.attributes.SourceFingerprint = u.options.CopyRecords[node.Path]
 	if source.comparison = u.comparisons[remotePath]; source.saved != nil {
 		source.extents, source.skippedBytes = nil, source.size
 	}
@@ -173,7 +174,7 @@ func (u *treeImport) compareExported() error {
 	entries := func(yield func(exportedEntry) bool) {
 		readErr = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 			key, err := computeContentKey(node.Type, node.Extents)
-			if err == nil && !yield(exportedEntry{newCopiedFile(node, remotePath, resumedCopy{}), key}) {
+			if err == nil && !yield(exportedEntry{u.newSourceFile(remotePath, node), key}) {
 				return context.Canceled
 			}
 			return err
