@@ -28,6 +28,11 @@ None was timed. The choices rest on the rows that each needs.
 The record is a second form of the source fingerprint, so it needed no change to uploads. It has the last eight originals: with only the nearest,
 `cp checkpoint tmp; mv tmp latest` would protect `latest` although the checkpoint exists.
 
+Two gaps showed only on real processes. A log that had only short extents was merged from offset 0, which is an overwrite and leaves no tail: after a
+restore, four such logs of four were lost whole. The first extent now always stays. And Python's recursive copy goes through a portable exNode, which has
+no content IDs, so it recorded no originals. It now passes the records to the import.
+
 ## Limits
 
 A restored catalog does not know the backup that it came from, only the one before. A copy of a range counts as a copy, which only keeps more.
+A `put` of the same bytes over a copy whose original still exists replaces the record by its own source's fingerprint.

@@ -19,6 +19,7 @@ import (
 
 const (
 	// Each append adds an extent. Once a file ends in maxShortExtents that are below shortExtentSize, they are sent again as one.
+	// The first extent always stays: without a prefix, the catalog would see an overwrite, and keep no tail for its backup.
 	maxShortExtents = 256
 	shortExtentSize = 256 << 10
 )
@@ -168,7 +169,7 @@ func (p *pipeline) findPrefix(ctx context.Context, entry *localsource.Entry, dat
 	var shortCount, shortOffset int64 // of the last run of short extents
 	err := checkDigests(ctx, data, func(yield func(exnode.Extent, error) bool) {
 		for extent, err := range p.reader.Extents(ctx, remote) {
-			if shortCount++; extent.Length >= shortExtentSize {
+			if shortCount++; extent.Length >= shortExtentSize || extent.Offset == 0 {
 				shortCount, shortOffset = 0, extent.End()
 			}
 			if !yield(extent, err) {
