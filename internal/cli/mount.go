@@ -45,6 +45,7 @@ A file that an upload has not finished is listed, but cannot be opened. So is
 	// lets a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
 	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "let changes take this long to appear; somewhat faster, and never delays a writer")
 	command.Flags().BoolVar(&config.Partial, "partial", false, "show and read what is saved of unfinished trees")
-	command.Flags().BoolVar(&config.Soft, "soft", false, "in an outage, fail with EIO after --timeout; programs may take that for a missing file")
+	command.Flags().BoolVar(&config.Soft, "soft", false,
+		"in an outage, fail with EIO after --timeout; programs may take that for a missing file")
 	return command
 }

@@ -71,7 +71,7 @@ type Config struct {
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
 	Timeout time.Duration
-	// ProbesSilentDepots extends that wait for a depot that answers probes. It is for a reader that has no caller to look for other sources.
+	// ProbesSilentDepots extends that wait for a depot that answers probes. A depot leaves it off: its caller can choose other sources.
 	ProbesSilentDepots bool
 	Network            *link.Network
 }

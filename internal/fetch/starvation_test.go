@@ -129,8 +129,9 @@ func TestOnlyRangeOfAReadWaitsWhileItsDepotAnswersProbes(t *testing.T) {
 				stalledCount.Store(test.stalledConnectionCount)
 				starved := &Range{Extent: f.StoreExtent(0, f.data[:100], f.Depots[0]), Buffer: make([]byte, 100)}
 				f.SetBehavior(fetchtest.Behavior{IsPaused: test.isPaused}, f.Depots...)
-				loader := starvingLoader{stalledConnectionLoader{f.Network, stalledCount}, starved.Extent.Digest, startedAt.Add(test.starvationTime), nil}
-				fetcher := New(Config{Loader: loader, Timeout: testTimeout, ProbesSilentDepots: true, Network: f.NewLinkNetwork(t.Context(), "")})
+				stalling, network := stalledConnectionLoader{f.Network, stalledCount}, f.NewLinkNetwork(t.Context(), "")
+				loader := starvingLoader{stalling, starved.Extent.Digest, startedAt.Add(test.starvationTime), nil}
+				fetcher := New(Config{Loader: loader, Timeout: testTimeout, ProbesSilentDepots: true, Network: network})
 				fetcher.Fetch(t.Context(), []*Range{starved})
 				require.ErrorIs(t, starved.Err, test.expectedErr)
 				require.InDelta(t, test.expectedDuration.Seconds(), time.Since(startedAt).Seconds(), 5)

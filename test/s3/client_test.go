@@ -101,7 +101,8 @@ func (c bucketClient) sendRequest(request *http.Request) response {
 	require.NoError(c.t, err)
 	defer received.Body.Close()
 	body, err := io.ReadAll(received.Body)
-	if received.StatusCode != http.StatusConflict && received.StatusCode < http.StatusInternalServerError || request.Method != http.MethodGet {
+	mayBeBroken := received.StatusCode == http.StatusConflict || received.StatusCode >= http.StatusInternalServerError
+	if !mayBeBroken || request.Method != http.MethodGet {
 		require.NoError(c.t, err)
 	}
 	return response{c.t, received.StatusCode, received.Header, string(body), err != nil}

@@ -11,38 +11,37 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// publishOutput saves a directory with files of the given names as one output.
-func (f fixture) publishOutput(t *testing.T, key string, names ...string) {
+// publishOutput saves a directory with files of the given names as the output "plt".
+func (f fixture) publishOutput(t *testing.T, names ...string) {
 	source := t.TempDir()
 	for _, name := range names {
 		harness.WriteRandomFile(t, source+"/"+name, 1)
 	}
-	f.cli.MustRun("put", "--atomic", source, "/"+f.plain.bucket+"/"+key)
-}
-
-func (f fixture) isOutput(t *testing.T, key string) bool {
-	entry, err := f.client.Stat(t.Context(), "/"+f.plain.bucket+"/"+key)
-	require.NoError(t, err)
-	return entry.OutputPath == entry.Path
+	f.cli.MustRun("put", "--atomic", source, "/"+f.plain.bucket+"/plt")
 }
 
 func testWriteInsideAnOutputMakesItAnOrdinaryDirectory(t *testing.T, f fixture) {
 	c := f.plain
-	f.publishOutput(t, "plt", "a", "old/a")
-	f.publishOutput(t, "plt", "a", "new/a")
+	isOutput := func() bool {
+		entry, err := f.client.Stat(t.Context(), "/"+c.bucket+"/plt")
+		require.NoError(t, err)
+		return entry.OutputPath == entry.Path
+	}
+	f.publishOutput(t, "a", "old/a")
+	f.publishOutput(t, "a", "new/a")
 	c.requireKeys("", "plt/a", "plt/new/a")
-	require.True(t, f.isOutput(t, "plt"))
+	require.True(t, isOutput())
 
 	c.mustSend("PUT", "plt/new/b", "added")
 	c.requireKeys("", "plt/a", "plt/new/a", "plt/new/b")
-	require.False(t, f.isOutput(t, "plt"))
+	require.False(t, isOutput())
 
-	f.publishOutput(t, "plt", "a", "b")
+	f.publishOutput(t, "a", "b")
 	c.mustSend("DELETE", "plt/absent", "")
-	require.True(t, f.isOutput(t, "plt"))
+	require.True(t, isOutput())
 	c.mustSend("DELETE", "plt/a", "")
 	c.requireKeys("", "plt/b")
-	require.False(t, f.isOutput(t, "plt"))
+	require.False(t, isOutput())
 	c.mustSend("DELETE", "plt/b", "")
 	c.mustSend("DELETE", "", "")
 }

@@ -29,7 +29,9 @@ func TestDeclaredNamesAreListedAndFailToOpen(t *testing.T) {
 	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
 	marked, partial := newBucketClient(t, cluster.StartGateway(), "runs"), newBucketClient(t, cluster.StartGateway("--partial"), "runs")
 	saved := []string{"rho/.zarray", "rho/0.0", "table/2020/01/a.parquet", "table/part.0.parquet"}
-	declared := []string{"rho/0.1", "table/2021/01/a.parquet", "table/part.0.parquet", "table/year=1/part.0.parquet", "v3/c/0/1", "v3/zarr.json"}
+	declared := []string{
+		"rho/0.1", "table/2021/01/a.parquet", "table/part.0.parquet", "table/year=1/part.0.parquet", "v3/c/0/1", "v3/zarr.json",
+	}
 	for _, name := range saved {
 		harness.WriteRandomFile(t, source+"/"+name, 1)
 	}

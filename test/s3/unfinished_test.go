@@ -90,7 +90,9 @@ func testPagedListingContinuesAtAnotherGateway(t *testing.T, f fixture) {
 	query.Set("continuation-token", f.plain.listPage(query.Encode()).NextContinuationToken)
 	query.Set("continuation-token", f.secure.listPage(query.Encode()).NextContinuationToken)
 	f.cli.MustRun("put", "--partial", source, "/"+f.plain.bucket+"/run")
-	for _, query := range []url.Values{query, {"marker": {"run/b"}, "max-keys": {"1"}}, {"list-type": {"2"}, "start-after": {"run/b"}, "max-keys": {"1"}}} {
+	for _, query := range []url.Values{
+		query, {"marker": {"run/b"}, "max-keys": {"1"}}, {"list-type": {"2"}, "start-after": {"run/b"}, "max-keys": {"1"}},
+	} {
 		require.Equal(t, []string{"run/b!UNFINISHED", "run/c", "run/d"}, f.plain.listAllPages(query), query)
 	}
 }

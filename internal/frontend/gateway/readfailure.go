@@ -26,8 +26,9 @@ func (r *response) sendBrokenError(failure *s3error.Error, request *http.Request
 	lastLines := fmt.Sprintf("HTTP/1.1 %d %s\r\nConnection: close\r\n", failure.Code.Status, http.StatusText(failure.Code.Status))
 	if request.Method != http.MethodHead {
 		r.sendError(failure, request.URL.Path)
-		_ = r.controller.Flush()                                                    // selects the chunked encoding; the next write fails too
-		lastLines = fmt.Sprintf("0\r\nX-Amz-Error-Code: %s\r\n", failure.Code.Name) // without a trailer, rclone would retry every status
+		_ = r.controller.Flush() // selects the chunked encoding; the next write fails too
+		// Without a trailer, rclone would retry every status.
+		lastLines = fmt.Sprintf("0\r\nX-Amz-Error-Code: %s\r\n", failure.Code.Name)
 	}
 	connection, _, err := r.controller.Hijack()
 	if err != nil {

@@ -31,6 +31,6 @@ func (c *call) checkNotSelfMove(key string) error {
 	if c.forgetSelfCopy(key); !found || connection.hasBeenClosedFor(maxReconnectionTime) {
 		return nil
 	}
-	return s3error.InvalidRequest.Errorf(
-		"key %q is kept, because it has just been copied onto itself, as in a move onto the same key; to delete it, repeat the deletion", key)
+	return s3error.InvalidRequest.Errorf("key %q is kept, because it has just been copied onto itself, as in a move onto the same key; "+
+		"to delete it, repeat the deletion", key)
 }

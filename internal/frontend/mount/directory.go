@@ -67,7 +67,7 @@ func (h *directoryHandle) Readdirent(ctx context.Context) (*fuse.DirEntry, sysca
 		h.dotEntries = h.dotEntries[1:]
 		return entry, fs.OK
 	}
-	entry, err, ok := h.readNextEntry(ctx)
+	entry, ok, err := h.readNextEntry(ctx)
 	switch directoryPath := h.node.entry.Load().Path; {
 	case errors.Is(err, client.ErrNotFound):
 		h.errno = syscall.ESTALE // the C library would take ENOENT for the end of the directory
@@ -90,11 +90,12 @@ func (h *directoryHandle) Readdirent(ctx context.Context) (*fuse.DirEntry, sysca
 }
 
 // readNextEntry fails the listing if the caller of requestCtx is killed while it waits.
-func (h *directoryHandle) readNextEntry(requestCtx context.Context) (client.Entry, error, bool) { //nolint:staticcheck // as iter.Pull2
+func (h *directoryHandle) readNextEntry(requestCtx context.Context) (_ client.Entry, ok bool, _ error) {
 	ctx, cancel := newRequestContext(context.Background(), requestCtx)
 	defer cancel()
 	defer context.AfterFunc(ctx, h.cancel)()
-	return h.next()
+	entry, err, ok := h.next()
+	return entry, ok, err
 }
 
 // Lookup answers READDIRPLUS from the listing, which saves a request per entry.

@@ -58,7 +58,8 @@ func (f *fileSystem) shouldRetry(ctx context.Context, err error) bool {
 	return wait.Sleep(ctx, retryInterval) == nil
 }
 
-// shouldRetryRead is shouldRetry for the result of a read. An extent is missing only if the catalog, which may know other replicas, answers.
+// shouldRetryRead is shouldRetry for the result of a read.
+// An extent is missing only if the catalog, which may know other replicas, answers.
 func (f *fileSystem) shouldRetryRead(ctx context.Context, remotePath string, err error) bool {
 	if f.Soft || !errors.As(err, new(*client.MissingExtentsError)) {
 		return f.shouldRetry(ctx, err)

@@ -75,7 +75,8 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		mark, err := r.getFirstMark(upload, encodeMarkKey(upload, entry.Directory))
 		if err != nil {
 			return nil, err
-		} else if r.isIndexed(upload) {
+		}
+		if r.isIndexed(upload) {
 			rowCounts[tableMarkedName] += int(mark.record.GetMissingCount()) + min(len(mark.record.GetFileName()), 1)
 		} else {
 			rowCounts[tableFormat4Missing] += int(mark.record.GetMissingCount())

@@ -114,7 +114,8 @@ func (t *transaction) getMarkIndex(directory Entry, unindexed []UploadID) (*mark
 func (r *reader) selectMissingNames(id markID, sortedNames []string) (missingNames []string, err error) {
 	prefix := id.encodeFormat4Key("")
 	for len(sortedNames) > 0 {
-		suffix, found, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(prefix).StartAt(id.encodeFormat4Key(sortedNames[0])), rowstore.DecodeKeySuffix)
+		keys := rowstore.WithPrefix(prefix).StartAt(id.encodeFormat4Key(sortedNames[0]))
+		suffix, found, err := rowstore.GetFirst(&r.rows, keys, rowstore.DecodeKeySuffix)
 		if !found {
 			return missingNames, err
 		}

@@ -196,7 +196,8 @@ func (r *reader) listMissingNames(id DirectoryID, firstName string, limit int) (
 			return nil, err
 		} else if len(names) == limit {
 			break
-		} else if !row.isFileUpload {
+		}
+		if !row.isFileUpload {
 			names = append(names, row.name)
 		}
 	}

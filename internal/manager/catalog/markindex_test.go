@@ -88,9 +88,10 @@ func TestNamesThatWereDeclaredInFormat4ArePlaceholders(t *testing.T) {
 		return result
 	}
 	for index := range 5 { // enough for the join of format4marks.go
-		opened := applyInFormat4(&pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: &pb.OpenUploadCommand{ManagerSites: 3, Request: &pb.OpenUploadRequest{
-			Root: []byte("/run"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true,
-		}}}})
+		opened := applyInFormat4(&pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: &pb.OpenUploadCommand{
+			Request:      &pb.OpenUploadRequest{Root: []byte("/run"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true},
+			ManagerSites: 3,
+		}}})
 		applyInFormat4(&pb.Command{Operation: &pb.Command_SaveFiles{SaveFiles: &pb.SaveFilesCommand{
 			Token: opened.GetOpenUpload().GetToken(), Confirmation: &pb.Confirmation{ManagerSites: 3},
 			Files: []*pb.FileUpdate{{

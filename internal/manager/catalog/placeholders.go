@@ -23,7 +23,8 @@ const (
 
 // newUnsavedEntry returns the entry for a name in directory that has no row.
 func newUnsavedEntry(directory Entry, name string) Entry {
-	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: unsavedFileMode, ModTimeSeconds: directory.Attributes.GetModTimeSeconds()}
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: unsavedFileMode}
+	attributes.ModTimeSeconds = directory.Attributes.GetModTimeSeconds()
 	return Entry{name: name, Attributes: attributes, Owner: directory.Owner, Group: directory.Group}.placeBelow(directory)
 }
 
@@ -115,13 +116,17 @@ type unsavedEntries struct {
 	hasMore   bool
 }
 
-func (r *reader) openUnsavedEntries(directory Entry, firstName string) (*unsavedEntries, error) {
-	record, err := r.getDirectory(directory.Directory)
+func (w treeWalker) openUnsavedEntries(directory Entry) (*unsavedEntries, error) {
+	if !w.IncludesUnsaved {
+		return &unsavedEntries{}, nil
+	}
+	record, err := w.reader.getDirectory(directory.Directory)
 	if err != nil {
 		return nil, err
 	}
-	isMarked := len(record.directMarks) > 0
-	return &unsavedEntries{reader: r, directory: directory, isMarked: isMarked, nextName: firstName, hasMore: isMarked}, nil
+	prefix, isMarked := directory.SortKey(), len(record.directMarks) > 0
+	firstName := max(prefix, w.Start)[len(prefix):]
+	return &unsavedEntries{reader: w.reader, directory: directory, isMarked: isMarked, nextName: firstName, hasMore: isMarked}, nil
 }
 
 func (u *unsavedEntries) readBatch() error {

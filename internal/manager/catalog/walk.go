@@ -57,13 +57,19 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 	if shouldDescend, err := w.Descend(directory); !shouldDescend || err != nil {
 		return err == nil, err
 	}
-	keyPrefix, unsaved := encodeEntryKey(directory.Directory, ""), &unsavedEntries{}
-	if w.IncludesUnsaved {
-		var err error
-		if unsaved, err = w.reader.openUnsavedEntries(directory, max(prefix, w.Start)[len(prefix):]); err != nil {
-			return false, err
-		}
+	unsaved, err := w.openUnsavedEntries(directory)
+	if err != nil {
+		return false, err
 	}
+	if shouldContinue, err := w.visitChildren(directory, unsaved); !shouldContinue {
+		return false, err
+	}
+	return unsaved.yieldBefore("", w.yield)
+}
+
+// visitChildren returns false if the walk is to end.
+func (w treeWalker) visitChildren(directory Entry, unsaved *unsavedEntries) (bool, error) {
+	prefix, keyPrefix := directory.SortKey(), encodeEntryKey(directory.Directory, "")
 	isValid := w.seekChild(directory, max(prefix, w.Start))
 	for isValid && bytes.HasPrefix(w.iterator.Key(), keyPrefix) {
 		child, err := rowstore.DecodeCurrent(w.iterator, func(suffix, value []byte) (Entry, error) {
@@ -99,10 +105,8 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 		}
 		isValid = w.iterator.SeekGE(encodeEntryKey(directory.Directory, child.getSortName()+"\x00"))
 	}
-	if err := w.iterator.Error(); err != nil {
-		return false, rowstore.WrapError(err)
-	}
-	return unsaved.yieldBefore("", w.yield)
+	err := rowstore.WrapError(w.iterator.Error())
+	return err == nil, err
 }
 
 func (w treeWalker) findNextSortKey(sortKey string) (string, bool) {

@@ -19,7 +19,8 @@ import (
 
 // declareNames opens an upload of the tree at directory, and declares names there.
 func (f fixture) declareNames(directory string, names ...string) fixture {
-	response, err := f.OpenUpload(f.ctx, &pb.OpenUploadRequest{Root: []byte(directory), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true}, 1<<30)
+	request := &pb.OpenUploadRequest{Root: []byte(directory), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true}
+	response, err := f.OpenUpload(f.ctx, request, 1<<30)
 	require.NoError(f.t, err)
 	f.token = response.GetToken()
 	update := &pb.FileUpdate{Path: []byte(directory), Declaration: &pb.Declaration{}, Commit: &pb.FileCommit{
@@ -72,7 +73,8 @@ func TestPlaceholdersAgreeWithAModel(t *testing.T) {
 		}
 		expected := slices.Sorted(maps.Keys(isPlaceholder))
 		for _, limit := range []uint32{1, 2, 0} {
-			require.Equal(t, expected, f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, InPlace: true, Limit: limit}), seed)
+			request := &pb.ListRequest{Path: []byte("/run"), Recursive: true, InPlace: true, Limit: limit}
+			require.Equal(t, expected, f.listSortKeys(request), seed)
 		}
 		for _, sortKey := range expected {
 			require.Equal(t, isPlaceholder[sortKey], f.isPlaceholder(strings.TrimSuffix(sortKey, "/")), "seed %d, %q", seed, sortKey)

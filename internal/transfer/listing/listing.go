@@ -207,7 +207,9 @@ func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, of
 }
 
 // ReadRemovedExtentPage is ReadExtentPage for a content that may be in the trash. known is any of its extents.
-func (r Reader) ReadRemovedExtentPage(ctx context.Context, content exnode.ContentID, known exnode.Extent, offset int64) (ExtentPage, error) {
+func (r Reader) ReadRemovedExtentPage(
+	ctx context.Context, content exnode.ContentID, known exnode.Extent, offset int64,
+) (ExtentPage, error) {
 	return r.readExtentPage(ctx, &pb.ListExtentsRequest{
 		ContentId: uint64(content), Offset: offset, KnownOffset: known.Offset, KnownDigest: known.Digest[:],
 	})

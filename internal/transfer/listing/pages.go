@@ -40,10 +40,7 @@ func (r Reader) ReadPages(ctx context.Context, request *pb.ListRequest, options 
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for {
-			page, err := Page{SentAt: time.Now()}, error(nil)
-			if page.ListResponse, err = r.Files.List(ctx, request); err == nil && request.GetInPlace() && !page.GetInPlace() {
-				err = errNoPlaceholders
-			}
+			page, err := r.readPage(ctx, request)
 			if err != nil {
 				yield(Page{}, err)
 				return
@@ -63,6 +60,14 @@ func (r Reader) ReadPages(ctx context.Context, request *pb.ListRequest, options 
 			}
 		}
 	}
+}
+
+func (r Reader) readPage(ctx context.Context, request *pb.ListRequest) (page Page, err error) {
+	page.SentAt = time.Now()
+	if page.ListResponse, err = r.Files.List(ctx, request); err == nil && request.GetInPlace() && !page.GetInPlace() {
+		err = errNoPlaceholders
+	}
+	return page, err
 }
 
 func receivePage(pages <-chan Page) (page Page, ok bool) {

@@ -64,8 +64,9 @@ func (s Store) deleteObject(ctx context.Context, target Destination) (isDeleted 
 			_, err = s.Client.Remove(ctx, target.getPath(), client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
 		}
 		if linkPath, isValid := target.getSymlinkPath(); isValid && ignoreNotFound(err) == nil { // or the key would still be listed
-			if _, err := s.Client.Remove(ctx, linkPath, client.RemoveOptions{ExpectedType: exnode.TypeSymlink}); !errors.Is(err, client.ErrNotFound) {
-				return err
+			_, linkErr := s.Client.Remove(ctx, linkPath, client.RemoveOptions{ExpectedType: exnode.TypeSymlink})
+			if !errors.Is(linkErr, client.ErrNotFound) {
+				return linkErr
 			}
 		}
 		return err

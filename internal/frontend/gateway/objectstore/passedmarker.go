@@ -10,7 +10,9 @@ import (
 )
 
 // insertMarker inserts the result of findMarker, unless that is zero, into entries, a listing that begins with an unfinished root.
-func insertMarker(entries iter.Seq2[client.Entry, error], root string, findMarker func() (client.Entry, error)) iter.Seq2[client.Entry, error] {
+func insertMarker(
+	entries iter.Seq2[client.Entry, error], root string, findMarker func() (client.Entry, error),
+) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
 		var marker client.Entry
 		for entry, err := range entries {

@@ -76,42 +76,48 @@ func (s Store) findPassedSymlinks(ctx context.Context, root, sortKey string) ([]
 	return slices.DeleteFunc(links, func(link client.Entry) bool { return link.Path == "" }), err
 }
 
+// pendingSymlinks has the objects that a listing has yet to reach, in order of path.
+type pendingSymlinks []client.Entry
+
+func (p *pendingSymlinks) addObjects(objects ...client.Entry) {
+	for _, object := range objects {
+		index, found := slices.BinarySearchFunc(*p, object, func(a, b client.Entry) int { return strings.Compare(a.Path, b.Path) })
+		if !found {
+			*p = slices.Insert(*p, index, object)
+		}
+	}
+}
+
+// yieldBefore yields the objects that sort before next, and drops one that next hides. It reports whether the listing continues.
+func (p *pendingSymlinks) yieldBefore(next client.Entry, yield func(client.Entry, error) bool) bool {
+	for ; len(*p) > 0 && getKey((*p)[0].File) <= getKey(next.File); *p = (*p)[1:] {
+		if isHidden := (*p)[0].Path == next.Path && next.Type == exnode.TypeFile; !isHidden && !yield((*p)[0], nil) {
+			return false
+		}
+	}
+	return true
+}
+
 // replaceSymlinks replaces each symlink in entries, a listing that begins with its root, by
 // its object, at the position of that. findPassed returns the objects of the symlinks that precede the listing.
 func replaceSymlinks(entries iter.Seq2[client.Entry, error], findPassed func() ([]client.Entry, error)) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
-		var pending []client.Entry // in order of path
-		addPending := func(link client.Entry) {
-			index, found := slices.BinarySearchFunc(pending, link, func(a, b client.Entry) int { return strings.Compare(a.Path, b.Path) })
-			if !found {
-				pending = slices.Insert(pending, index, link)
-			}
-		}
+		var pending pendingSymlinks
 		isRoot := true
 		for entry, err := range entries {
 			if err == nil && isRoot {
 				var passed []client.Entry
 				passed, err = findPassed()
-				for _, link := range passed {
-					addPending(link)
-				}
-			}
-			for sortKey := getKey(entry.File); err == nil && len(pending) > 0 && getKey(pending[0].File) <= sortKey; pending = pending[1:] {
-				isHidden := getKey(pending[0].File) == sortKey && entry.Type == exnode.TypeFile
-				if !isHidden && !yield(pending[0], nil) {
-					return
-				}
+				pending.addObjects(passed...)
+			} else if err == nil && !pending.yieldBefore(entry, yield) {
+				return
 			}
 			if !isRoot && entry.Type == exnode.TypeSymlink {
-				addPending(describeSymlink(entry))
+				pending.addObjects(describeSymlink(entry))
 			} else if isRoot = false; !yield(entry, err) || err != nil {
 				return
 			}
 		}
-		for _, link := range pending {
-			if !yield(link, nil) {
-				return
-			}
-		}
+		slices.Values(pending)(func(object client.Entry) bool { return yield(object, nil) })
 	}
 }
