@@ -72,14 +72,8 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
 		rowCounts[tableMark]++
-		mark, err := r.getFirstMark(upload, encodeMarkKey(upload, entry.Directory))
-		if err != nil {
+		if err := r.countNameRows(markID{upload, entry.Directory}, rowCounts); err != nil {
 			return nil, err
-		}
-		if r.isIndexed(upload) {
-			rowCounts[tableMarkedName] += int(mark.record.GetMissingCount()) + min(len(mark.record.GetFileName()), 1)
-		} else {
-			rowCounts[tableFormat4Missing] += int(mark.record.GetMissingCount())
 		}
 	}
 	for child, err := range r.scanChildren(entry, "") {
@@ -114,6 +108,16 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
 	}
 	return directory, r.checkGuards(entry, directory)
+}
+
+func (r *reader) countNameRows(id markID, rowCounts map[byte]int) error {
+	mark, err := r.getFirstMark(id.upload, encodeMarkKey(id.upload, id.directory))
+	if r.isIndexed(id.upload) {
+		rowCounts[tableMarkedName] += int(mark.record.GetMissingCount()) + min(len(mark.record.GetFileName()), 1)
+	} else {
+		rowCounts[tableFormat4Missing] += int(mark.record.GetMissingCount())
+	}
+	return err
 }
 
 func (r *reader) checkGuards(entry Entry, directory *Directory) error {

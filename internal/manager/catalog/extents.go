@@ -161,6 +161,6 @@ func (t *transaction) indexReplica(extent Extent, replica Replica) {
 }
 
 func (t *transaction) unindexReplica(extent Extent, replica Replica) {
-	t.deleteKnownRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
+	t.deleteKnownRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}))
 	t.countReplica(replica, extent.Length, -1)
 }

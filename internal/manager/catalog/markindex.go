@@ -166,7 +166,7 @@ func (t *transaction) deleteClearedNames(id DirectoryID) error {
 		case record != nil && !row.isFileUpload:
 			remainingCount--
 			if t.countMissingName(record, len(row.name), -1); !isRange {
-				t.deleteKnownRow(row.encodeKey(id), nil)
+				t.deleteKnownRow(row.encodeKey(id))
 			}
 		case isRange:
 			t.budget.chargeWork(1, len(row.name))

@@ -152,7 +152,7 @@ func (t *transaction) deleteMissingName(id markID, name string) error {
 	if !isMissing {
 		return err
 	}
-	t.deleteKnownRow(t.encodeMissingKey(id, name), nil)
+	t.deleteKnownRow(t.encodeMissingKey(id, name))
 	t.countMissingName(record, len(name), -1)
 	return t.recordMissingNamesChange(id.directory)
 }
@@ -162,7 +162,7 @@ func (t *transaction) deleteMissingNames(id markID) error {
 	record, err := t.editMark(id)
 	delete(t.editedMarks, id)
 	if rowKey := t.getFileUploadKey(id, record); rowKey != nil {
-		t.deleteKnownRow(rowKey, nil)
+		t.deleteKnownRow(rowKey)
 	}
 	switch {
 	case err != nil || record.GetMissingCount() == 0:
@@ -180,7 +180,7 @@ func (t *transaction) deleteMissingNames(id markID) error {
 		if err != nil {
 			return err
 		}
-		t.deleteKnownRow(t.encodeMissingKey(id, string(name)), nil)
+		t.deleteKnownRow(t.encodeMissingKey(id, string(name)))
 		t.countMissingName(record, len(name), -1)
 	}
 	return nil

@@ -147,11 +147,11 @@ func (t *transaction) deleteRow(rowKey key) {
 	}
 }
 
-// deleteKnownRow is deleteRow without a lookup. The row must exist with value, or the digest will not match the rows.
-func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
+// deleteKnownRow is deleteRow without a lookup. The row must exist and have an empty value, or the digest will not match the rows.
+func (t *transaction) deleteKnownRow(rowKey key) {
 	t.budget.chargeWork(1, len(rowKey))
 	if t.tracksDigest(rowKey) {
-		t.digest.RemoveRow(rowKey, value)
+		t.digest.RemoveRow(rowKey, nil)
 	}
 	t.rows.RecordDeletion(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
