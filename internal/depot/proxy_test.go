@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,24 +13,12 @@ import (
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/testutil/tunneltest"
 )
-
-// tunnelWriter discards its input once isStalled returns true.
-type tunnelWriter struct {
-	io.Writer
-	isStalled func() bool
-}
-
-func (w tunnelWriter) Write(data []byte) (int, error) {
-	if w.isStalled() {
-		return len(data), nil
-	}
-	return w.Writer.Write(data)
-}
 
 // startProxy returns a proxy that connects every tunnel to address, and a function that stalls its open tunnels.
 func startProxy(t *testing.T, address string) (proxyURL string, stallTunnels func()) {
-	var generation atomic.Int32
+	var forwarder tunneltest.Forwarder
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		upstream, err := net.Dial("tcp", address)
 		if err != nil {
@@ -43,13 +30,11 @@ func startProxy(t *testing.T, address string) (proxyURL string, stallTunnels fun
 			return
 		}
 		defer downstream.Close()
-		initialGeneration := generation.Load()
 		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() { _, _ = io.Copy(downstream, upstream) }()
-		_, _ = io.Copy(tunnelWriter{upstream, func() bool { return generation.Load() != initialGeneration }}, downstream)
+		forwarder.ForwardTunnel(downstream, upstream)
 	}))
 	t.Cleanup(proxy.Close)
-	return proxy.URL, func() { generation.Add(1) }
+	return proxy.URL, forwarder.StallTunnels
 }
 
 func TestStoreThatStallsAtAProxyClosesTheIdleTunnels(t *testing.T) {

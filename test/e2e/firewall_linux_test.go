@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/base64"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -13,13 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/tunneltest"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -78,22 +77,8 @@ func (n computeNode) requirePutAndGet(remotePath string) {
 	harness.RequireFileContent(n.t, destination, content)
 }
 
-// tunnelWriter discards its input once isStalled returns true.
-type tunnelWriter struct {
-	io.Writer
-	isStalled func() bool
-}
-
-func (w tunnelWriter) Write(data []byte) (int, error) {
-	if w.isStalled() {
-		return len(data), nil
-	}
-	return w.Writer.Write(data)
-}
-
 // startProxy returns the address of a CONNECT proxy for "ana:p@ss", and the set of its destinations.
-// A change of generation stalls the tunnels that are open.
-func startProxy(t *testing.T, generation *atomic.Int32) (address string, destinations *sync.Map) {
+func startProxy(t *testing.T, forwarder *tunneltest.Forwarder) (address string, destinations *sync.Map) {
 	listener, err := net.Listen("tcp", proxyHost+":0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -113,10 +98,7 @@ func startProxy(t *testing.T, generation *atomic.Int32) (address string, destina
 		caller, _, _ := http.NewResponseController(writer).Hijack()
 		defer caller.Close()
 		fmt.Fprint(caller, "HTTP/1.0 200 Connection established\r\n\r\n")
-		initialGeneration := generation.Load()
-		isStalled := func() bool { return generation.Load() != initialGeneration }
-		go func() { _, _ = io.Copy(tunnelWriter{caller, isStalled}, target) }()
-		_, _ = io.Copy(tunnelWriter{target, isStalled}, caller)
+		forwarder.ForwardTunnel(caller, target)
 	}
 	go func() { _ = http.Serve(listener, http.HandlerFunc(serveTunnel)) }()
 	return listener.Addr().String(), destinations
@@ -163,7 +145,7 @@ func TestHostBehindAFirewall(t *testing.T) {
 
 	t.Run("uses the proxy variables", func(t *testing.T) {
 		setFirewall(t, proxyHost, "reject")
-		proxy, destinations := startProxy(t, &atomic.Int32{})
+		proxy, destinations := startProxy(t, &tunneltest.Forwarder{})
 		node := logInOnComputeNode(t, c, "proxied", "https_proxy=http://ana:p%40ss@"+proxy)
 		node.requirePutAndGet("/proxied/lower-case")
 		node.environment = []string{"HTTPS_PROXY=ana:p%40ss@" + proxy}
@@ -187,15 +169,15 @@ func TestHostBehindAFirewall(t *testing.T) {
 
 	t.Run("replaces the stalled tunnels of a proxy within a short timeout", func(t *testing.T) {
 		setFirewall(t, proxyHost, "reject")
-		var generation atomic.Int32
-		proxy, _ := startProxy(t, &generation)
+		var forwarder tunneltest.Forwarder
+		proxy, _ := startProxy(t, &forwarder)
 		node := logInOnComputeNode(t, c, "stalled", "https_proxy=http://ana:p%40ss@"+proxy)
 		source := t.TempDir()
 		harness.WriteRandomFile(t, source+"/first", 1)
 		harness.WriteRandomFile(t, source+"/second", 6<<20)
 		put := node.newCommand("put", source, "/stalled", "--timeout", "15s", "--bwlimit", "2MB", "--extent-size", "1MiB").Start()
 		harness.WaitUntil(t, "the put is under way", func() bool { return c.ForTest(t).Run("stat", "/stalled/first").ExitCode == 0 })
-		generation.Add(1)
+		forwarder.StallTunnels()
 		put.Wait().RequireExitCode(0)
 	})
 
