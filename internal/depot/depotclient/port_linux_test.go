@@ -17,7 +17,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/transport"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // answerQuery answers one DNS query on a stream, with addresses if it asks for IPv4. A name that begins with "dual" also has ::1.
@@ -87,6 +86,7 @@ func TestPortIsBlockedOnlyIfEveryAddressIs(t *testing.T) {
 		defer cancel()
 		client := &Client{dialer: transport.Dialer{SourceAddress: netip.MustParseAddr("127.0.0.1")}}
 		isBlocked := client.IsPortBlocked(ctx, exnode.Depot{Address: fmt.Sprint("dual.example.:", port)})
-		knownbug.ExpectFailure(t, isBlocked, "an IPv6 address that cannot be dialed hides the block of the IPv4 ones")
+		require.True(t, isBlocked, "an IPv6 address that cannot be dialed hides the block of the IPv4 ones")
+		require.False(t, client.IsPortBlocked(ctx, exnode.Depot{Address: fmt.Sprint("[::1]:", port)}))
 	})
 }
