@@ -8,8 +8,9 @@ import (
 
 // These are from linux/ioprio.h.
 const (
-	ioPriorityOfThread = 1
-	ioPriorityIdle     = 3 << 13
+	ioPriorityOfThread   = 1
+	ioPriorityClassShift = 13
+	ioPriorityIdle       = 3 << ioPriorityClassShift
 )
 
 // EnterIdleIOPriority hints that the calling goroutine's disk reads should wait for
@@ -19,7 +20,15 @@ func EnterIdleIOPriority() (restore func()) {
 	previous, _, _ := unix.Syscall(unix.SYS_IOPRIO_GET, ioPriorityOfThread, 0, 0)
 	_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, ioPriorityIdle)
 	return func() {
-		_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, previous)
+		_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, normalizeIOPriority(previous))
 		runtime.UnlockOSThread()
 	}
+}
+
+// normalizeIOPriority drops the level of a priority without a class. Older kernels report such a level, but refuse to set it.
+func normalizeIOPriority(priority uintptr) uintptr {
+	if priority>>ioPriorityClassShift == 0 {
+		return 0
+	}
+	return priority
 }
