@@ -3,8 +3,11 @@ package replicate
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
 func TestRateLimitHolds(t *testing.T) {
@@ -25,4 +28,24 @@ func TestRateLimitHolds(t *testing.T) {
 			require.Zero(t, depots.repeatedBytes.Load())
 		})
 	}
+}
+
+func TestWaitForTheRateLimitAfterAFailureIsNoIdleness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(6, 2)
+		depots.maxRate = 400e3
+		scheduler := depots.startScheduler(t)
+		time.AfterFunc(4*time.Second, func() { // the local depot restarts, which ends its fills
+			scheduler.update(func() {
+				for _, b := range scheduler.batches {
+					b.cancelHops()
+					b.lastErr = depotclient.ErrUnreachable
+				}
+			})
+		})
+
+		elapsed := depots.mustRunJob(t, scheduler, newRandomJob(4, 8<<20))
+
+		require.Greater(t, elapsed, testTimeout)
+	})
 }
