@@ -58,9 +58,9 @@ type RepairStatus struct {
 	Delays                                   []RepairDelay
 }
 
-// RepairDelay counts the extents below k that are not being copied for one reason.
+// RepairDelay counts the extents below k that are not being copied, or not in time, for one reason.
 type RepairDelay struct {
-	Reason         string // "awaiting_depot", "no_space", "no_site" or "no_source"
+	Reason         string // "awaiting_depot", "no_space", "no_site", "no_source" or "too_slow"
 	Description    string
 	Extents, Bytes int64
 }

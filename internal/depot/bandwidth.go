@@ -99,6 +99,6 @@ func (t *transfer) recordSent(byteCount int) error {
 // waitForBandwidth reports the wait as throttling, which the peer does not take for a stall.
 func (t *transfer) waitForBandwidth(limit bandwidthLimit, byteCount int) error {
 	defer t.activity.Store(t.activity.Load())
-	limit.class = t.bandwidthClass
+	limit.class = t.getBandwidthClass()
 	return limit.waitForBytes(t.ctx, byteCount, func() { t.setActivity(depotclient.ActivityThrottled) })
 }

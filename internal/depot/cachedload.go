@@ -72,6 +72,11 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newInvalidArgumentError(err)
 	}
+	release, isAdmitted := s.queueLoad(writer, request)
+	if !isAdmitted {
+		return nil
+	}
+	defer release()
 	var peerItems []wire.LoadItem // only these cross a wide-area link, and may be compressed
 	for _, item := range load.Items {
 		if len(item.Replicas) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -22,9 +23,6 @@ import (
 
 // maxFillSlots bounds what fills hold until they are sealed. A slot is one open file, or chunk.Size bytes of small allocations in memory.
 const maxFillSlots = 2048
-
-// maxUrgentStreams bounds FillRequest.urgent_stream_count.
-const maxUrgentStreams = 128
 
 // loadTracker is a [placement.LoadMeter] for concurrent use.
 type loadTracker struct {
@@ -63,15 +61,16 @@ func (t *loadTracker) recordSent(byteCount int) {
 
 // fillCall is the state of one Fill. Its unsealed allocations end with it.
 type fillCall struct {
-	server      *Server
-	request     *pb.FillRequest
-	items       []depotclient.FillItem
-	byteCount   int64
-	batch       *store.Batch
-	transfer    *transfer
-	ranges      []fetch.Range // by item; zero unless it is pulled
-	caller      string
-	streamCount int // see fetch.Range.StreamCount
+	server    *Server
+	request   *pb.FillRequest
+	items     []depotclient.FillItem
+	byteCount int64
+	batch     *store.Batch
+	transfer  *transfer
+	ranges    []fetch.Range // by item; zero unless it is pulled
+	caller    string
+	// queuedAt is the time of the last report that a pull waits in the queue of its source.
+	queuedAt atomic.Pointer[time.Time]
 	// storingCount is the number of pulled blocks that wait for this depot's disk or rate limits.
 	storingCount atomic.Int32
 	// missingBytes is guarded by the mutex of the server's loadTracker.
@@ -96,12 +95,9 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	ctx, reportBlock, stopTimeout := withIdleTimeouts(ctx, request)
 	defer stopTimeout()
 	call.batch = s.store.NewBatch(request.Tag)
-	// A manager's copy that does not yield is an urgent repair, which must not get one share among all the users' streams.
-	if !request.Background && transport.GetPeer(ctx).Role == identity.RoleManager {
-		call.transfer = s.traffic.beginUrgentTransfer(ctx, s.metrics.receivedBytes)
-		call.streamCount = int(min(request.UrgentStreamCount, maxUrgentStreams, uint32(transport.GetDescriptorShare()/4)))
-	} else {
-		call.transfer = s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
+	call.transfer = s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
+	if transport.GetPeer(ctx).Role == identity.RoleManager {
+		call.transfer.markAsCopy(siteLink{s.getSite(), true})
 	}
 	defer call.transfer.end()
 	sendProgress := func(progress *pb.DepotProgress) {
@@ -115,6 +111,9 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		if progress.ProcessedBytes = call.countReceivedBytes(); call.storingCount.Load() > 0 {
 			progress.Activity = depotclient.ActivityDisk
 			reportBlock() // the sources are not the cause of this wait
+		} else if progress.ProcessedBytes < byteCount && call.isQueued(ctx) {
+			progress.Activity = depotclient.ActivityQueued
+			reportBlock()
 		}
 		sendProgress(progress)
 	})
@@ -124,6 +123,16 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	response := call.sealItems(receivedAt)
 	stopReports()
 	return stream.Send(response)
+}
+
+// isQueued reports whether the missing blocks wait for a link, at a source or in the caller's writes.
+func (c *fillCall) isQueued(ctx context.Context) bool {
+	if c.items[0].Hashes != nil {
+		queue := c.server.findUploadQueue(ctx)
+		return queue != nil && queue.CountWaiters() > 0
+	}
+	queuedAt := c.queuedAt.Load()
+	return queuedAt != nil && time.Since(*queuedAt) < wire.QueueReportTimeout
 }
 
 // enterQueue reports whether the depot admits the call, and if so adds it to the load.
@@ -206,7 +215,7 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 		if hasFill = true; len(item.Sources) > 0 {
 			c.ranges[index] = fetch.Range{
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
-				SharesSources: !c.request.Background, StreamCount: c.streamCount,
+				SharesSources: true, OnQueued: func() { c.queuedAt.Store(new(time.Now())) },
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 					c.storingCount.Add(1)
 					defer c.storingCount.Add(-1)
@@ -227,7 +236,7 @@ func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() err
 	s.load.addWaits(1)
 	defer s.load.addWaits(-1)
 	limit := s.traffic.inbound
-	limit.class = transfer.bandwidthClass
+	limit.class = transfer.getBandwidthClass()
 	if err := limit.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
 		return err
 	}

@@ -34,6 +34,11 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return newInvalidArgumentError(err)
 	}
+	release, isAdmitted := s.queueLoad(writer, request)
+	if !isAdmitted {
+		return nil
+	}
+	defer release()
 	load := loadResponse{
 		reader:   s.store.NewReader(),
 		transfer: s.beginLoadTransfer(request, items),
@@ -61,14 +66,18 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	return nil
 }
 
-// beginLoadTransfer accepts the parameter urgent only from a depot, which sets it only for a manager's copy.
+// isCopyLoad accepts the parameter urgent only from a depot, which sets it only for a manager's copy.
+func isCopyLoad(request *http.Request) bool {
+	peer, query := transport.GetPeer(request.Context()), request.URL.Query()
+	return peer.Role == identity.RoleDepot && (query.Get("background") == "true" || query.Get("urgent") == "true")
+}
+
 func (s *Server) beginLoadTransfer(request *http.Request, items []wire.LoadItem) *transfer {
 	peer, query := transport.GetPeer(request.Context()), request.URL.Query()
-	if peer.Role == identity.RoleDepot && query.Get("urgent") == "true" {
-		return s.traffic.beginUrgentTransfer(request.Context(), s.metrics.readBytes)
-	}
 	started := s.traffic.beginTransfer(request.Context(), query.Get("background") == "true", s.metrics.readBytes)
-	if isManagerSample(peer, items) {
+	if isCopyLoad(request) {
+		started.markAsCopy(siteLink{s.getSite(), false})
+	} else if isManagerSample(peer, items) {
 		started.bandwidthClass = classSample
 	}
 	return started

@@ -38,6 +38,8 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
 	defer hop.transfer.end()
+	hop.waitForSlot = s.beginUpload(request.Context())
+	defer hop.waitForSlot(func() {})
 	defer s.countIfRemote(request, hop.transfer, &s.load.inboundBytes)
 	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
 		return err
@@ -61,14 +63,15 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 
 // storeHop is the state of one store request.
 type storeHop struct {
-	server     *Server
-	options    wire.StoreOptions
-	receivedAt time.Time
-	exchange   exchange
-	body       *requestBody
-	transfer   *transfer
-	next       *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
-	eventMutex sync.Mutex
+	server      *Server
+	options     wire.StoreOptions
+	receivedAt  time.Time
+	exchange    exchange
+	body        *requestBody
+	transfer    *transfer
+	next        *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
+	eventMutex  sync.Mutex
+	waitForSlot func(onWait func()) // see beginUpload
 }
 
 // sendEvent ignores a failure, since that also ends the request's context and body.
@@ -88,6 +91,9 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 		count, err = h.body.Read(buffer[total:])
 		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
 		h.forwardBytes(buffer[total-count : total])
+	}
+	if h.body.remainingBytes == 0 {
+		h.waitForSlot(func() { h.transfer.setActivity(depotclient.ActivityQueued) })
 	}
 	h.transfer.setActivity(depotclient.ActivityDisk)
 	return total, err

@@ -63,7 +63,9 @@ func (s *Server) servePut(writer http.ResponseWriter, request *http.Request) err
 	defer body.Release()
 
 	batch := s.store.NewBatch(0)
+	waitForSlot := s.beginUpload(request.Context())
 	err := batch.Add(id, request.ContentLength, body)
+	waitForSlot(func() {})
 	results, deadline := batch.Commit(options.Lease)
 	if err != nil {
 		return newInvalidArgumentError(err)

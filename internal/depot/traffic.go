@@ -21,10 +21,10 @@ const (
 // trafficShaper makes background work yield to user transfers, and limits the bandwidth of both. The zero value is ready to use.
 type trafficShaper struct {
 	inbound, outbound bandwidthLimit
+	links             linkQueues
 
 	mutex         sync.Mutex
 	userCount     int // user transfers in progress
-	urgentCount   int // see addUrgentTransfers
 	userCredit    int // user bytes that background work has not yet matched
 	lastUserByte  time.Time
 	peakUserCount int
@@ -34,19 +34,6 @@ type trafficShaper struct {
 func (s *trafficShaper) addUserTransfers(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addUserTransfersLocked(count)
-}
-
-// addUrgentTransfers counts all urgent transfers together as one user transfer. Managers derive
-// the number of urgent streams from the user count, so it must not grow with them.
-func (s *trafficShaper) addUrgentTransfers(count int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.addUserTransfersLocked(min(s.urgentCount+count, 1) - min(s.urgentCount, 1))
-	s.urgentCount += count
-}
-
-func (s *trafficShaper) addUserTransfersLocked(count int) {
 	if s.userCount >= s.getRecentUserCountLocked() {
 		s.peakUserCount, s.peakTime = s.userCount, time.Now()
 	}

@@ -2,7 +2,6 @@ package depot
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +20,12 @@ type transfer struct {
 	shaper         *trafficShaper
 	byteCounter    prometheus.Counter
 	isBackground   bool
-	paceMutex      sync.Mutex // guards unpacedBytes
+	paceLock       chan struct{} // guards unpacedBytes, and is held while the transfer yields
 	unpacedBytes   int
 	processedBytes atomic.Int64
 	activity       atomic.Int32
 	bandwidthClass bandwidthClass
+	copyLink       siteLink // see markAsCopy
 }
 
 // beginTransfer returns a transfer, which the caller must end.
@@ -33,23 +33,28 @@ func (s *trafficShaper) beginTransfer(ctx context.Context, isBackground bool, by
 	if !isBackground {
 		s.addUserTransfers(1)
 	}
-	t := &transfer{ctx: ctx, shaper: s, byteCounter: byteCounter, isBackground: isBackground}
+	t := &transfer{ctx: ctx, shaper: s, byteCounter: byteCounter, isBackground: isBackground, paceLock: make(chan struct{}, 1)}
 	t.setActivity(depotclient.ActivityDisk)
 	return t
 }
 
-// beginUrgentTransfer is beginTransfer for a manager's copy that does not yield to users.
-func (s *trafficShaper) beginUrgentTransfer(ctx context.Context, byteCounter prometheus.Counter) *transfer {
-	s.addUrgentTransfers(1)
-	t := &transfer{ctx: ctx, shaper: s, byteCounter: byteCounter, bandwidthClass: classUrgent}
-	t.setActivity(depotclient.ActivityDisk)
-	return t
+// markAsCopy makes t a part of a manager's copy across link. One that is not in the background is urgent: it is for a last replica.
+func (t *transfer) markAsCopy(link siteLink) {
+	if t.copyLink = link; !t.isBackground {
+		t.bandwidthClass = classUrgent
+	}
+}
+
+// getBandwidthClass makes a background copy urgent for as long as repair is late on its link.
+func (t *transfer) getBandwidthClass() bandwidthClass {
+	if t.copyLink != (siteLink{}) && t.shaper.links.isLimited(t.copyLink) {
+		return classUrgent
+	}
+	return t.bandwidthClass
 }
 
 func (t *transfer) end() {
-	if t.bandwidthClass == classUrgent {
-		t.shaper.addUrgentTransfers(-1)
-	} else if !t.isBackground {
+	if !t.isBackground {
 		t.shaper.addUserTransfers(-1)
 	}
 }
@@ -65,8 +70,11 @@ func (t *transfer) recordBytes(byteCount int) error {
 		t.shaper.recordUserBytes(byteCount)
 		return t.ctx.Err()
 	}
-	t.paceMutex.Lock()
-	defer t.paceMutex.Unlock()
+	if t.getBandwidthClass() == classUrgent {
+		return t.ctx.Err()
+	}
+	t.paceLock <- struct{}{}
+	defer func() { <-t.paceLock }()
 	defer t.activity.Store(t.activity.Load())
 	for t.unpacedBytes += byteCount; t.unpacedBytes >= chunk.Size; t.unpacedBytes -= chunk.Size {
 		for start := time.Now(); !t.shaper.admitBackgroundChunk() && time.Since(start) < maxYieldTime; {

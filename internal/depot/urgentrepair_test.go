@@ -21,7 +21,6 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/transport"
-	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 // limitedFixture is a depot with a bandwidth limit that holds one allocation.
@@ -138,7 +137,8 @@ func TestUrgentRepairAndUsersDivideTheBandwidthLimit(t *testing.T) {
 			var group sync.WaitGroup
 			for range test.urgentCount {
 				group.Go(func() {
-					for repair := shaper.beginUrgentTransfer(ctx, counter); repair.recordSent(exnode.BlockSize) == nil; {
+					repair := shaper.beginTransfer(ctx, false, counter)
+					for repair.markAsCopy(siteLink{site: "site-01"}); repair.recordSent(exnode.BlockSize) == nil; {
 						urgentBytes.Add(exnode.BlockSize)
 					}
 				})
@@ -155,31 +155,4 @@ func TestUrgentRepairAndUsersDivideTheBandwidthLimit(t *testing.T) {
 			require.InEpsilon(t, maxRate, float64(urgentBytes.Load()+userBytes.Load())/duration.Seconds(), 0.05)
 		})
 	}
-}
-
-func TestUrgentTransfersCountAsOneUserTransfer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
-		first, second := shaper.beginUrgentTransfer(t.Context(), counter), shaper.beginUrgentTransfer(t.Context(), counter)
-		require.Equal(t, 1, shaper.getRecentUserCount())
-		first.end()
-		time.Sleep(peakWindow)
-		require.Equal(t, 1, shaper.getRecentUserCount())
-		second.end()
-		time.Sleep(peakWindow)
-		require.Zero(t, shaper.getRecentUserCount())
-	})
-}
-
-func TestUploadsYieldToAnUrgentRepairThatReceivesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shaper, counter := &trafficShaper{}, prometheus.NewCounter(prometheus.CounterOpts{})
-		repair, upload := shaper.beginUrgentTransfer(t.Context(), counter), shaper.beginTransfer(t.Context(), false, counter)
-		defer repair.end()
-		startedAt := time.Now()
-		for range 1000 {
-			require.NoError(t, upload.recordReceived(chunk.Size))
-		}
-		knownbug.ExpectFailure(t, time.Since(startedAt) > 0, "without a bandwidth limit, uploads never yield a saturated link to a late repair whose streams make no progress")
-	})
 }

@@ -46,10 +46,15 @@ func (s *Server) writeRange(fill *store.Fill, offset, length int64, body chunk.R
 	if fill == nil {
 		itemErr = depoterr.ErrAbsent
 	}
+	waitForSlot := s.beginUpload(transfer.ctx)
+	defer waitForSlot(func() {})
 	for end := offset + length; offset < end; {
 		data, err := body.ReadBlocks(end - offset)
 		if err != nil {
 			return nil, err
+		}
+		if offset+int64(len(data)) == end { // the last blocks are held back, because the fill's result would release the writer
+			waitForSlot(func() {})
 		}
 		if itemErr == nil {
 			itemErr = s.storeBlocks(transfer, len(data), func() error { return fill.Write(offset, data) })

@@ -29,6 +29,7 @@ type attempt struct {
 	onBlockTime time.Duration
 
 	startedAt, lastBlockAt       time.Time
+	queuedAt                     time.Time // of the last report that it waits in a queue
 	expectedBytes, receivedBytes int64
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
@@ -69,7 +70,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	}
 	a.startedAt, a.lastBlockAt = now, now
 	a.job.flow.Charge(a.expectedBytes)
-	ctx, a.cancel = context.WithCancelCause(ctx)
+	ctx, a.cancel = context.WithCancelCause(depotclient.WithQueueHandler(ctx, a.recordQueued))
 	go func() {
 		if a.source.kind == kindReplica {
 			a.results, a.err = a.job.config.Loader.Load(ctx, a.source.Depot, items, a.receiveBlock)
@@ -94,9 +95,6 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
 	a.isInOnBlock, a.onBlockTime = false, a.onBlockTime+time.Since(a.lastBlockAt)
-	if a.job.extraAttemptLimit++; a.isLimitedByReceiver() {
-		a.job.extraAttemptLimit = 0
-	}
 	if err != nil {
 		a.job.failRange(request.task.origin, err)
 	}
@@ -123,18 +121,10 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
 func (a *attempt) checkProgress() {
-	delay := a.stream.AssessDelay()
-	if a.source.kind == kindSiteCache {
-		delay = a.assessSiteCacheDelay()
-	} else if a.isInOnBlock || a.isLimitedByReceiver() {
-		delay = link.Delay{}
-	}
+	delay := a.assessDelay()
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
 	a.isSilent, a.wasLate = a.isSilent || a.isLate && delay.IsSilent, a.wasLate || a.isLate
-	if a.isLate {
-		a.job.extraAttemptLimit = 0
-	}
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
 	if !a.isCancelled && (a.receivedBytes < a.expectedBytes || a.isSilent) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
 		a.isCancelled = true

@@ -95,9 +95,8 @@ type Range struct {
 	// SharesSources means that many other processes pull from the same sources. While paths have queues, or on a LAN, each job
 	// then runs a few streams, because the oldest would otherwise put all of them on one source's link.
 	SharesSources bool
-	// StreamCount, with OnBlock, lets the job add a stream for each block that arrives on time, until the Fetcher runs
-	// this many. TCP divides a full link by streams, so it decides the job's share beside other traffic.
-	StreamCount int
+	// OnQueued, if set, is called periodically while a request for the range waits in a depot's queue. It must not block.
+	OnQueued func()
 	// Timeout, if positive, replaces Config.Timeout.
 	Timeout time.Duration
 
@@ -133,9 +132,8 @@ type Fetcher struct {
 	// Its key includes the address, because one caller's may be outdated.
 	timeouts *lru.Cache[exnode.Depot, time.Time]
 	// unstartedBytes are those of all jobs that no request has been sent for.
-	unstartedBytes  atomic.Int64
-	runningJobCount atomic.Int32
-	queue           jobQueue
+	unstartedBytes atomic.Int64
+	queue          jobQueue
 	// announcements is keyed by the tracker's read key. isAlone means that the last one found no peer.
 	announcements *lru.Cache[exnode.ReadKey, *announcement]
 	isAlone       atomic.Bool

@@ -17,8 +17,6 @@ const (
 	minSharedAttempts, maxSharedStreams = 2, 16
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
-	// minCompetingUnit is the smallest request into which Range.StreamCount divides a job.
-	minCompetingUnit = 256 << 10
 )
 
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
@@ -38,9 +36,6 @@ type job struct {
 	// idleTime is the time since the last new byte. It counts ticks, so that
 	// suspending this process does not use up the timeout.
 	idleTime time.Duration
-	// extraAttemptLimit is the number of blocks since an attempt was last late or limited by OnBlock, when further streams only add load.
-	// It starts at zero, because on a slow link many streams would delay the first block beyond its timeout.
-	extraAttemptLimit int
 
 	retryCount  int
 	nextRetryAt time.Time
@@ -66,8 +61,6 @@ func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 func (j *job) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	j.runningJobCount.Add(1)
-	defer j.runningJobCount.Add(-1)
 	j.announceTasks(ctx)
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
@@ -113,7 +106,7 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time) {
 	j.queue.mutex.Lock()
 	defer j.queue.mutex.Unlock()
-	for len(choices) > 0 && j.hasRoomForAttempt() {
+	for len(choices) > 0 && j.hasRoomForAttempt(choices[0].task) {
 		choices = j.startAttempt(ctx, choices, now)
 	}
 	j.queue.setWaiting(j, len(choices) > 0 && !j.isSharingSources())
@@ -194,24 +187,19 @@ func (j *job) chooseUnit() int64 {
 	if j.isSharingSources() {
 		unit = max(unit, minSharedUnit)
 	}
-	if streamCount := j.tasks[0].StreamCount; streamCount > minSharedAttempts {
-		unit = min(unit, max(j.unstartedBytes.Load()/int64(streamCount), minCompetingUnit))
-	}
 	return min(unit, MaxRequestBytes)
 }
 
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
 // Idle streams go to the oldest job that can use them.
-func (j *job) hasRoomForAttempt() bool {
+func (j *job) hasRoomForAttempt(next *task) bool {
 	if j.flow.IsPaced() {
 		return false
 	}
-	if j.hasRoomForExtraAttempt() {
-		return true
-	}
 	count, byteCount := 0, int64(0)
 	for _, attempt := range j.attempts {
-		if !attempt.isLate {
+		// On a slow link all attempts look late. They may be replaced, but further tasks would only make each of them slower.
+		if !attempt.isLate || !next.isStarted && j.isSharingSources() && time.Since(attempt.lastBlockAt) < maxSilenceAfterTimeout {
 			count, byteCount = count+1, byteCount+attempt.expectedBytes
 		}
 	}
@@ -219,12 +207,6 @@ func (j *job) hasRoomForAttempt() bool {
 		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
-}
-
-// hasRoomForExtraAttempt divides Range.StreamCount evenly among the running jobs, so that none looks slow beside the others.
-func (j *job) hasRoomForExtraAttempt() bool {
-	streamCount := j.tasks[0].StreamCount
-	return len(j.attempts) < min(minSharedAttempts+j.extraAttemptLimit, streamCount/int(j.runningJobCount.Load())) && j.flow.CountStreams() < streamCount
 }
 
 // startAttempt picks a depot for the first choice, adds other choices that the

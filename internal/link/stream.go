@@ -109,6 +109,13 @@ func (s *Stream) recordProgress(deliveredBytes int64) {
 	s.longestSilence, s.progressedAt, s.deliveredBytes = max(s.longestSilence, now.Sub(s.progressedAt)), now, deliveredBytes
 }
 
+// Restart excludes the time so far, in which the request has waited in a queue, from the stream's rate and silence.
+func (s *Stream) Restart() {
+	s.flow.mutex.Lock()
+	defer s.flow.mutex.Unlock()
+	s.startedAt, s.progressedAt = time.Now(), time.Now()
+}
+
 // Finish ends the stream. hasSucceeded means that all its bytes were delivered.
 func (s *Stream) Finish(hasSucceeded bool) {
 	f := s.flow

@@ -69,6 +69,7 @@ type manager struct {
 	resolver              *renewal.Resolver
 	renewer               *renewal.Renewer
 	auditor               *audit.Auditor
+	lateRepair            reconcile.LateRepairTable
 	recoverer             inventory.Recoverer
 	prober                reachability.Service
 	watcher               *reachability.Watcher
@@ -158,6 +159,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	}
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
+		GetProjectedMiss: func(ctx context.Context) *pb.GetProjectedMissResponse { return m.queryProjectedMiss(ctx, peerClient) },
 	})
 	return m
 }
@@ -173,7 +175,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	logger := slog.Default()
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
-		ListSilentSites: m.prober.SilentSites.List, Adoptions: m.recoverer.Adoptions,
+		ListSilentSites: m.prober.SilentSites.List, Adoptions: m.recoverer.Adoptions, LateRepair: &m.lateRepair,
 	})
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{

@@ -64,8 +64,9 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 			depot, _ := view.Depots().GetByID(id)
 			return depot.Address
 		},
-		GetEpoch: m.getEpoch,
+		GetEpoch: m.getEpoch, ExchangeLinkLimits: m.lateRepair.ExchangeLinkLimits,
 	}, small))
+	mountFor(identity.RoleManager)(pbconnect.NewRepairServiceHandler(&m.lateRepair, small))
 	mountFor(identity.RoleDepot)(guardCatalog(pbconnect.NewRetirementServiceHandler(m.maintenance, small)))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
 	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))

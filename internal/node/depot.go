@@ -118,6 +118,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 	}
 	return directory.Sender{
 		Dialer: n.dialer, Secret: server.GetSecret(), Address: n.config.Address, Managers: known.Managers, Announcements: announcements, Logger: n.logger,
+		Links: server,
 		GetStatus: func() directory.Status {
 			status := server.GetStatus()
 			return directory.Status{

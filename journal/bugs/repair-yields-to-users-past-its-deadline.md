@@ -1,4 +1,4 @@
-# Beside busy users, repair kept yielding and missed W (partly open)
+# Beside busy users, repair kept yielding and missed W
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** With sites at 6 MB/s and W = 100 s, 21 of 24 extents were below k after 1.2 W beside six uploads, 9 to 11 beside six readers, and 19 to 24 if the network was the limit.
@@ -40,3 +40,7 @@ Further failed attempts, one run for each figure:
 
 So a bound on the number of transfers does restore repair, but it is not work-conserving: a slow user holds a turn while the link is idle. It needs evidence that this depot's link is the full one.
 Retransmissions are no such evidence, because a user's own link and the link at the copy's other end cause them too. The prototype also applied the bound at the source of a last replica.
+
+## Closed
+
+Depots now [limit users while repair is late](../late-repair.md), which replaced the extra connections and the restarts.

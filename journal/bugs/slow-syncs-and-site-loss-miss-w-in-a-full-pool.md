@@ -1,4 +1,4 @@
-# Slow syncs at one site and the loss of another miss W in a full pool (partly open)
+# Slow syncs at one site and the loss of another miss W in a full pool
 
 - **Found by:** a model, with `go run ./test/fault -seed 5104 -partial-failures -duration 2m` at load averages above 100.
 - **Symptom:** One site was lost while the syncs of another, which had the leader, took up to 3 s. 57 to 111 extents were below k after W = 20 s, in four of four runs. No extent was lost.
@@ -16,3 +16,4 @@
 - **Open:** The slow site is still of little use, so the other sites need room. A copy to it is given up after W/8 without progress, or at least 10 s,
   and its depots go offline when no renewal is confirmed for W/2. Until it answers, a slow disk looks like a hung one.
 - **Open test:** `TestCopyOutlastsASyncThatEndsWithinTheRepairWindow`, expected to fail. A fix would have to keep the stalled copy running beside its repetitions, and limit those at a hung disk.
+- **Closed** by [hedged copies](../hedged-repair.md), which also replaced the second fix. That test now passes.

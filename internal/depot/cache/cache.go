@@ -43,6 +43,8 @@ type Cache struct {
 	config              Config
 	wakeWriter          chan struct{}
 	hitBytes, missBytes atomic.Int64
+	// queuedAt is the time of the last report that a fill waits in the queue of its source.
+	queuedAt atomic.Pointer[time.Time]
 	// evictionMutex is held until evicted files are deleted, so that Evict also waits for those. It is taken before mutex.
 	evictionMutex sync.Mutex
 

@@ -103,6 +103,9 @@ func (r *request) startFill() bool {
 			started.claimItemLocked(item, r.parts[index])
 		}
 	}
+	for _, claimed := range started.ranges {
+		claimed.OnQueued = func() { r.cache.queuedAt.Store(new(time.Now())) }
+	}
 	if len(started.ranges) > 0 {
 		r.fills = append(r.fills, started)
 		r.activeFills.Go(func() { started.run(r.ctx) })
@@ -192,7 +195,11 @@ func (r *request) waitForBlock(pending <-chan struct{}, sendsKeepalive bool) err
 	case <-r.ctx.Done():
 	case <-r.keepalives.C:
 		if sendsKeepalive {
-			_, err := r.response.Write([]byte{wire.Keepalive})
+			keepalive := byte(wire.Keepalive)
+			if queuedAt := r.cache.queuedAt.Load(); queuedAt != nil && time.Since(*queuedAt) < wire.QueueReportTimeout {
+				keepalive = wire.QueuedKeepalive
+			}
+			_, err := r.response.Write([]byte{keepalive})
 			r.hasOutput = true
 			return err
 		}

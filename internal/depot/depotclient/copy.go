@@ -21,6 +21,8 @@ type CallOptions struct {
 	Idle bool
 	// StallTimeout is as in StoreRequest.
 	StallTimeout time.Duration
+	// WaitsForDisk removes the limit on the time for which a depot that answers may wait for its disk.
+	WaitsForDisk bool
 	// OnProgress, if set, periodically receives the number of bytes read so far.
 	OnProgress func(processedBytes int64)
 }
@@ -136,6 +138,7 @@ func callWithProgress[Request, Response any](ctx context.Context, procedure *con
 	getProgress func(*Response) *pb.DepotProgress, options CallOptions,
 ) (last *Response, err error) {
 	watchdog := newWatchdog(options.StallTimeout)
+	watchdog.waitsForDisk = options.WaitsForDisk
 	ctx, cancel := watchdog.watchContext(ctx)
 	defer cancel(nil)
 	stream, err := procedure.CallServerStream(ctx, connect.NewRequest(request))

@@ -33,8 +33,6 @@ type FillRequest struct {
 	IsRelay bool
 	// WriterRate, with IsLocal, is the bytes per second at which other sites have lately pulled the caller's upload.
 	WriterRate int64
-	// UrgentStreamCount, from a manager and without Background, is how many loads Target may run for all such requests together.
-	UrgentStreamCount uint32
 	// OnLoad, if set, receives the load in each of Target's messages.
 	OnLoad func(*pb.DepotLoad)
 	// From the first call of OnProgress on, the allocations accept writes and loads.
@@ -69,6 +67,9 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 		if request.OnLoad != nil {
 			request.OnLoad(response.GetLoad())
 		}
+		if response.GetProgress().GetActivity() == ActivityQueued {
+			ReportQueued(ctx)
+		}
 		return response.GetProgress()
 	}
 	sentAt := time.Now()
@@ -96,7 +97,6 @@ func (r FillRequest) encode() *pb.FillRequest {
 	message := &pb.FillRequest{
 		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background, StartedIdleTimeoutNanos: int64(r.StartedIdleTimeout),
 		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay, WriterRate: r.WriterRate,
-		UrgentStreamCount: r.UrgentStreamCount,
 	}
 	depotIndexes := map[exnode.Depot]uint32{}
 	for _, item := range r.Items {

@@ -77,7 +77,7 @@ func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path stri
 }
 
 func (c *Client) runLoad(ctx context.Context, depot exnode.Depot, path string, call loadCall) ([]LoadResult, error) {
-	call.policy = &c.compression
+	call.policy, call.onQueued = &c.compression, func() { ReportQueued(ctx) }
 	call.results = make([]LoadResult, len(call.items))
 	err := call.run(ctx, addressedClient{client: c.loads, id: depot.ID}, "https://"+depot.Address+path)
 	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
@@ -104,6 +104,7 @@ type loadCall struct {
 	cached    *CachedLoad // nil for a load of replicas
 	items     []LoadItem
 	deliver   DeliverFunc
+	onQueued  func()
 	results   []LoadResult
 	itemIndex int // of the first unfinished item
 	body      *bufio.Reader
@@ -136,7 +137,7 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	if c.policy.HasSpareCPU() {
 		request.Header.Set("Accept-Encoding", compression.Coding)
 	}
-	response, err := client.Do(request)
+	response, err := client.doQueued(request)
 	if err != nil {
 		return err
 	}
@@ -167,8 +168,10 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 // receiveOutcome reports whether more of the item follows.
 func (c *loadCall) receiveOutcome(item LoadItem, result *LoadResult) (isOK bool, err error) {
 	outcome, err := c.body.ReadByte()
-	for ; err == nil && outcome == wire.Keepalive && c.cached != nil; outcome, err = c.body.ReadByte() {
-		c.cached.OnKeepalive()
+	for ; err == nil && outcome >= wire.QueuedKeepalive && c.cached != nil; outcome, err = c.body.ReadByte() {
+		if c.cached.OnKeepalive(); outcome == wire.QueuedKeepalive {
+			c.onQueued()
+		}
 	}
 	if err != nil {
 		return false, err

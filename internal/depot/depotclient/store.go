@@ -24,6 +24,7 @@ const (
 	ActivityDisk       = pb.DepotActivity_DEPOT_ACTIVITY_DISK
 	ActivityForwarding = pb.DepotActivity_DEPOT_ACTIVITY_FORWARDING
 	ActivityThrottled  = pb.DepotActivity_DEPOT_ACTIVITY_THROTTLED
+	ActivityQueued     = pb.DepotActivity_DEPOT_ACTIVITY_QUEUED
 )
 
 // StoreRequest sends items once, down a chain of depots.
@@ -92,7 +93,12 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 		Depot:    request.Chain[0],
 		Options:  wire.StoreOptions{Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background, Tag: request.Tag},
 		BodySize: bodySize,
-		OnEvent:  call.recordEvent,
+		OnEvent: func(event *pb.StoreEvent) {
+			if event.GetProgress().GetActivity() == ActivityQueued {
+				ReportQueued(ctx)
+			}
+			call.recordEvent(event)
+		},
 	})
 	if err == nil {
 		if failure, isCallerError := errors.AsType[callerError](call.sendItems(stream)); isCallerError {

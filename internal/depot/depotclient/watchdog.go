@@ -26,7 +26,8 @@ const (
 // It counts ticks instead of reading a clock, so time during which this process
 // was paused or not scheduled is not charged to the depot.
 type watchdog struct {
-	timeout time.Duration
+	timeout      time.Duration
+	waitsForDisk bool // see CallOptions
 
 	mutex          sync.Mutex
 	isSuspended    bool
@@ -96,7 +97,7 @@ func (w *watchdog) advanceTime(elapsed time.Duration) error {
 		w.sinceChange = 0 // the depot is waiting for this process
 	case w.activity == ActivityReceiving && w.sinceChange > w.timeout:
 		return fmt.Errorf("%w: no bytes delivered for %v", ErrStalled, w.timeout)
-	case w.activity == ActivityDisk && w.sinceChange/diskTimeoutFactor > w.timeout:
+	case w.activity == ActivityDisk && !w.waitsForDisk && w.sinceChange/diskTimeoutFactor > w.timeout:
 		return fmt.Errorf("%w: blocked on disk I/O for %v", ErrStalled, w.sinceChange)
 	}
 	return nil

@@ -23,6 +23,8 @@ const (
 	CachedLoadV1Path = "/v1/cached-load"
 	// Keepalive may precede an outcome. A cache that waits for a source sends one every ProgressInterval.
 	Keepalive = 0xff
+	// QueuedKeepalive replaces Keepalive while the loads of the cache wait in the queues of its sources.
+	QueuedKeepalive = 0xfe
 
 	// MaxCachedLoadItems is the most items in one request.
 	MaxCachedLoadItems = 1024

@@ -31,6 +31,18 @@ const DepotIDHeader = "Depotfs-Depot"
 // EpochHeader has the catalog epoch of the manager that sends a request.
 const EpochHeader = "Depotfs-Epoch"
 
+// QueueHeader says that the sender of a load understands the responses of a depot that queues it.
+const QueueHeader = "Depotfs-Accept-Queue"
+
+const (
+	// QueueReportInterval is the period of the interim responses to a load that waits in a queue.
+	QueueReportInterval = 500 * time.Millisecond
+	// QueueRetryDelay is the Retry-After of a load that finds the queue full.
+	QueueRetryDelay = time.Second
+	// QueueReportTimeout is how long a request still counts as queued after a report.
+	QueueReportTimeout = 3 * time.Second
+)
+
 // DecodedLengthHeader takes the place of Content-Length in a store request whose body is encoded.
 const DecodedLengthHeader = "Depotfs-Decoded-Length"
 

@@ -30,7 +30,7 @@ const (
 	maxResponseBytes = 4 << 20
 )
 
-// Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch and OnLiveEpoch are required.
+// Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch, OnLiveEpoch and Links are required.
 type Sender struct {
 	Dialer    transport.Dialer
 	Secret    exnode.DepotSecret
@@ -47,7 +47,12 @@ type Sender struct {
 	OnEpoch           func(epoch uint64)
 	// OnLiveEpoch receives the highest epoch of the managers that answer, or zero if none does.
 	OnLiveEpoch func(epoch uint64)
-	Logger      *slog.Logger
+	// Links, if set, applies the limits of a late repair. Its methods are called concurrently.
+	Links interface {
+		ListUsedLinks() []*pb.SiteLink
+		SetLinkLimits([]*pb.LinkLimit)
+	}
+	Logger *slog.Logger
 }
 
 // clusterUpdate is one manager's latest ClusterInfo.
@@ -179,7 +184,11 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	for ctx.Err() == nil {
 		sentAt := time.Now()
 		requestCtx, cancel := context.WithTimeout(ctx, timeout)
-		response, err := client.Heartbeat(requestCtx, s.buildRequest(clusterDigest))
+		request := s.buildRequest(clusterDigest)
+		if s.Links != nil {
+			request.UsedLinks = s.Links.ListUsedLinks()
+		}
+		response, err := client.Heartbeat(requestCtx, request)
 		cancel()
 		if err != nil {
 			if failureCount == 0 && ctx.Err() == nil {
@@ -194,6 +203,9 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 		}
 		failureCount, timeout = 0, heartbeatTimeout+min(time.Since(sentAt), heartbeatTimeout)
 		s.problems.recordReply(s.Logger, manager, response.GetProblem())
+		if s.Links != nil {
+			s.Links.SetLinkLimits(response.GetLinkLimits())
+		}
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()
 			s.recordEpoch(cluster.GetEpoch())

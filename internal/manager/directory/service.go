@@ -32,6 +32,8 @@ type Service struct {
 	GetRegisteredAddress func(exnode.DepotID) string
 	// GetMinLease returns the lease that an upload needs (T).
 	GetMinLease func() time.Duration
+	// ExchangeLinkLimits, if set, takes the links that a depot uses, and returns its limits with the given validity.
+	ExchangeLinkLimits func(exnode.DepotID, []*pb.SiteLink, time.Duration) []*pb.LinkLimit
 	// Stopping is closed when the manager stops, which releases the held requests.
 	Stopping <-chan struct{}
 
@@ -65,6 +67,10 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	}
 	select {
 	case <-time.After(recorded.holdTime):
+		if s.ExchangeLinkLimits != nil {
+			validity := 2*s.Directory.GetHeartbeatInterval() + heartbeatGracePeriod
+			response.LinkLimits = s.ExchangeLinkLimits(beat.depot.ID, request.GetUsedLinks(), validity)
+		}
 		return response, nil
 	case <-s.Stopping:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))

@@ -1,6 +1,7 @@
 package maintenanceservice
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -16,6 +17,9 @@ const (
 	maxProbeBytes = 1 << 30
 )
 
+const tooSlowDescription = "at its present rate, repair will end after the repair window; " +
+	"add space at faster sites, or raise the depots' --bwlimit"
+
 var delayReasons = [reconcile.DelayReasonCount]struct {
 	code        pb.RepairDelay_Reason
 	description string
@@ -26,7 +30,7 @@ var delayReasons = [reconcile.DelayReasonCount]struct {
 	reconcile.DelayNoSource:      {pb.RepairDelay_REASON_NO_SOURCE, "no good replica is reachable; if one of their depots is offline, bring it back before its leases end, and otherwise save the files again or remove them, and run \"trash empty\" on their paths"},
 }
 
-func (s *Service) describeRepair(view *catalog.View, survey reconcile.Survey) (*pb.RepairStatus, error) {
+func (s *Service) describeRepair(ctx context.Context, view *catalog.View, survey reconcile.Survey) (*pb.RepairStatus, error) {
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view))
 	if err != nil {
 		return nil, err
@@ -44,6 +48,14 @@ func (s *Service) describeRepair(view *catalog.View, survey reconcile.Survey) (*
 	for reason, delay := range survey.Delays {
 		if known := delayReasons[reason]; delay.ExtentCount > 0 {
 			status.Delays = append(status.Delays, &pb.RepairDelay{Reason: known.code, Description: known.description, Extents: delay.ExtentCount, Bytes: delay.ByteCount})
+		}
+	}
+	if survey.BacklogBytes > 0 && s.config.GetProjectedMiss != nil {
+		if missed := s.config.GetProjectedMiss(ctx); missed.GetExtents() > 0 {
+			status.Delays = append(status.Delays, &pb.RepairDelay{
+				Reason: pb.RepairDelay_REASON_TOO_SLOW, Description: tooSlowDescription,
+				Extents: missed.GetExtents(), Bytes: missed.GetBytes(),
+			})
 		}
 	}
 	return status, err

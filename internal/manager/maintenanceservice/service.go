@@ -19,6 +19,8 @@ type Config struct {
 	Auditor  *audit.Auditor
 	// SweepDepot brings what the managers know about a depot's leases up to date.
 	SweepDepot func(context.Context, catalog.Depot)
+	// GetProjectedMiss, if set, returns the leader's projection, or nil.
+	GetProjectedMiss func(context.Context) *pb.GetProjectedMissResponse
 }
 
 // Service handles the requests of members, and those of depots that retire. The caller must authenticate them.

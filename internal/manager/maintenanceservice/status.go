@@ -50,7 +50,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		DamageAgeNanos:         int64(age),
 		DamageIsPartial:        survey.IsPartial,
 	}
-	if status.Repair, err = s.describeRepair(view, survey); err != nil {
+	if status.Repair, err = s.describeRepair(ctx, view, survey); err != nil {
 		return nil, err
 	}
 	if status.DamagedFiles, err = describeDamagedFiles(ctx, view, survey.Ranking[:min(len(survey.Ranking), maxStatusFiles)]); err != nil {

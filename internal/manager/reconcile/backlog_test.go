@@ -29,7 +29,8 @@ func TestBusySiteIsPacedByItsOwnBacklog(t *testing.T) {
 	p.update(now, backlogBytes, map[exnode.Site]int{"source": 1, "target": 1, "idle-1": 0, "idle-2": 0})
 	p.backlog = siteBacklog{inbound: siteBytes{"target": backlogBytes}, outbound: siteBytes{"source": backlogBytes}}
 
-	p.startCopy([]exnode.Replica{{Depot: exnode.Depot{Site: "source"}}}, "target", 1<<20, urgency{priority: 2, deadline: now.Add(100 * time.Second)})
+	work := urgency{priority: 2, deadline: now.Add(100 * time.Second)}
+	p.chargeRates([]exnode.Replica{{Depot: exnode.Depot{Site: "source"}}}, "target", 1<<20, work)
 
 	require.InDelta(t, backlogBytes/100, float64(p.getLink("source").outbound.Limit()), 1)
 	require.InDelta(t, backlogBytes/100, float64(p.getLink("target").inbound.Limit()), 1)

@@ -73,11 +73,10 @@ func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Sett
 // getRepairReserve returns the part of the repair window that follows a repair's deadline.
 func getRepairReserve(window time.Duration) time.Duration { return max(window/4, minRetryTime) }
 
-// getRepairDeadline allows 3/4 of the repair window from the start of the
-// extent's oldest outage, and leaves at least minRetryTime. While space is short it allows 1/4,
-// because room may have to be made several times in turn. Damage of any other kind
-// has an unknown age, so its deadline has already passed.
-func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
+// getUrgency allows 3/4 of the repair window from the start of the extent's oldest outage, and leaves at least minRetryTime.
+// While space is short it allows 1/4, because room may have to be made several times in turn. Damage of any other
+// kind has an unknown age, so it is not paced, and its window counts from the start of its copies.
+func (s *snapshot) getUrgency(extent *extentState, level priority) urgency {
 	var outageStarts []time.Time
 	for _, replica := range extent.resolved {
 		// An outage starts at the last proof that the depot worked. This manager may have detected it much later.
@@ -87,13 +86,18 @@ func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 			outageStarts = append(outageStarts, slices.MaxFunc(proofs, time.Time.Compare), entry.OfflineSince)
 		}
 	}
-	if len(outageStarts) == 0 {
-		return time.Time{}
+	if len(outageStarts) == 0 || !level.isRepair() {
+		return urgency{priority: level}
 	}
 	window := s.view.Settings().RepairWindow
 	allowance := window - getRepairReserve(window)
 	if len(s.space.reservedSites) > 0 {
 		allowance = min(allowance, window/4)
 	}
-	return slices.MinFunc(outageStarts, time.Time.Compare).Add(allowance)
+	// A manager that has never heard the depot does not pace, and counts the window from when it noticed.
+	work := urgency{priority: level, deadline: slices.MinFunc(outageStarts, time.Time.Compare).Add(allowance)}
+	for _, start := range slices.DeleteFunc(outageStarts, time.Time.IsZero) {
+		work.windowEnd = getEarlierTime(work.windowEnd, start.Add(window))
+	}
+	return work
 }

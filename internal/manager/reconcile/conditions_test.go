@@ -21,14 +21,14 @@ func TestRepairDeadlineCountsFromTheOldestOutageNotFromItsDetection(t *testing.T
 	require.NoError(t, err)
 
 	f.StopDepot(1)
-	require.WithinRange(t, current.getRepairDeadline(extent), heartbeatsEndedAt.Add(2*time.Hour), heartbeatsEndedAt.Add(3*time.Hour))
+	require.WithinRange(t, current.getUrgency(extent, 2).deadline, heartbeatsEndedAt.Add(2*time.Hour), heartbeatsEndedAt.Add(3*time.Hour))
 
 	// Depot 2 still sends heartbeats, but was last renewed two hours ago.
 	sweptAt := time.Now().Add(-2 * time.Hour)
 	f.Resolver.Leases.RecordSweep(f.Depots[2].ID, lease.Sweep{Revision: current.view.Revision(), StartedAt: sweptAt})
 	f.Resolver.Directory.SetRenewalFailing(f.Depots[2].ID, true)
 	f.SendHeartbeat(2)
-	require.Equal(t, sweptAt.Add(3*time.Hour), current.getRepairDeadline(extent))
+	require.Equal(t, sweptAt.Add(3*time.Hour), current.getUrgency(extent, 2).deadline)
 }
 
 func TestOutageStartsWhenAHeartbeatWasDue(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,45 +22,17 @@ import (
 )
 
 const (
-	// confirmTimeout bounds the requests that confirm a finished batch with its target.
+	// confirmTimeout bounds a request that frees or confirms allocations. A batch may wait longer for its target's syncs.
 	confirmTimeout    = 15 * time.Second
 	maxCommitAttempts = 3
 	// Copies that wait for their commit are renewed after this part of their lease.
 	renewalDivisor = 8
 )
 
-// errNoCopyProgress ends a batch whose target still answers, but has received and stored nothing for its progressTimeout.
-var errNoCopyProgress = fmt.Errorf("%w: the copy made no progress", depotclient.ErrUnreachable)
-
-// copyBatch is the copies that one depot makes for one request.
-type copyBatch struct {
-	target       placement.Candidate
-	isBackground bool   // yield to user transfers on every depot
-	streamCount  uint32 // see startUrgentBatch
-	isBehind     bool   // see urgency
-	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
-	isTrial     bool
-	isSlow      bool            // see checkCopyRate
-	trialSource *exnode.DepotID // see sourceTrial
-	// progressTimeout keeps a target whose disk hangs from holding the extents for much of the repair window.
-	progressTimeout time.Duration
-	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
-	lease     time.Duration
-	items     []copyItem
-	cost      int64
-	byteCount int64
-
-	// These are for checkSyncDuration. receiveDuration is the age of the batch when its last byte arrived.
-	receiveDuration atomic.Int64
-	isConfirmed     atomic.Bool
-	overdueTasks    []task
-}
-
 type copyItem struct {
-	task     task
-	deadline time.Time        // see urgency
-	extent   catalog.Extent   // with only the replicas to read
-	sources  []exnode.Replica // the same replicas
+	task    task
+	extent  catalog.Extent   // with only the replicas to read
+	sources []exnode.Replica // the same replicas
 	// targetKey is new for each attempt, so no delayed free can match the copy.
 	targetKey exnode.ManageKey
 	// isDroppedByTrim means that the copy is not listed if a trim excludes its site meanwhile.
@@ -83,9 +54,8 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
-	request.UrgentStreamCount = batch.streamCount
-	request.StartedIdleTimeout = batch.progressTimeout / 4 * 3 // so that the target reports silent sources before it is blamed itself
-	results, err := fillUnlessStalled(ctx, r.config.Depots, request, max(batch.progressTimeout, 2*options.StallTimeout))
+	request.StartedIdleTimeout = 2 * getLongestObservation(batch.repairWindow) // a hedge starts sooner, and discards nothing
+	results, err := r.config.Depots.Fill(ctx, request)
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		results, err = pushItems(ctx, r.config.Depots, request), nil
 	}
@@ -96,25 +66,6 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	r.copiedBytes.Add(float64(outcome.copiedBytes))
 	r.failedCopies.Add(float64(len(batch.items) - len(outcome.copied)))
 	return outcome
-}
-
-// fillUnlessStalled is Fill, but fails with errNoCopyProgress once the target has received nothing for timeout.
-func fillUnlessStalled(ctx context.Context, depots *depotclient.Client, request depotclient.FillRequest, timeout time.Duration) ([]depotclient.FillResult, error) {
-	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, timeout, errNoCopyProgress)
-	defer stop()
-	onProgress, previousBytes := request.OnProgress, int64(0)
-	request.OnProgress = func(receivedBytes int64) {
-		if receivedBytes != previousBytes {
-			previousBytes = receivedBytes
-			reportProgress()
-		}
-		onProgress(receivedBytes)
-	}
-	results, err := depots.Fill(ctx, request)
-	if err != nil && errors.Is(context.Cause(ctx), errNoCopyProgress) {
-		return nil, errNoCopyProgress
-	}
-	return results, err
 }
 
 func (o *copyOutcome) addResult(item copyItem, result depotclient.FillResult) {
@@ -175,8 +126,8 @@ func pushItems(ctx context.Context, depots *depotclient.Client, request depotcli
 
 // completeBatch lists the copies that the target itself confirms, and has
 // unreadable sources checked. A copy that is not listed is left to expire.
-// It returns outcome with any failure of the confirmation.
-func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcome copyOutcome) copyOutcome {
+// It returns outcome with any failure of the confirmation, which also ends with confirmCtx.
+func (r *Reconciler) completeBatch(ctx, confirmCtx context.Context, batch *copyBatch, outcome copyOutcome) copyOutcome {
 	view := r.config.Catalog.OpenLocalView()
 	depots := view.Depots()
 	view.Close()
@@ -184,7 +135,7 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 	var commitErr error
 	if len(outcome.copied) > 0 {
 		var confirmErr error
-		confirmErr, commitErr = r.listCopies(ctx, batch, outcome.copied)
+		confirmErr, commitErr = r.listCopies(ctx, confirmCtx, batch, outcome.copied)
 		outcome.targetErr = cmp.Or(confirmErr, outcome.targetErr)
 	}
 	r.config.Auditor.VerifyExtents(ctx, depots, outcome.unreadable, false)
@@ -197,7 +148,7 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 
 // listCopies confirms and commits items, again if the catalog finds the confirmation too old. It renews their short leases
 // meanwhile. Catalog time stands still behind a slow log, so a command may be accepted after those leases would have ended.
-func (r *Reconciler) listCopies(ctx context.Context, batch *copyBatch, items []copyItem) (confirmErr, commitErr error) {
+func (r *Reconciler) listCopies(ctx, confirmCtx context.Context, batch *copyBatch, items []copyItem) (confirmErr, commitErr error) {
 	renewalCtx, cancel := context.WithCancel(ctx)
 	defer wait.RunPeriodically(batch.lease/renewalDivisor, func() {
 		requestCtx, cancelRequest := context.WithTimeout(renewalCtx, batch.lease/2)
@@ -209,9 +160,11 @@ func (r *Reconciler) listCopies(ctx context.Context, batch *copyBatch, items []c
 		view := r.config.Catalog.OpenLocalView()
 		minLease, confirmedAt := view.Settings().MinLease, view.Time()
 		view.Close()
-		deadline, err := r.confirmCopies(ctx, batch, items, minLease)
-		batch.isConfirmed.Store(true) // a slow commit is no reason for another copy
-		if err != nil {
+		deadline, err := r.confirmCopies(confirmCtx, batch, items, minLease)
+		batch.isConfirmed.Store(true)
+		if err != nil && confirmCtx.Err() != nil { // the target is not at fault
+			return nil, commitErr
+		} else if err != nil {
 			return err, commitErr
 		}
 		if commitErr = r.commitCopies(ctx, batch.target, items, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
@@ -224,7 +177,7 @@ func (r *Reconciler) listCopies(ctx context.Context, batch *copyBatch, items []c
 // confirmCopies checks every item with the target, and returns their earliest
 // lease deadline. It renews the leases if a slow batch has left less than minLease.
 func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items []copyItem, minLease time.Duration) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(confirmTimeout, batch.repairWindow))
 	defer cancel()
 	readKeys := make([]exnode.ReadKey, len(items))
 	for index, item := range items {

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"slices"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -19,60 +18,81 @@ const (
 
 func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
 
+// targetSet is the depots among which a copy's target is chosen.
+type targetSet struct {
+	sites    []exnode.Site
+	isUsable func(exnode.Depot) bool
+}
+
 // addCopy adds one copy of an extent to one of sites.
 func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
-	if sites = r.selectLeastPenalized(sites, extent.Length); len(sites) == 0 {
+	targets, isPossible := r.selectTargets(extent, sites, pace)
+	if !isPossible {
 		return "", attemptImpossible
-	}
-	// Users' traffic may have caused the penalty. The site's one copy must not yield to it while all others wait.
-	pace.isBehind = pace.priority.isRepair() && slices.Contains(r.snapshot.space.penalizedSites, sites[0]) && r.pacer.isBusy(sites[0])
-	if pace.priority.isRepair() && pace.isBackground() && r.pacer.isRestarted(extent.ExtentID) {
-		pace.isBehind, pace.deadline = true, time.Time{} // not paced, because the cancelled copy has been charged to the rates
 	}
 	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
 		return "", attemptDeferred
 	}
 	source, isSourceTrial := r.findTrialSource(extent, sourceIndexes)
-	if isSourceTrial && !r.admitsSourceTrial(source, newTask(extent, pace.priority)) {
+	if isSourceTrial && !r.peers.get(source).trial.admits(newTask(extent, pace.priority)) {
 		return "", attemptDeferred
 	}
-	batch := r.chooseBatchOrOvertake(extent, sourceIndexes, sites, pace, !isSourceTrial)
-	if batch == nil {
-		return "", attemptDeferred
+	batch := r.findOpenBatch(extent, sourceIndexes, targets, pace)
+	if batch == nil || isSourceTrial {
+		if pace.isHedge {
+			sourceIndexes = slices.DeleteFunc(sourceIndexes, func(index int) bool {
+				return r.hedgeBySource[extent.resolved[index].Depot.Site] != nil
+			})
+		}
+		if len(sourceIndexes) == 0 {
+			return "", attemptDeferred
+		} else if batch = r.openBatch(extent.Length, targets, pace); batch == nil {
+			return "", attemptDeferred
+		}
 	}
-	item := copyItem{task: newTask(extent, pace.priority), deadline: pace.deadline, extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
+	if isSourceTrial {
+		batch.trialSource = &source
+		r.peers.get(source).trial = sourceTrial{isRunning: true, previous: newTask(extent, pace.priority)}
+	}
+	r.addItem(batch, extent, sourceIndexes, pace)
+	return batch.target.Site, attemptStarted
+}
+
+func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []int, pace urgency) {
+	item := copyItem{task: newTask(extent, pace.priority), extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
 	item.isDroppedByTrim = !pace.priority.isRepair() && !extent.isDisplaced() && !slices.Contains(extent.content.Policy.ExcludedSites, batch.target.Site)
 	for _, index := range sourceIndexes {
 		item.sources = append(item.sources, exnode.Replica{Depot: extent.resolved[index].Depot, ReadKey: extent.Replicas[index].Key.ReadKey()})
 	}
 	batch.items, batch.cost, batch.byteCount = append(batch.items, item), batch.cost+getCopyCost(extent.Length), batch.byteCount+extent.Length
-	if !batch.isTrial {
-		r.copyCounts[extent.ExtentID]++
-	}
+	batch.maxLength, batch.isRepair = max(batch.maxLength, extent.Length), batch.isRepair || pace.priority.isRepair()
+	r.batchesByExtent[extent.ExtentID] = append(r.batchesByExtent[extent.ExtentID], batch)
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
-	r.pacer.startCopy(item.sources, batch.target.Site, extent.Length, pace)
-	if isSourceTrial {
-		r.startSourceTrial(source, batch)
+	r.pacer.chargeRates(item.sources, batch.target.Site, extent.Length, pace)
+	batch.addQueuedCost(getCopyCost(extent.Length))
+	if pace.isHedge {
+		r.addHedgeSources(batch, item)
 	}
-	r.pacer.getBatchQueue(batch).queuedCost.Add(getCopyCost(extent.Length))
-	return batch.target.Site, attemptStarted
 }
 
-// selectLeastPenalized returns those of sites without a penalty if one of them can take a
-// copy, and otherwise the one that can and that failed longest ago, if any. A penalized site gets
-// one copy at a time, because each may stall.
-func (r *round) selectLeastPenalized(sites []exnode.Site, length int64) []exnode.Site {
-	penalizedSites := r.snapshot.space.penalizedSites
-	if preferred := exnode.SubtractSites(sites, penalizedSites); r.pool.CanChoose(r.newPlacementRequest(length, preferred)) {
-		return preferred
-	}
-	for _, site := range penalizedSites {
-		isIdle := r.pacer.getLink(site).queuedCost.Load() == 0
-		if single := []exnode.Site{site}; isIdle && slices.Contains(sites, site) && r.pool.CanChoose(r.newPlacementRequest(length, single)) {
-			return single
+// selectTargets returns the first of these sets that has a depot with space: the depots that are expected to be in time, at sites
+// that have answered; the other allowed depots at those sites; and the one site that failed to answer longest ago.
+// Such a site gets one copy at a time, because each may stall.
+func (r *round) selectTargets(extent *extentState, sites []exnode.Site, pace urgency) (_ targetSet, isPossible bool) {
+	isTimely, isAllowed := r.newTargetTests(extent, pace)
+	answering := exnode.SubtractSites(sites, r.snapshot.unansweredSites)
+	choices := []targetSet{{answering, isTimely}, {answering, isAllowed}}
+	for _, site := range r.snapshot.unansweredSites {
+		if r.pacer.getLink(site).queuedCost.Load() == 0 && slices.Contains(sites, site) {
+			choices = append(choices, targetSet{[]exnode.Site{site}, isAllowed})
 		}
 	}
-	return nil
+	for _, targets := range choices {
+		if r.pool.CanChoose(r.newPlacementRequest(extent.Length, targets)) {
+			return targets, true
+		}
+	}
+	return targetSet{}, false
 }
 
 // selectSources returns those of indexes that the target may read now. A copy waits for a source without
@@ -85,59 +105,54 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 		indexes = preferred
 	}
 	ready := omit(func(depot exnode.Depot) bool {
-		return !r.sources.isReady(depot.ID, r.pacer.now) || !r.pacer.admitsSource(depot.Site, pace)
+		return !r.peers.get(depot.ID).asSource.isReady(r.pacer.now) || !r.pacer.admitsSource(depot.Site, pace)
 	})
 	return ready[:min(len(ready), wire.MaxChainLength)] // a depot refuses more sources
 }
 
-func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {
+func (r *round) newPlacementRequest(length int64, targets targetSet) placement.Request {
 	return placement.Request{
 		Count:         1,
 		Length:        length,
-		ExcludedSites: exnode.SubtractSites(r.onlineSites, sites),
-		IsUsable:      func(depot exnode.DepotID) bool { return r.targets.isReady(depot, r.pacer.now) },
+		ExcludedSites: exnode.SubtractSites(r.onlineSites, targets.sites),
+		IsUsable: func(id exnode.DepotID) bool {
+			depot, _ := r.snapshot.view.Depots().GetByID(id)
+			return r.peers.get(id).asTarget.isReady(r.pacer.now) && targets.isUsable(depot.Depot)
+		},
 	}
 }
 
-// chooseBatchOrOvertake is chooseBatch, but lets a repair stop yielding to users if the windows are full, its deadline has passed, or the site is behind.
-func (r *round) chooseBatchOrOvertake(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency, mayShare bool) *copyBatch {
-	hasBusySource := slices.ContainsFunc(sourceIndexes, func(index int) bool { return r.pacer.isBusy(extent.resolved[index].Depot.Site) })
-	contestedSites := slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.mayOvertakeUsers(site, hasBusySource, pace) })
-	sites = slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool {
-		return slices.Contains(contestedSites, site) && (r.pacer.now.After(pace.deadline) || r.pacer.now.Before(r.pacer.getLink(site).behindUntil))
-	})
-	batch := r.chooseBatch(sites, extent.Length, pace, mayShare)
-	if batch == nil && len(contestedSites) > 0 {
-		pace.isBehind = true
-		batch = r.chooseBatch(contestedSites, extent.Length, pace, mayShare)
-	}
-	return batch
-}
-
-// chooseBatch returns a batch of this round to one of sites, which it may add. It returns nil if none of their links has room.
-func (r *round) chooseBatch(sites []exnode.Site, length int64, pace urgency, mayShare bool) *copyBatch {
+// findOpenBatch returns a batch of this round that has room for extent, or nil. A hedge joins only the one that its sources serve.
+func (r *round) findOpenBatch(extent *extentState, sourceIndexes []int, targets targetSet, pace urgency) *copyBatch {
 	for _, batch := range r.copies {
-		if mayShare && batch.trialSource == nil && batch.cost+getCopyCost(length) <= maxBatchCost && batch.isBackground == pace.isBackground() &&
-			slices.Contains(sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, length) &&
-			r.pacer.admitsTarget(batch.target.Site, pace, 1) && r.pacer.admitsDepot(batch.target.Depot, pace, 1) {
+		isServed := func(index int) bool { return r.hedgeBySource[extent.resolved[index].Depot.Site] == batch }
+		if batch.trialSource == nil && batch.cost+getCopyCost(extent.Length) <= maxBatchCost && batch.isBackground == pace.isBackground() &&
+			batch.isHedge == pace.isHedge && (!pace.isHedge || slices.ContainsFunc(sourceIndexes, isServed)) &&
+			slices.Contains(targets.sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, extent.Length) &&
+			targets.isUsable(batch.target.Depot) && r.pacer.admitsTarget(batch.target.Depot, pace, false) {
 			return batch
 		}
 	}
-	sites = slices.DeleteFunc(slices.Clone(sites), func(site exnode.Site) bool { return !r.pacer.admitsTarget(site, pace, openingShare) })
-	request := r.newPlacementRequest(length, sites)
-	isReady := request.IsUsable
-	request.IsUsable = func(id exnode.DepotID) bool {
-		depot, _ := r.snapshot.view.Depots().GetByID(id)
-		return isReady(id) && r.pacer.admitsDepot(depot.Depot, pace, openingShare)
-	}
-	targets, err := r.pool.Choose(request)
+	return nil
+}
+
+// openBatch adds an empty batch to this round. It returns nil if none of targets has room in its windows.
+func (r *round) openBatch(length int64, targets targetSet, pace urgency) *copyBatch {
+	chosen, err := r.pool.Choose(r.newPlacementRequest(length, targetSet{targets.sites, func(depot exnode.Depot) bool {
+		return r.pacer.getDepotQueue(depot).batchCount < maxDepotBatches &&
+			targets.isUsable(depot) && r.pacer.admitsTarget(depot, pace, true)
+	}}))
 	if err != nil {
 		return nil
 	}
-	batch := &copyBatch{target: targets[0], isBackground: pace.isBackground(), isBehind: pace.isBehind, lease: r.snapshot.view.Settings().GetUnlistedLease()}
-	batch.progressTimeout = r.snapshot.view.Settings().RepairWindow / graceDivisor
-	batch.isTrial = slices.Contains(r.snapshot.space.penalizedSites, batch.target.Site)
-	r.copies = append(r.copies, batch)
-	r.pool.StartTransfer(batch.target.ID, 0)
+	target, settings := chosen[0], r.snapshot.view.Settings()
+	batch := &copyBatch{
+		target: target, link: r.pacer.getLink(target.Site), queue: r.pacer.getDepotQueue(target.Depot),
+		isBackground: pace.isBackground(), isHedge: pace.isHedge, isTrial: slices.Contains(r.snapshot.unansweredSites, target.Site),
+		lease: settings.GetUnlistedLease(), repairWindow: settings.RepairWindow, startedAt: r.pacer.now, cancel: func() {},
+	}
+	r.copies, r.batches = append(r.copies, batch), append(r.batches, batch)
+	r.pool.StartTransfer(target.ID, 0)
+	batch.queue.batchCount++
 	return batch
 }

@@ -29,8 +29,10 @@ func TestTargetsOfASiteThatReachNoSourceTakeTurns(t *testing.T) {
 	f := newTwoTargetFixture(t)
 	incomplete := copyOutcome{sourceErrs: map[exnode.DepotID]error{f.Depots[1].ID: depotclient.ErrUnreachable}}
 	var targets []exnode.DepotID
+	depots := map[exnode.DepotID]*peer{}
 	for index := range 3 {
 		d := newDispatcher(f.reconciler)
+		d.peers.depots = depots
 		target := f.planRound(d).copies[0].target
 		d.recordPenalties(target.Depot, incomplete, time.Now().Add(time.Duration(index)*time.Second))
 		targets = append(targets, target.ID)

@@ -46,8 +46,10 @@ func (f *fixture) runRoundToCompletion(d *dispatcher) {
 		_, err := d.queueWork(f.t.Context(), scanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(f.t, err)
 	}
-	clear(d.sources)
-	clear(d.targets)
+	for _, known := range d.peers.depots {
+		known.asSource.recordResult(nil, time.Now())
+		known.asTarget.recordResult(nil, time.Now())
+	}
 	d.runRound(f.t.Context())
 	finished := make(chan struct{})
 	go func() {
@@ -78,6 +80,14 @@ func (f *fixture) runRoundsUntilRepaired(d *dispatcher) {
 		f.runRoundToCompletion(d)
 		return f.surveyDamage().UnderReplicatedExtents == 0
 	})
+}
+
+// fillWindow takes the window and the slots of a site with a copy to a depot that the catalog does not have.
+func fillWindow(d *dispatcher, site exnode.Site) (release func()) {
+	batch := &copyBatch{link: d.pacer.getLink(site), queue: d.pacer.getDepotQueue(exnode.Depot{Site: site})}
+	batch.link.slots.retryAt, batch.link.queuedSince = time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
+	batch.addQueuedCost(minWindowCost)
+	return func() { batch.addQueuedCost(-minWindowCost) }
 }
 
 func (f *fixture) readMetric(name string) int {

@@ -5,11 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 const (
@@ -21,29 +19,26 @@ const (
 	busyHoldTime = 2 * time.Second
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
 	minRepairRate = 512 << 10
-	// A repair that is behind gets this many windows, unless its target receives slowSiteFactor times less than another site.
-	behindWindowFactor, slowSiteFactor = 4, 8
 )
 
 // urgency says how a copy may compete with users.
 type urgency struct {
 	priority priority
-	deadline time.Time // by which a repair should be finished
-	// isBehind means that the copies that yield to users cannot keep the rate that the deadline needs.
-	isBehind bool
+	// A repair is paced to end by deadline, and must end by windowEnd. They are zero if the age of the damage is unknown.
+	deadline, windowEnd time.Time
+	isHedge             bool
 }
 
-func (u urgency) isBackground() bool { return u.priority != priorityLastReplica && !u.isBehind }
+func (u urgency) isBackground() bool { return u.priority != priorityLastReplica }
 
 // pacer decides when a site gets another copy; the receiving depot decides how to read it. At a site with user
 // transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
 type pacer struct {
 	now          time.Time
+	repairWindow time.Duration
 	bytesPerSite int64       // the repair backlog, if it were spread evenly
 	backlog      siteBacklog // as of the last complete scans
 	sites        map[exnode.Site]*siteLink
-	// restartedExtents has the time until which each extent is behind. See checkYieldingBatch.
-	restartedExtents *simplelru.LRU[catalog.ExtentID, time.Time]
 	// samples is replaced by each update. Any goroutine may read it, with getSamples.
 	samples atomic.Pointer[map[exnode.Site]linkSample]
 }
@@ -54,22 +49,14 @@ type siteLink struct {
 	recentCost          float64      // a sum that decays over windowTime
 	busyUntil           time.Time
 	userTransferCount   int
-	// urgentBatchCounts has, by target, the running batches that use the link and are behind.
-	urgentBatchCounts map[exnode.DepotID]int
-	// Until behindUntil no repair to the site yields to users, because one that did has been restarted.
-	behindUntil time.Time
 	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
-	queuedSince time.Time
-	sampledCost int64
-	depots      map[exnode.DepotID]*depotQueue
-	laggingCost int64 // see updateDepots
+	queuedSince  time.Time
+	sampledCost  int64
+	depots       map[exnode.DepotID]*depotQueue
+	intervalCost int64 // received since takeQueuedRates
+	slots        depotSlots
 	// A direction admits a copy while its bucket is full.
 	inbound, outbound *rate.Limiter
-}
-
-func (l *siteLink) recordReceived(cost int64) {
-	l.queuedCost.Add(-cost)
-	l.newCost.Add(cost)
 }
 
 func (l *siteLink) updateSample(now time.Time, newCost int64) linkSample {
@@ -85,16 +72,13 @@ func (l *siteLink) updateSample(now time.Time, newCost int64) linkSample {
 	return linkSample{cost: l.sampledCost, duration: now.Sub(l.queuedSince)}
 }
 
-func newPacer() *pacer {
-	restartedExtents, _ := simplelru.NewLRU[catalog.ExtentID, time.Time](maxRestartedExtents, nil) // fails only for a size below 1
-	return &pacer{sites: map[exnode.Site]*siteLink{}, restartedExtents: restartedExtents}
-}
+func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
 
 func (p *pacer) getLink(site exnode.Site) *siteLink {
 	if p.sites[site] == nil {
 		p.sites[site] = &siteLink{
 			inbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize), outbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize),
-			urgentBatchCounts: map[exnode.DepotID]int{},
+			depots: map[exnode.DepotID]*depotQueue{},
 		}
 	}
 	return p.sites[site]
@@ -108,7 +92,11 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 		newCost := link.newCost.Swap(0)
 		link.recentCost = link.recentCost*decay + float64(newCost)
 		link.updateDepots(decay)
-		samples[site] = link.updateSample(now, newCost)
+		link.intervalCost += newCost
+		if samples[site] = link.updateSample(now, newCost); samples[site].duration == 0 {
+			link.slots = depotSlots{updatedAt: now}
+		}
+		link.slots.update(now, newCost, getLongestObservation(p.repairWindow))
 	}
 	p.samples.Store(&samples)
 	p.now, p.bytesPerSite = now, backlogBytes/int64(max(len(userTransfers), 1))
@@ -130,7 +118,7 @@ func (p *pacer) getSamples() map[exnode.Site]linkSample {
 func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }
 
 func (p *pacer) isPaced(site exnode.Site, work urgency) bool {
-	return work.priority != priorityLastReplica && work.priority.isRepair() && p.isBusy(site) && p.now.Before(work.deadline)
+	return work.priority != priorityLastReplica && work.priority.isRepair() && !work.isHedge && p.isBusy(site) && p.now.Before(work.deadline)
 }
 
 // isDue allows for the time until the next round.
@@ -143,22 +131,10 @@ func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
 	return !p.isPaced(site, work) || p.isDue(p.getLink(site).outbound)
 }
 
-// admitsTarget reports whether site may receive another copy now, within windowShare of its window.
-func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
-	link := p.getLink(site)
-	queuedCost := link.queuedCost.Load()
-	if work.priority.isRepair() {
-		queuedCost -= link.laggingCost
-	}
-	return float64(queuedCost) < windowShare*p.computeWindow(site, link.recentCost, work) && (!p.isPaced(site, work) || p.isDue(link.inbound))
-}
-
 // computeWindow returns the window of site, or of one of its depots, that has received recentCost.
 func (p *pacer) computeWindow(site exnode.Site, recentCost float64, work urgency) float64 {
 	window := max(recentCost, minWindowCost)
 	switch {
-	case work.isBehind:
-		window *= behindWindowFactor
 	case !work.isBackground():
 		window = 2*window + exnode.MaxExtentSize // the most urgent copies wait for no others
 	case !work.priority.isRepair() && p.isBusy(site):
@@ -167,27 +143,20 @@ func (p *pacer) computeWindow(site exnode.Site, recentCost float64, work urgency
 	return window
 }
 
-// mayOvertakeUsers reports whether a repair that finds no room in target's window may compete with users as their equal.
-// It is still paced, so it takes no more than its deadline needs.
-func (p *pacer) mayOvertakeUsers(target exnode.Site, hasBusySource bool, work urgency) bool {
-	link := p.getLink(target)
-	if !work.isBackground() || !work.priority.isRepair() || work.deadline.IsZero() || !hasBusySource && !p.isBusy(target) {
-		return false
-	}
-	if p.now.Before(link.behindUntil) {
-		return true
-	}
-	for _, other := range p.sites {
-		if other.recentCost > slowSiteFactor*link.recentCost {
-			return false
+// takeQueuedRates returns the bytes per second, at least 1, of each site that has had a queue ever since the previous call at previousAt.
+func (p *pacer) takeQueuedRates(previousAt time.Time) map[exnode.Site]float64 {
+	rates := map[exnode.Site]float64{}
+	for site, link := range p.sites {
+		if !link.queuedSince.IsZero() && !link.queuedSince.After(previousAt) {
+			rates[site] = max(1, float64(link.intervalCost)/p.now.Sub(previousAt).Seconds())
 		}
+		link.intervalCost = 0
 	}
-	return !link.queuedSince.IsZero() && p.now.Sub(link.queuedSince) >= windowTime
+	return rates
 }
 
-// startCopy charges target with a copy of length bytes, and each of sources with an equal part of it.
-func (p *pacer) startCopy(sources []exnode.Replica, target exnode.Site, length int64, work urgency) {
-	p.getLink(target).queuedCost.Add(getCopyCost(length))
+// chargeRates charges target with a copy of length bytes, and each of sources with an equal part of it.
+func (p *pacer) chargeRates(sources []exnode.Replica, target exnode.Site, length int64, work urgency) {
 	p.chargeRate(target, p.getLink(target).inbound, length, p.backlog.inbound[target], work)
 	for _, source := range sources {
 		p.chargeRate(source.Depot.Site, p.getLink(source.Depot.Site).outbound, length/int64(len(sources)), p.backlog.outbound[source.Depot.Site], work)

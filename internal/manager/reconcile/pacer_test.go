@@ -21,10 +21,9 @@ func simulateRepair(level priority, userTransfers map[exnode.Site]int) time.Dura
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
 		p.update(now, backlogBytes, userTransfers)
-		for ; backlogBytes > 0 && p.admitsSource("a", work) && p.admitsTarget("b", work, 1); backlogBytes -= length {
-			p.startCopy([]exnode.Replica{{Depot: exnode.Depot{Site: "a"}}}, "b", length, work)
+		for ; backlogBytes > 0 && p.admitsSource("a", work) && p.admitsTarget(exnode.Depot{Site: "b"}, work, false); backlogBytes -= length {
+			p.chargeRates([]exnode.Replica{{Depot: exnode.Depot{Site: "a"}}}, "b", length, work)
 		}
-		p.getLink("b").recordReceived(p.getLink("b").queuedCost.Load())
 	}
 	return p.now.Sub(start)
 }
@@ -41,15 +40,16 @@ func TestWindowFillsALinkWhoseConnectionsAreSlow(t *testing.T) {
 	const streamRate, streamBytes = 6e6 / 8, 1 << 20 // CUBIC at 80 ms and 0.1% loss
 	for _, megabits := range []float64{50, 100, 1000, 10_000} {
 		p, capacity, sentBytes, work := newPacer(), megabits*1e6/8, 0.0, urgency{priority: 2}
-		link := p.getLink("a")
+		link, target := p.getLink("a"), exnode.Depot{Site: "a"}
+		batch := &copyBatch{link: link, queue: p.getDepotQueue(target)}
 		const duration = time.Minute
 		for range duration / pollInterval {
-			for p.admitsTarget("a", work, openingShare) {
-				p.startCopy(nil, "a", maxBatchCost, work)
+			for p.admitsTarget(target, work, true) {
+				batch.addQueuedCost(maxBatchCost)
 			}
 			byteCount := min(capacity, streamRate*float64(link.queuedCost.Load()/(streamBytes/2))) * pollInterval.Seconds() // a stream is half done on average
 			sentBytes += byteCount
-			link.recordReceived(int64(byteCount))
+			batch.recordProgress(int64(sentBytes))
 			p.update(p.now.Add(pollInterval), 0, nil)
 		}
 		require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
@@ -76,7 +76,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 	for range 100 {
 		tasks := make([]task, random.IntN(20))
 		for index := range tasks {
-			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2)}
+			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2), random.IntN(2) == 0}
 		}
 		expected = append(expected, tasks...)
 		queue.addTasks(tasks)

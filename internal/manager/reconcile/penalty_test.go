@@ -17,18 +17,22 @@ func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
 	record := func(sourceErr, targetErr error, copiedCount int) {
 		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, now)
 	}
+	getSourcePenalty := func(now time.Time) time.Duration {
+		penalties, _ := d.peers.listPenalties(now)
+		return penalties[source]
+	}
 	record(nil, depotclient.ErrNoSpace, 0)
-	require.Zero(t, d.readPenalties.listPenalties(now)[source], "a full target is not the source's fault")
+	require.Zero(t, getSourcePenalty(now), "a full target is not the source's fault")
 
 	record(depotclient.ErrUnreachable, nil, 0)
 	record(depotclient.ErrAbsent, nil, 0)
-	require.Equal(t, penaltyDuration, d.readPenalties.listPenalties(now)[source])
-	require.Equal(t, []exnode.Site{target.Site}, d.targetPenalties.listPenalized(now), "either end may be cut off")
-	require.Zero(t, d.readPenalties.listPenalties(now.Add(penaltyDuration))[source])
+	require.Equal(t, penaltyDuration, getSourcePenalty(now))
+	require.Equal(t, []exnode.Site{target.Site}, d.peers.listPenalizedSites(now), "either end may be cut off")
+	require.Zero(t, getSourcePenalty(now.Add(penaltyDuration)))
 
 	record(nil, nil, 1)
-	require.Zero(t, d.readPenalties.listPenalties(now)[source])
-	require.Empty(t, d.targetPenalties.listPenalized(now))
+	require.Zero(t, getSourcePenalty(now))
+	require.Empty(t, d.peers.listPenalizedSites(now))
 }
 
 func TestSilentSourceFailsNoCopy(t *testing.T) {
@@ -65,14 +69,13 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.
 	f.StopDepot(1)
 	f.Depots[4].Stop() // the directory still lists it as online
 	d := newDispatcher(f.reconciler)
-	workingLink := d.pacer.getLink(f.Depots[5].Site)
-	workingLink.queuedCost.Add(minWindowCost)
+	releaseWindow := fillWindow(d, f.Depots[5].Site)
 
 	for range 3 {
 		f.runRoundToCompletion(d)
 		require.Equal(t, 4, f.readMetric("failed_copies_total"))
 	}
-	workingLink.queuedCost.Add(-minWindowCost)
+	releaseWindow()
 
 	f.runRoundsUntilRepaired(d)
 	f.requireGoodCopies("/file", 3)

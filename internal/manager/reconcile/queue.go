@@ -26,6 +26,13 @@ type task struct {
 	// sizeClass puts small files first, so that a huge augment does not delay a small
 	// one. It is coarse, so that files of similar size are read in the catalog's order.
 	sizeClass int
+	// isHedge means that the extent's copies are overdue. It comes after the first copies of other extents.
+	isHedge bool
+}
+
+func (t task) asHedge() task {
+	t.isHedge = true
+	return t
 }
 
 func newTask(extent *extentState, level priority) task {
@@ -33,10 +40,16 @@ func newTask(extent *extentState, level priority) task {
 	if extent.isRemoved || extent.content.IsPending() {
 		sizeClass += trashSizeClass
 	}
-	return task{extent.ExtentID, level, sizeClass}
+	return task{ExtentID: extent.ExtentID, priority: level, sizeClass: sizeClass}
 }
 
 func compareTasks(a, b task) int {
+	if a.priority == b.priority && a.isHedge != b.isHedge {
+		if a.isHedge {
+			return 1
+		}
+		return -1
+	}
 	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
 }
 

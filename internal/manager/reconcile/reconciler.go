@@ -4,7 +4,8 @@
 // Two scanners find extents that need work (scanner.go) and feed a priority
 // queue. The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
-// removals as the site links allow (pacer.go). For a copy that no depot has space
+// removals as the site links allow (pacer.go, slots.go). A copy that would miss the repair window is
+// hedged (hedge.go), and users give way to a late repair (laterepair.go). For a copy that no depot has space
 // for, trash is purged (trash.go), other replicas are moved or evicted (displacer.go, displacementplan.go),
 // and allocations that the catalog can never list are freed (reclaim.go).
 //
@@ -14,6 +15,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -34,7 +36,7 @@ import (
 // pollInterval is how often state that sends no notification is read: leadership, the directory and the pacer.
 const pollInterval = 100 * time.Millisecond
 
-// Config holds the parameters of a Reconciler. All but Registerer and Adoptions are required.
+// Config holds the parameters of a Reconciler. All but Registerer, Adoptions and LateRepair are required.
 type Config struct {
 	Catalog    *catalog.Catalog
 	Resolver   *renewal.Resolver
@@ -43,6 +45,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Adoptions  *AdoptionTable
+	LateRepair *LateRepairTable
 	// ListSilentSites returns the sites that did not answer this manager's last probe.
 	ListSilentSites func() []exnode.Site
 }
@@ -52,8 +55,6 @@ type Reconciler struct {
 	config Config
 	// runningBatches is the set of each *copyBatch, from before its transfer until after its proposal.
 	runningBatches sync.Map
-	// cutOffTargets has the depots whose copy caused a penalty for their site. A firewall may be that of one host.
-	cutOffTargets penaltyTable[exnode.DepotID]
 
 	queueLength       atomic.Int64
 	copiedBytes       prometheus.Counter
@@ -65,6 +66,7 @@ type Reconciler struct {
 
 // New returns a Reconciler. The caller must call Run.
 func New(config Config) *Reconciler {
+	config.LateRepair = cmp.Or(config.LateRepair, &LateRepairTable{})
 	factory := promauto.With(config.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

@@ -240,7 +240,7 @@ func TestTrimDoesNotWaitForARunningCopy(t *testing.T) {
 	d := newDispatcher(f.reconciler)
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
 	f.runRoundsUntilReplicaCount(d, 4)
-	d.copyCounts[f.ListExtents("/file")[0].ExtentID]++
+	d.batchesByExtent[f.ListExtents("/file")[0].ExtentID] = []*copyBatch{{}}
 
 	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
 

@@ -25,6 +25,7 @@ type round struct {
 	onlineSites       []exnode.Site
 	currentPenalties  map[exnode.DepotID]time.Duration
 	subtractAdoptions func(*extentState, plan) plan
+	hedgeBySource     map[exnode.Site]*copyBatch // the hedge that each site is sending
 
 	copies       []*copyBatch
 	removals     []*removalBatch
@@ -33,8 +34,8 @@ type round struct {
 }
 
 func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
-	d.pool.SetPenalties(d.cutOffTargets.listPenalties(d.pacer.now))
-	penalties := d.readPenalties.listPenalties(d.pacer.now)
+	penalties, targetPenalties := d.peers.listPenalties(d.pacer.now)
+	d.pool.SetPenalties(targetPenalties)
 	for _, depot := range current.view.Depots().List() {
 		if slices.Contains(current.silentSites, depot.Site) {
 			penalties[depot.ID] = penaltyDuration
@@ -42,14 +43,14 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 	}
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
-		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
+		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view), hedgeBySource: map[exnode.Site]*copyBatch{},
 	}
 }
 
 // acceptTask plans a task again and adds its work to the round. It returns false if the task must wait.
 // The copies and the removal of one extent do not wait for each other, since either may depend on a slow depot.
 func (r *round) acceptTask(next task) bool {
-	isCopying, isRemoving := r.copyCounts[next.ExtentID] > len(r.syncs.slowSites[next.ExtentID]), r.hasRemoval[next.ExtentID]
+	isCopying, isRemoving := r.isCopying(next), r.hasRemoval[next.ExtentID]
 	if isRemoval := next.priority == priorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
 		return true
 	}
@@ -63,7 +64,7 @@ func (r *round) acceptTask(next task) bool {
 	extent.survivorPenalties = r.currentPenalties
 	extent = r.displacements.applyTo(extent)
 	work := r.subtractAdoptions(extent, r.snapshot.space.planWithinSpace(extent))
-	if extent.isDisplaced() && work.isBlocked && !isCopying {
+	if extent.isDisplaced() && work.isBlocked && !isCopying && !next.isHedge {
 		r.displacements.abandonDisplacement(extent.ExtentID)
 	}
 	if work.getPriority() > next.priority && work.needsWork() {
@@ -71,7 +72,7 @@ func (r *round) acceptTask(next task) bool {
 		return true
 	}
 	if work.canCopy() && !isCopying {
-		if result := r.addCopies(extent, work); result != attemptImpossible {
+		if result := r.addCopies(extent, work, next.isHedge && len(r.batchesByExtent[next.ExtentID]) > 0); result != attemptImpossible {
 			return result == attemptStarted
 		}
 	}
@@ -79,16 +80,16 @@ func (r *round) acceptTask(next task) bool {
 }
 
 // addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.
-func (r *round) addCopies(extent *extentState, work plan) attempt {
+func (r *round) addCopies(extent *extentState, work plan, isHedge bool) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
-	pace := urgency{priority: work.priority, deadline: r.snapshot.getRepairDeadline(extent)}
-	slowSites := r.syncs.slowSites[extent.ExtentID]
+	pace := r.snapshot.getUrgency(extent, work.priority)
+	pace.isHedge = isHedge
 	// A deferred copy that mayWait counts toward the target, so that no other site stands in for it.
 	tryCopy := func(sites []exnode.Site, mayWait bool) {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
 			return // further copies are less urgent than the first copies of other extents
 		}
-		sites = exnode.SubtractSites(sites, slices.Concat(usedSites, slowSites))
+		sites = exnode.SubtractSites(sites, usedSites)
 		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && !extent.isDisplaced() {
 			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
 		}
@@ -110,7 +111,8 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	for range work.missingCount {
 		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
 	}
-	if result == attemptImpossible && work.isEssential && len(slowSites) == 0 || len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
+	if result == attemptImpossible && work.isEssential && !isHedge ||
+		len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
 		// Reaching k matters more than an exclusion.
 		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites), true)
 	}

@@ -35,6 +35,8 @@ type snapshot struct {
 	space      *spaceMap
 	// silentSites count as if a request to each of their depots had just failed. Only the leader sets them.
 	silentSites []exnode.Site
+	// unansweredSites are silentSites and those that a request has failed to reach, in the order in which to try them again.
+	unansweredSites []exnode.Site
 	// overloadedSites are those of the last scans; see [linkBudget]. Only the leader sets them.
 	overloadedSites []exnode.Site
 	// unpurgeableSites are set by the purger; see assessPurges.

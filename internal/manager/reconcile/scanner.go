@@ -101,7 +101,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		}
 		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
 			if work.isBelowK() {
-				result.backlog.addRepair(current.space, work, extent)
+				result.backlog.addRepair(current, work, extent)
 				work.targetSites = budget.selectSites(current.space, work.targetSites, extent.Length)
 			}
 			shortages.addCopies(current.space, work, extent)

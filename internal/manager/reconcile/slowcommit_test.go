@@ -36,7 +36,7 @@ func TestCopiesAreRenewedWhileTheirCommitWaits(t *testing.T) {
 		f.WaitUntil("the lease is renewed", func() bool { return readDeadline().Sub(firstDeadline) > batch.lease/renewalDivisor/2 })
 	}))
 
-	f.reconciler.completeBatch(t.Context(), batch, outcome)
+	f.reconciler.completeBatch(t.Context(), t.Context(), batch, outcome)
 
 	f.requireGoodCopies("/file", 2)
 }
@@ -46,7 +46,7 @@ func TestCopiesAreConfirmedAgainAfterALateCommit(t *testing.T) {
 	batch, outcome := f.transferOneCopy(time.Hour)
 	f.Catalog.Log.BeforeNextProposal.Store(new(func() { f.Catalog.AdvanceTime(time.Hour) }))
 
-	f.reconciler.completeBatch(t.Context(), batch, outcome)
+	f.reconciler.completeBatch(t.Context(), t.Context(), batch, outcome)
 
 	f.requireGoodCopies("/file", 2)
 }

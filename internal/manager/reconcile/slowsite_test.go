@@ -17,12 +17,11 @@ func TestRepairDoesNotWaitForTheLinkOfAPinnedSite(t *testing.T) {
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 3, Sites: []string{"site-04"}})
 	f.StopDepot(1)
 	d := newDispatcher(f.reconciler)
-	pinnedLink := d.pacer.getLink("site-04")
-	pinnedLink.queuedCost.Add(minWindowCost)
+	releaseWindow := fillWindow(d, "site-04")
 
 	f.runRoundsUntilRepaired(d)
 
-	pinnedLink.queuedCost.Add(-minWindowCost)
+	releaseWindow()
 	f.WaitUntil("the pinned site has every extent", func() bool {
 		f.runRoundToCompletion(d)
 		return f.Catalog.GetView().GetDepotUsage(4).Replicas == 4
@@ -34,8 +33,9 @@ func (f *fixture) newDispatcherWithBusyLink(receivedBytes int64) *dispatcher {
 	d := newDispatcher(f.reconciler)
 	link := d.pacer.getLink("site-04")
 	link.queuedCost.Add(1 << 40)
+	d.pacer.getDepotQueue(f.Depots[4].Depot).queuedCost.Add(1 << 40)
 	d.pacer.update(time.Now().Add(-time.Minute), 0, nil)
-	link.recordReceived(receivedBytes)
+	link.newCost.Add(receivedBytes)
 	d.pacer.update(time.Now(), 0, nil)
 	return d
 }

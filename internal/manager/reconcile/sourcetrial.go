@@ -25,33 +25,19 @@ func (r *round) findTrialSource(extent *extentState, sourceIndexes []int) (_ exn
 	return extent.resolved[sourceIndexes[0]].Depot.ID, isTrial
 }
 
-func (d *dispatcher) admitsSourceTrial(source exnode.DepotID, next task) bool {
-	trial, found := d.sourceTrials[source]
-	if found && !trial.isRunning && compareTasks(next, trial.previous) <= 0 {
-		d.sourceTrials[source] = sourceTrial{previous: trial.previous, hasSkipped: true}
+func (t *sourceTrial) admits(next task) bool {
+	if !t.isRunning && compareTasks(next, t.previous) <= 0 {
+		t.hasSkipped = true
 		return false
 	}
-	return !trial.isRunning
+	return !t.isRunning
 }
 
-// rewindSourceTrials starts again at the first extent of each source for which the last round found no later one.
-func (d *dispatcher) rewindSourceTrials() {
-	for source, trial := range d.sourceTrials {
-		if trial.hasSkipped {
-			delete(d.sourceTrials, source)
+// rewindTrials starts again at the first extent of each source for which the last round found no later one.
+func (t *peerTable) rewindTrials() {
+	for _, known := range t.depots {
+		if known.trial.hasSkipped {
+			known.trial = sourceTrial{}
 		}
-	}
-}
-
-// startSourceTrial takes a batch of one item out of its target's window.
-func (d *dispatcher) startSourceTrial(source exnode.DepotID, batch *copyBatch) {
-	batch.trialSource, d.sourceTrials[source] = &source, sourceTrial{isRunning: true, previous: batch.items[0].task}
-	d.pacer.getLink(batch.target.Site).queuedCost.Add(-batch.cost)
-}
-
-func (d *dispatcher) finishSourceTrial(batch *copyBatch) {
-	if batch.trialSource != nil {
-		d.sourceTrials[*batch.trialSource] = sourceTrial{previous: batch.items[0].task}
-		d.pacer.getLink(batch.target.Site).queuedCost.Add(batch.cost)
 	}
 }

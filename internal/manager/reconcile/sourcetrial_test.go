@@ -12,7 +12,7 @@ func TestSilentSourceOfLastResortGetsOneCopyAtATimeOutsideTheWindow(t *testing.T
 	f.SaveFile("/scratch", 2, 1)
 	f.Resolver.Directory.SetUnreadable(f.Depots[1].ID, true)
 	d := newDispatcher(f.reconciler)
-	d.readPenalties.addPenalty(f.Depots[1].ID, time.Now())
+	d.peers.get(f.Depots[1].ID).asSource.unansweredAt = time.Now()
 	var offsets []int64
 	for range 4 {
 		for _, batch := range f.planRound(d).copies {
@@ -20,9 +20,8 @@ func TestSilentSourceOfLastResortGetsOneCopyAtATimeOutsideTheWindow(t *testing.T
 			require.Zero(t, d.pacer.getLink(batch.target.Site).queuedCost.Load())
 			require.Empty(t, f.planRound(d).copies)
 			offsets = append(offsets, batch.items[0].task.Offset)
-			d.finishSourceTrial(batch)
-			d.pacer.getLink(batch.target.Site).queuedCost.Add(-batch.cost)
-			d.releaseCopy(batch.items[0].task.ExtentID)
+			d.finishTransfer(batch, copyOutcome{})
+			d.finishBatch(batch, copyOutcome{})
 		}
 	}
 	require.Equal(t, []int64{0, 4096, 0}, offsets, "every extent is tried in turn")

@@ -34,7 +34,7 @@ type spaceMap struct {
 	depots   map[exnode.Site][]*depotSpace
 	// reservedSites are short of space for essential copies, and take no others.
 	reservedSites []exnode.Site
-	// penalizedSites have recently been unreachable as targets, in the order in which to try them again.
+	// penalizedSites have recently been unreachable as targets, or have only depots whose copies are overdue.
 	penalizedSites []exnode.Site
 }
 

@@ -17,7 +17,7 @@ func (f *fixture) copyDuringTrim() {
 	f.changePolicy("/file", &pb.PolicyChange{Trim: true, Sites: []string{string(copies[0].target.Site)}})
 	outcome := f.reconciler.transferBatch(f.t.Context(), copies[0], depotclient.CallOptions{StallTimeout: time.Minute, OnProgress: func(int64) {}})
 	require.Len(f.t, outcome.copied, 1)
-	require.NoError(f.t, f.reconciler.completeBatch(f.t.Context(), copies[0], outcome).targetErr)
+	require.NoError(f.t, f.reconciler.completeBatch(f.t.Context(), f.t.Context(), copies[0], outcome).targetErr)
 }
 
 func TestCopyAboveKIsFreedAfterATrimOfItsSite(t *testing.T) {

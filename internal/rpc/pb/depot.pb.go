@@ -95,6 +95,7 @@ const (
 	DepotActivity_DEPOT_ACTIVITY_DISK        DepotActivity = 2 // the depot's own disk
 	DepotActivity_DEPOT_ACTIVITY_FORWARDING  DepotActivity = 3 // the next depot
 	DepotActivity_DEPOT_ACTIVITY_THROTTLED   DepotActivity = 4 // user transfers, which have priority
+	DepotActivity_DEPOT_ACTIVITY_QUEUED      DepotActivity = 5 // its turn in a queue of this depot or of a source; the wait counts as progress
 )
 
 // Enum value maps for DepotActivity.
@@ -105,6 +106,7 @@ var (
 		2: "DEPOT_ACTIVITY_DISK",
 		3: "DEPOT_ACTIVITY_FORWARDING",
 		4: "DEPOT_ACTIVITY_THROTTLED",
+		5: "DEPOT_ACTIVITY_QUEUED",
 	}
 	DepotActivity_value = map[string]int32{
 		"DEPOT_ACTIVITY_UNSPECIFIED": 0,
@@ -112,6 +114,7 @@ var (
 		"DEPOT_ACTIVITY_DISK":        2,
 		"DEPOT_ACTIVITY_FORWARDING":  3,
 		"DEPOT_ACTIVITY_THROTTLED":   4,
+		"DEPOT_ACTIVITY_QUEUED":      5,
 	}
 )
 
@@ -142,6 +145,120 @@ func (DepotActivity) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{1}
 }
 
+// SiteLink is one direction of a site's wide-area link.
+type SiteLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Inbound       bool                   `protobuf:"varint,2,opt,name=inbound,proto3" json:"inbound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteLink) Reset() {
+	*x = SiteLink{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteLink) ProtoMessage() {}
+
+func (x *SiteLink) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteLink.ProtoReflect.Descriptor instead.
+func (*SiteLink) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SiteLink) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteLink) GetInbound() bool {
+	if x != nil {
+		return x.Inbound
+	}
+	return false
+}
+
+// LinkLimit has a depot limit the user transfers across a link that a late repair needs.
+type LinkLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          *SiteLink              `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	TransferCount float64                `protobuf:"fixed64,2,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"` // the mean number at a time, at this depot; it may be below one
+	ValidityNanos int64                  `protobuf:"varint,3,opt,name=validity_nanos,json=validityNanos,proto3" json:"validity_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkLimit) Reset() {
+	*x = LinkLimit{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkLimit) ProtoMessage() {}
+
+func (x *LinkLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkLimit.ProtoReflect.Descriptor instead.
+func (*LinkLimit) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkLimit) GetLink() *SiteLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *LinkLimit) GetTransferCount() float64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
+func (x *LinkLimit) GetValidityNanos() int64 {
+	if x != nil {
+		return x.ValidityNanos
+	}
+	return 0
+}
+
 // DepotProgress is sent periodically for as long as a streamed request runs.
 type DepotProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -153,7 +270,7 @@ type DepotProgress struct {
 
 func (x *DepotProgress) Reset() {
 	*x = DepotProgress{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[0]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +282,7 @@ func (x *DepotProgress) String() string {
 func (*DepotProgress) ProtoMessage() {}
 
 func (x *DepotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[0]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +295,7 @@ func (x *DepotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotProgress.ProtoReflect.Descriptor instead.
 func (*DepotProgress) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DepotProgress) GetProcessedBytes() int64 {
@@ -206,7 +323,7 @@ type DepotFailure struct {
 
 func (x *DepotFailure) Reset() {
 	*x = DepotFailure{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[1]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +335,7 @@ func (x *DepotFailure) String() string {
 func (*DepotFailure) ProtoMessage() {}
 
 func (x *DepotFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[1]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +348,7 @@ func (x *DepotFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotFailure.ProtoReflect.Descriptor instead.
 func (*DepotFailure) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DepotFailure) GetMessage() string {
@@ -260,7 +377,7 @@ type AllocationInfo struct {
 
 func (x *AllocationInfo) Reset() {
 	*x = AllocationInfo{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[2]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +389,7 @@ func (x *AllocationInfo) String() string {
 func (*AllocationInfo) ProtoMessage() {}
 
 func (x *AllocationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[2]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +402,7 @@ func (x *AllocationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocationInfo.ProtoReflect.Descriptor instead.
 func (*AllocationInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AllocationInfo) GetOutcome() ItemOutcome {
@@ -326,7 +443,7 @@ type AllocateRequest struct {
 
 func (x *AllocateRequest) Reset() {
 	*x = AllocateRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[3]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +455,7 @@ func (x *AllocateRequest) String() string {
 func (*AllocateRequest) ProtoMessage() {}
 
 func (x *AllocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[3]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +468,7 @@ func (x *AllocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AllocateRequest) GetItems() []*AllocateRequest_Item {
@@ -377,7 +494,7 @@ type AllocateResponse struct {
 
 func (x *AllocateResponse) Reset() {
 	*x = AllocateResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[4]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +506,7 @@ func (x *AllocateResponse) String() string {
 func (*AllocateResponse) ProtoMessage() {}
 
 func (x *AllocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[4]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +519,7 @@ func (x *AllocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateResponse.ProtoReflect.Descriptor instead.
 func (*AllocateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AllocateResponse) GetAllocations() []*AllocationInfo {
@@ -422,7 +539,7 @@ type RefreshRequest struct {
 
 func (x *RefreshRequest) Reset() {
 	*x = RefreshRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[5]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +551,7 @@ func (x *RefreshRequest) String() string {
 func (*RefreshRequest) ProtoMessage() {}
 
 func (x *RefreshRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[5]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +564,7 @@ func (x *RefreshRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshRequest.ProtoReflect.Descriptor instead.
 func (*RefreshRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RefreshRequest) GetManageKeys() []byte {
@@ -475,7 +592,7 @@ type RefreshResponse struct {
 
 func (x *RefreshResponse) Reset() {
 	*x = RefreshResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[6]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +604,7 @@ func (x *RefreshResponse) String() string {
 func (*RefreshResponse) ProtoMessage() {}
 
 func (x *RefreshResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[6]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +617,7 @@ func (x *RefreshResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshResponse.ProtoReflect.Descriptor instead.
 func (*RefreshResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefreshResponse) GetLeaseNanos() int64 {
@@ -526,7 +643,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[7]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +655,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[7]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +668,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeRequest) GetReadKeys() []byte {
@@ -570,7 +687,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[8]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +699,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[8]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +712,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeResponse) GetAllocations() []*AllocationInfo {
@@ -619,7 +736,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[9]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +748,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[9]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +761,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerifyRequest) GetReadKeys() []byte {
@@ -686,7 +803,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[10]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +815,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[10]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +828,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerifyResponse) GetProgress() *DepotProgress {
@@ -737,7 +854,7 @@ type FreeRequest struct {
 
 func (x *FreeRequest) Reset() {
 	*x = FreeRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[11]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +866,7 @@ func (x *FreeRequest) String() string {
 func (*FreeRequest) ProtoMessage() {}
 
 func (x *FreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[11]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +879,7 @@ func (x *FreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeRequest.ProtoReflect.Descriptor instead.
 func (*FreeRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FreeRequest) GetManageKeys() []byte {
@@ -780,7 +897,7 @@ type FreeResponse struct {
 
 func (x *FreeResponse) Reset() {
 	*x = FreeResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[12]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +909,7 @@ func (x *FreeResponse) String() string {
 func (*FreeResponse) ProtoMessage() {}
 
 func (x *FreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[12]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +922,7 @@ func (x *FreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeResponse.ProtoReflect.Descriptor instead.
 func (*FreeResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{14}
 }
 
 type CopyRequest struct {
@@ -824,7 +941,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[13]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +953,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[13]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +966,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyRequest) GetItems() []*CopyRequest_Item {
@@ -923,7 +1040,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[14]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1052,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[14]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1065,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyResponse) GetProgress() *DepotProgress {
@@ -992,17 +1109,15 @@ type FillRequest struct {
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
 	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
-	Relay      bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	WriterRate int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
-	// For a manager's call without background: the depot may run up to this many loads for all such calls together.
-	UrgentStreamCount uint32 `protobuf:"varint,41,opt,name=urgent_stream_count,json=urgentStreamCount,proto3" json:"urgent_stream_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Relay         bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	WriterRate    int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FillRequest) Reset() {
 	*x = FillRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1129,7 @@ func (x *FillRequest) String() string {
 func (*FillRequest) ProtoMessage() {}
 
 func (x *FillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1142,7 @@ func (x *FillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillRequest.ProtoReflect.Descriptor instead.
 func (*FillRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FillRequest) GetItems() []*FillRequest_Item {
@@ -1107,13 +1222,6 @@ func (x *FillRequest) GetWriterRate() int64 {
 	return 0
 }
 
-func (x *FillRequest) GetUrgentStreamCount() uint32 {
-	if x != nil {
-		return x.UrgentStreamCount
-	}
-	return 0
-}
-
 // The first message is sent at once. The last has the results, or refused; the others have progress.
 type FillResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,7 +1236,7 @@ type FillResponse struct {
 
 func (x *FillResponse) Reset() {
 	*x = FillResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1248,7 @@ func (x *FillResponse) String() string {
 func (*FillResponse) ProtoMessage() {}
 
 func (x *FillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1261,7 @@ func (x *FillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillResponse.ProtoReflect.Descriptor instead.
 func (*FillResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FillResponse) GetProgress() *DepotProgress {
@@ -1206,7 +1314,7 @@ type DepotLoad struct {
 
 func (x *DepotLoad) Reset() {
 	*x = DepotLoad{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1326,7 @@ func (x *DepotLoad) String() string {
 func (*DepotLoad) ProtoMessage() {}
 
 func (x *DepotLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1339,7 @@ func (x *DepotLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotLoad.ProtoReflect.Descriptor instead.
 func (*DepotLoad) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepotLoad) GetQueuedBytes() int64 {
@@ -1284,7 +1392,7 @@ type GetDepotStatusRequest struct {
 
 func (x *GetDepotStatusRequest) Reset() {
 	*x = GetDepotStatusRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1404,7 @@ func (x *GetDepotStatusRequest) String() string {
 func (*GetDepotStatusRequest) ProtoMessage() {}
 
 func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1417,7 @@ func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{20}
 }
 
 type GetDepotStatusResponse struct {
@@ -1329,7 +1437,7 @@ type GetDepotStatusResponse struct {
 
 func (x *GetDepotStatusResponse) Reset() {
 	*x = GetDepotStatusResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1449,7 @@ func (x *GetDepotStatusResponse) String() string {
 func (*GetDepotStatusResponse) ProtoMessage() {}
 
 func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1462,7 @@ func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetDepotStatusResponse) GetId() []byte {
@@ -1435,7 +1543,7 @@ type StoreEvent struct {
 
 func (x *StoreEvent) Reset() {
 	*x = StoreEvent{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1555,7 @@ func (x *StoreEvent) String() string {
 func (*StoreEvent) ProtoMessage() {}
 
 func (x *StoreEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1568,7 @@ func (x *StoreEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEvent.ProtoReflect.Descriptor instead.
 func (*StoreEvent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreEvent) GetHop() uint32 {
@@ -1508,7 +1616,7 @@ type AllocateRequest_Item struct {
 
 func (x *AllocateRequest_Item) Reset() {
 	*x = AllocateRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1628,7 @@ func (x *AllocateRequest_Item) String() string {
 func (*AllocateRequest_Item) ProtoMessage() {}
 
 func (x *AllocateRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1641,7 @@ func (x *AllocateRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRequest_Item.ProtoReflect.Descriptor instead.
 func (*AllocateRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{3, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *AllocateRequest_Item) GetWriteKey() []byte {
@@ -1560,7 +1668,7 @@ type RefreshResponse_Exception struct {
 
 func (x *RefreshResponse_Exception) Reset() {
 	*x = RefreshResponse_Exception{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1680,7 @@ func (x *RefreshResponse_Exception) String() string {
 func (*RefreshResponse_Exception) ProtoMessage() {}
 
 func (x *RefreshResponse_Exception) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1693,7 @@ func (x *RefreshResponse_Exception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshResponse_Exception.ProtoReflect.Descriptor instead.
 func (*RefreshResponse_Exception) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{6, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *RefreshResponse_Exception) GetIndex() uint32 {
@@ -1615,7 +1723,7 @@ type CopyRequest_Item struct {
 
 func (x *CopyRequest_Item) Reset() {
 	*x = CopyRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1735,7 @@ func (x *CopyRequest_Item) String() string {
 func (*CopyRequest_Item) ProtoMessage() {}
 
 func (x *CopyRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1748,7 @@ func (x *CopyRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest_Item.ProtoReflect.Descriptor instead.
 func (*CopyRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{13, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *CopyRequest_Item) GetReadKey() []byte {
@@ -1688,7 +1796,7 @@ type CopyRequest_Target struct {
 
 func (x *CopyRequest_Target) Reset() {
 	*x = CopyRequest_Target{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1808,7 @@ func (x *CopyRequest_Target) String() string {
 func (*CopyRequest_Target) ProtoMessage() {}
 
 func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1821,7 @@ func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest_Target.ProtoReflect.Descriptor instead.
 func (*CopyRequest_Target) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{13, 1}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *CopyRequest_Target) GetId() []byte {
@@ -1741,7 +1849,7 @@ type CopyResponse_Result struct {
 
 func (x *CopyResponse_Result) Reset() {
 	*x = CopyResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1861,7 @@ func (x *CopyResponse_Result) String() string {
 func (*CopyResponse_Result) ProtoMessage() {}
 
 func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1874,7 @@ func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse_Result.ProtoReflect.Descriptor instead.
 func (*CopyResponse_Result) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{14, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *CopyResponse_Result) GetSource() ItemOutcome {
@@ -1801,7 +1909,7 @@ type FillRequest_SourceDepot struct {
 
 func (x *FillRequest_SourceDepot) Reset() {
 	*x = FillRequest_SourceDepot{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1921,7 @@ func (x *FillRequest_SourceDepot) String() string {
 func (*FillRequest_SourceDepot) ProtoMessage() {}
 
 func (x *FillRequest_SourceDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1934,7 @@ func (x *FillRequest_SourceDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillRequest_SourceDepot.ProtoReflect.Descriptor instead.
 func (*FillRequest_SourceDepot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *FillRequest_SourceDepot) GetId() []byte {
@@ -1860,7 +1968,7 @@ type FillRequest_Source struct {
 
 func (x *FillRequest_Source) Reset() {
 	*x = FillRequest_Source{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1980,7 @@ func (x *FillRequest_Source) String() string {
 func (*FillRequest_Source) ProtoMessage() {}
 
 func (x *FillRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1993,7 @@ func (x *FillRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillRequest_Source.ProtoReflect.Descriptor instead.
 func (*FillRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 1}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *FillRequest_Source) GetDepotIndex() uint32 {
@@ -1917,7 +2025,7 @@ type FillRequest_Item struct {
 
 func (x *FillRequest_Item) Reset() {
 	*x = FillRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2037,7 @@ func (x *FillRequest_Item) String() string {
 func (*FillRequest_Item) ProtoMessage() {}
 
 func (x *FillRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2050,7 @@ func (x *FillRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillRequest_Item.ProtoReflect.Descriptor instead.
 func (*FillRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 2}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17, 2}
 }
 
 func (x *FillRequest_Item) GetWriteKey() []byte {
@@ -1991,7 +2099,7 @@ type FillResponse_Result struct {
 
 func (x *FillResponse_Result) Reset() {
 	*x = FillResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2111,7 @@ func (x *FillResponse_Result) String() string {
 func (*FillResponse_Result) ProtoMessage() {}
 
 func (x *FillResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2124,7 @@ func (x *FillResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillResponse_Result.ProtoReflect.Descriptor instead.
 func (*FillResponse_Result) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16, 0}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *FillResponse_Result) GetOutcome() ItemOutcome {
@@ -2038,7 +2146,14 @@ var File_depotfs_v1_depot_proto protoreflect.FileDescriptor
 const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/depot.proto\x12\n" +
-	"depotfs.v1\"o\n" +
+	"depotfs.v1\"8\n" +
+	"\bSiteLink\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
+	"\ainbound\x18\x02 \x01(\bR\ainbound\"\x83\x01\n" +
+	"\tLinkLimit\x12(\n" +
+	"\x04link\x18\x01 \x01(\v2\x14.depotfs.v1.SiteLinkR\x04link\x12%\n" +
+	"\x0etransfer_count\x18\x02 \x01(\x01R\rtransferCount\x12%\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"o\n" +
 	"\rDepotProgress\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x125\n" +
 	"\bactivity\x18\x02 \x01(\x0e2\x19.depotfs.v1.DepotActivityR\bactivity\"B\n" +
@@ -2122,7 +2237,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xd0\x06\n" +
+	"leaseNanos\"\xa6\x06\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2139,8 +2254,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1f\n" +
 	"\vwriter_rate\x18\n" +
 	" \x01(\x03R\n" +
-	"writerRate\x12.\n" +
-	"\x13urgent_stream_count\x18) \x01(\rR\x11urgentStreamCount\x1aK\n" +
+	"writerRate\x1aK\n" +
 	"\vSourceDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -2155,7 +2269,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x128\n" +
 	"\asources\x18\x04 \x03(\v2\x1e.depotfs.v1.FillRequest.SourceR\asources\x12!\n" +
 	"\fblock_hashes\x18\x05 \x01(\fR\vblockHashesB\x13\n" +
-	"\x11_max_queued_bytes\"\xd6\x02\n" +
+	"\x11_max_queued_bytesJ\x04\b)\x10*\"\xd6\x02\n" +
 	"\fFillResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
 	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.FillResponse.ResultR\aresults\x12\x1f\n" +
@@ -2204,13 +2318,14 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x14ITEM_OUTCOME_CORRUPT\x10\x04\x12\x19\n" +
 	"\x15ITEM_OUTCOME_NO_SPACE\x10\x05\x12\x19\n" +
 	"\x15ITEM_OUTCOME_CONFLICT\x10\x06\x12\x19\n" +
-	"\x15ITEM_OUTCOME_IO_ERROR\x10\a*\xa3\x01\n" +
+	"\x15ITEM_OUTCOME_IO_ERROR\x10\a*\xbe\x01\n" +
 	"\rDepotActivity\x12\x1e\n" +
 	"\x1aDEPOT_ACTIVITY_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18DEPOT_ACTIVITY_RECEIVING\x10\x01\x12\x17\n" +
 	"\x13DEPOT_ACTIVITY_DISK\x10\x02\x12\x1d\n" +
 	"\x19DEPOT_ACTIVITY_FORWARDING\x10\x03\x12\x1c\n" +
-	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x042\xa8\x04\n" +
+	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x04\x12\x19\n" +
+	"\x15DEPOT_ACTIVITY_QUEUED\x10\x052\xa8\x04\n" +
 	"\fDepotService\x12E\n" +
 	"\bAllocate\x12\x1b.depotfs.v1.AllocateRequest\x1a\x1c.depotfs.v1.AllocateResponse\x12B\n" +
 	"\aRefresh\x12\x1a.depotfs.v1.RefreshRequest\x1a\x1b.depotfs.v1.RefreshResponse\x12<\n" +
@@ -2234,92 +2349,95 @@ func file_depotfs_v1_depot_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_depot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_depotfs_v1_depot_proto_goTypes = []any{
 	(ItemOutcome)(0),                  // 0: depotfs.v1.ItemOutcome
 	(DepotActivity)(0),                // 1: depotfs.v1.DepotActivity
-	(*DepotProgress)(nil),             // 2: depotfs.v1.DepotProgress
-	(*DepotFailure)(nil),              // 3: depotfs.v1.DepotFailure
-	(*AllocationInfo)(nil),            // 4: depotfs.v1.AllocationInfo
-	(*AllocateRequest)(nil),           // 5: depotfs.v1.AllocateRequest
-	(*AllocateResponse)(nil),          // 6: depotfs.v1.AllocateResponse
-	(*RefreshRequest)(nil),            // 7: depotfs.v1.RefreshRequest
-	(*RefreshResponse)(nil),           // 8: depotfs.v1.RefreshResponse
-	(*ProbeRequest)(nil),              // 9: depotfs.v1.ProbeRequest
-	(*ProbeResponse)(nil),             // 10: depotfs.v1.ProbeResponse
-	(*VerifyRequest)(nil),             // 11: depotfs.v1.VerifyRequest
-	(*VerifyResponse)(nil),            // 12: depotfs.v1.VerifyResponse
-	(*FreeRequest)(nil),               // 13: depotfs.v1.FreeRequest
-	(*FreeResponse)(nil),              // 14: depotfs.v1.FreeResponse
-	(*CopyRequest)(nil),               // 15: depotfs.v1.CopyRequest
-	(*CopyResponse)(nil),              // 16: depotfs.v1.CopyResponse
-	(*FillRequest)(nil),               // 17: depotfs.v1.FillRequest
-	(*FillResponse)(nil),              // 18: depotfs.v1.FillResponse
-	(*DepotLoad)(nil),                 // 19: depotfs.v1.DepotLoad
-	(*GetDepotStatusRequest)(nil),     // 20: depotfs.v1.GetDepotStatusRequest
-	(*GetDepotStatusResponse)(nil),    // 21: depotfs.v1.GetDepotStatusResponse
-	(*StoreEvent)(nil),                // 22: depotfs.v1.StoreEvent
-	(*AllocateRequest_Item)(nil),      // 23: depotfs.v1.AllocateRequest.Item
-	(*RefreshResponse_Exception)(nil), // 24: depotfs.v1.RefreshResponse.Exception
-	(*CopyRequest_Item)(nil),          // 25: depotfs.v1.CopyRequest.Item
-	(*CopyRequest_Target)(nil),        // 26: depotfs.v1.CopyRequest.Target
-	(*CopyResponse_Result)(nil),       // 27: depotfs.v1.CopyResponse.Result
-	(*FillRequest_SourceDepot)(nil),   // 28: depotfs.v1.FillRequest.SourceDepot
-	(*FillRequest_Source)(nil),        // 29: depotfs.v1.FillRequest.Source
-	(*FillRequest_Item)(nil),          // 30: depotfs.v1.FillRequest.Item
-	(*FillResponse_Result)(nil),       // 31: depotfs.v1.FillResponse.Result
+	(*SiteLink)(nil),                  // 2: depotfs.v1.SiteLink
+	(*LinkLimit)(nil),                 // 3: depotfs.v1.LinkLimit
+	(*DepotProgress)(nil),             // 4: depotfs.v1.DepotProgress
+	(*DepotFailure)(nil),              // 5: depotfs.v1.DepotFailure
+	(*AllocationInfo)(nil),            // 6: depotfs.v1.AllocationInfo
+	(*AllocateRequest)(nil),           // 7: depotfs.v1.AllocateRequest
+	(*AllocateResponse)(nil),          // 8: depotfs.v1.AllocateResponse
+	(*RefreshRequest)(nil),            // 9: depotfs.v1.RefreshRequest
+	(*RefreshResponse)(nil),           // 10: depotfs.v1.RefreshResponse
+	(*ProbeRequest)(nil),              // 11: depotfs.v1.ProbeRequest
+	(*ProbeResponse)(nil),             // 12: depotfs.v1.ProbeResponse
+	(*VerifyRequest)(nil),             // 13: depotfs.v1.VerifyRequest
+	(*VerifyResponse)(nil),            // 14: depotfs.v1.VerifyResponse
+	(*FreeRequest)(nil),               // 15: depotfs.v1.FreeRequest
+	(*FreeResponse)(nil),              // 16: depotfs.v1.FreeResponse
+	(*CopyRequest)(nil),               // 17: depotfs.v1.CopyRequest
+	(*CopyResponse)(nil),              // 18: depotfs.v1.CopyResponse
+	(*FillRequest)(nil),               // 19: depotfs.v1.FillRequest
+	(*FillResponse)(nil),              // 20: depotfs.v1.FillResponse
+	(*DepotLoad)(nil),                 // 21: depotfs.v1.DepotLoad
+	(*GetDepotStatusRequest)(nil),     // 22: depotfs.v1.GetDepotStatusRequest
+	(*GetDepotStatusResponse)(nil),    // 23: depotfs.v1.GetDepotStatusResponse
+	(*StoreEvent)(nil),                // 24: depotfs.v1.StoreEvent
+	(*AllocateRequest_Item)(nil),      // 25: depotfs.v1.AllocateRequest.Item
+	(*RefreshResponse_Exception)(nil), // 26: depotfs.v1.RefreshResponse.Exception
+	(*CopyRequest_Item)(nil),          // 27: depotfs.v1.CopyRequest.Item
+	(*CopyRequest_Target)(nil),        // 28: depotfs.v1.CopyRequest.Target
+	(*CopyResponse_Result)(nil),       // 29: depotfs.v1.CopyResponse.Result
+	(*FillRequest_SourceDepot)(nil),   // 30: depotfs.v1.FillRequest.SourceDepot
+	(*FillRequest_Source)(nil),        // 31: depotfs.v1.FillRequest.Source
+	(*FillRequest_Item)(nil),          // 32: depotfs.v1.FillRequest.Item
+	(*FillResponse_Result)(nil),       // 33: depotfs.v1.FillResponse.Result
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
-	1,  // 0: depotfs.v1.DepotProgress.activity:type_name -> depotfs.v1.DepotActivity
-	0,  // 1: depotfs.v1.AllocationInfo.outcome:type_name -> depotfs.v1.ItemOutcome
-	23, // 2: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
-	4,  // 3: depotfs.v1.AllocateResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	24, // 4: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
-	4,  // 5: depotfs.v1.ProbeResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	2,  // 6: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	4,  // 7: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	25, // 8: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
-	26, // 9: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
-	2,  // 10: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	27, // 11: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
-	3,  // 12: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
-	16, // 13: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
-	30, // 14: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
-	28, // 15: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
-	2,  // 16: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
-	31, // 17: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
-	19, // 18: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
-	19, // 19: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
-	2,  // 20: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 21: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	3,  // 22: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 23: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 24: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 25: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	29, // 26: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
-	0,  // 27: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 28: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
-	5,  // 29: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	7,  // 30: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	9,  // 31: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	11, // 32: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	13, // 33: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	15, // 34: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	17, // 35: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
-	20, // 36: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	6,  // 37: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	8,  // 38: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	10, // 39: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	12, // 40: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	14, // 41: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	16, // 42: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	18, // 43: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	21, // 44: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	37, // [37:45] is the sub-list for method output_type
-	29, // [29:37] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 0: depotfs.v1.LinkLimit.link:type_name -> depotfs.v1.SiteLink
+	1,  // 1: depotfs.v1.DepotProgress.activity:type_name -> depotfs.v1.DepotActivity
+	0,  // 2: depotfs.v1.AllocationInfo.outcome:type_name -> depotfs.v1.ItemOutcome
+	25, // 3: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
+	6,  // 4: depotfs.v1.AllocateResponse.allocations:type_name -> depotfs.v1.AllocationInfo
+	26, // 5: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
+	6,  // 6: depotfs.v1.ProbeResponse.allocations:type_name -> depotfs.v1.AllocationInfo
+	4,  // 7: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
+	6,  // 8: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
+	27, // 9: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
+	28, // 10: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
+	4,  // 11: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
+	29, // 12: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
+	5,  // 13: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
+	18, // 14: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
+	32, // 15: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
+	30, // 16: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
+	4,  // 17: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
+	33, // 18: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
+	21, // 19: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
+	21, // 20: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
+	4,  // 21: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 22: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	5,  // 23: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	0,  // 24: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 25: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 26: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	31, // 27: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 28: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 29: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	7,  // 30: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	9,  // 31: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	11, // 32: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	13, // 33: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	15, // 34: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	17, // 35: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	19, // 36: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	22, // 37: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	8,  // 38: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 39: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 40: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 41: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 42: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 43: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 44: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	23, // 45: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	38, // [38:46] is the sub-list for method output_type
+	30, // [30:38] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
@@ -2327,14 +2445,14 @@ func file_depotfs_v1_depot_proto_init() {
 	if File_depotfs_v1_depot_proto != nil {
 		return
 	}
-	file_depotfs_v1_depot_proto_msgTypes[15].OneofWrappers = []any{}
+	file_depotfs_v1_depot_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_depot_proto_rawDesc), len(file_depotfs_v1_depot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

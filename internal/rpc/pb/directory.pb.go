@@ -407,9 +407,10 @@ type HeartbeatRequest struct {
 	FileSystemId        uint64 `protobuf:"fixed64,52,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`                       // equal for the depots of one host that share a file system; zero if unknown
 	FileSystemFreeBytes int64  `protobuf:"varint,53,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"` // beyond the reserve, and without caches; may be negative
 	// The highest ClusterInfo.epoch that this process has received, and the time since it first did.
-	Epoch            uint64 `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	EpochAgeNanos    int64  `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
-	ReclaimableBytes int64  `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // the rise of free_bytes less deficit_bytes once the disk space of freed allocations is reclaimed
+	Epoch            uint64      `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochAgeNanos    int64       `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
+	ReclaimableBytes int64       `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // the rise of free_bytes less deficit_bytes once the disk space of freed allocations is reclaimed
+	UsedLinks        []*SiteLink `protobuf:"bytes,150,rep,name=used_links,json=usedLinks,proto3" json:"used_links,omitempty"`                       // the limited links across which users have lately transferred
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -619,10 +620,18 @@ func (x *HeartbeatRequest) GetReclaimableBytes() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetUsedLinks() []*SiteLink {
+	if x != nil {
+		return x.UsedLinks
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // unset if cluster_digest is current
-	Problem       string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"` // why the cluster cannot use this depot; empty if it can
+	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`                           // unset if cluster_digest is current
+	Problem       string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`                          // why the cluster cannot use this depot; empty if it can
+	LinkLimits    []*LinkLimit           `protobuf:"bytes,150,rep,name=link_limits,json=linkLimits,proto3" json:"link_limits,omitempty"` // from the leader, while repair is late
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +678,13 @@ func (x *HeartbeatResponse) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *HeartbeatResponse) GetLinkLimits() []*LinkLimit {
+	if x != nil {
+		return x.LinkLimits
+	}
+	return nil
 }
 
 // ClusterInfo is what a depot needs to know about its cluster.
@@ -797,7 +813,7 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"7\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/depot.proto\x1a\x16depotfs/v1/types.proto\"7\n" +
 	"\x17AnnounceManagersRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x1a\n" +
 	"\x18AnnounceManagersResponse\"\xb3\x01\n" +
@@ -822,7 +838,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\xca\a\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\x80\b\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -851,10 +867,14 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x16file_system_free_bytes\x185 \x01(\x03R\x13fileSystemFreeBytes\x12\x14\n" +
 	"\x05epoch\x186 \x01(\x04R\x05epoch\x12&\n" +
 	"\x0fepoch_age_nanos\x187 \x01(\x03R\repochAgeNanos\x12,\n" +
-	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytes\"`\n" +
+	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytes\x124\n" +
+	"\n" +
+	"used_links\x18\x96\x01 \x03(\v2\x14.depotfs.v1.SiteLinkR\tusedLinks\"\x99\x01\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
-	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8d\x01\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\x127\n" +
+	"\vlink_limits\x18\x96\x01 \x03(\v2\x15.depotfs.v1.LinkLimitR\n" +
+	"linkLimits\"\x8d\x01\n" +
 	"\vClusterInfo\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +
@@ -893,26 +913,30 @@ var file_depotfs_v1_directory_proto_goTypes = []any{
 	(*ClusterInfo)(nil),               // 9: depotfs.v1.ClusterInfo
 	(*ListNodesResponse_Node)(nil),    // 10: depotfs.v1.ListNodesResponse.Node
 	(*CacheStatus)(nil),               // 11: depotfs.v1.CacheStatus
+	(*SiteLink)(nil),                  // 12: depotfs.v1.SiteLink
+	(*LinkLimit)(nil),                 // 13: depotfs.v1.LinkLimit
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
 	3,  // 0: depotfs.v1.ListKnownManagersRequest.promise:type_name -> depotfs.v1.EpochPromise
 	3,  // 1: depotfs.v1.ListKnownManagersResponse.promise:type_name -> depotfs.v1.EpochPromise
 	10, // 2: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
 	11, // 3: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	9,  // 4: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	7,  // 5: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	5,  // 6: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
-	0,  // 7: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
-	2,  // 8: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
-	8,  // 9: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	6,  // 10: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
-	1,  // 11: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
-	4,  // 12: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	12, // 4: depotfs.v1.HeartbeatRequest.used_links:type_name -> depotfs.v1.SiteLink
+	9,  // 5: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	13, // 6: depotfs.v1.HeartbeatResponse.link_limits:type_name -> depotfs.v1.LinkLimit
+	7,  // 7: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	5,  // 8: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	0,  // 9: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
+	2,  // 10: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
+	8,  // 11: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	6,  // 12: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	1,  // 13: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
+	4,  // 14: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -920,6 +944,7 @@ func file_depotfs_v1_directory_proto_init() {
 	if File_depotfs_v1_directory_proto != nil {
 		return
 	}
+	file_depotfs_v1_depot_proto_init()
 	file_depotfs_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

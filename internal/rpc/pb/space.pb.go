@@ -25,20 +25,22 @@ type RepairDelay_Reason int32
 
 const (
 	RepairDelay_REASON_UNSPECIFIED    RepairDelay_Reason = 0
-	RepairDelay_REASON_AWAITING_DEPOT RepairDelay_Reason = 1 // a depot has been offline so briefly that it is expected back
-	RepairDelay_REASON_NO_SPACE       RepairDelay_Reason = 2 // every site without a replica is full; room is made if any can be
-	RepairDelay_REASON_NO_SITE        RepairDelay_Reason = 3 // every site with a usable depot already has a replica
-	RepairDelay_REASON_NO_SOURCE      RepairDelay_Reason = 4 // no good replica is reachable
+	RepairDelay_REASON_AWAITING_DEPOT RepairDelay_Reason = 1   // a depot has been offline so briefly that it is expected back
+	RepairDelay_REASON_NO_SPACE       RepairDelay_Reason = 2   // every site without a replica is full; room is made if any can be
+	RepairDelay_REASON_NO_SITE        RepairDelay_Reason = 3   // every site with a usable depot already has a replica
+	RepairDelay_REASON_NO_SOURCE      RepairDelay_Reason = 4   // no good replica is reachable
+	RepairDelay_REASON_TOO_SLOW       RepairDelay_Reason = 150 // at the present rate, the copies will end after the repair window
 )
 
 // Enum value maps for RepairDelay_Reason.
 var (
 	RepairDelay_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_AWAITING_DEPOT",
-		2: "REASON_NO_SPACE",
-		3: "REASON_NO_SITE",
-		4: "REASON_NO_SOURCE",
+		0:   "REASON_UNSPECIFIED",
+		1:   "REASON_AWAITING_DEPOT",
+		2:   "REASON_NO_SPACE",
+		3:   "REASON_NO_SITE",
+		4:   "REASON_NO_SOURCE",
+		150: "REASON_TOO_SLOW",
 	}
 	RepairDelay_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":    0,
@@ -46,6 +48,7 @@ var (
 		"REASON_NO_SPACE":       2,
 		"REASON_NO_SITE":        3,
 		"REASON_NO_SOURCE":      4,
+		"REASON_TOO_SLOW":       150,
 	}
 )
 
@@ -408,7 +411,7 @@ type RepairStatus struct {
 	RoomShortage         string         `protobuf:"bytes,3,opt,name=room_shortage,json=roomShortage,proto3" json:"room_shortage,omitempty"`           // why the stored data lacks room for repair; empty if it has room
 	AdmissibleBytes      int64          `protobuf:"varint,4,opt,name=admissible_bytes,json=admissibleBytes,proto3" json:"admissible_bytes,omitempty"` // the largest upload that would be admitted at the default k
 	UploadRefusal        string         `protobuf:"bytes,5,opt,name=upload_refusal,json=uploadRefusal,proto3" json:"upload_refusal,omitempty"`        // why only small uploads would be admitted, if any; otherwise empty
-	Delays               []*RepairDelay `protobuf:"bytes,6,rep,name=delays,proto3" json:"delays,omitempty"`                                           // of the extents below k that are not being copied
+	Delays               []*RepairDelay `protobuf:"bytes,6,rep,name=delays,proto3" json:"delays,omitempty"`                                           // of the extents below k that are not being copied, or not in time
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -485,7 +488,7 @@ func (x *RepairStatus) GetDelays() []*RepairDelay {
 	return nil
 }
 
-// RepairDelay counts the extents below k that are not being copied for one reason.
+// RepairDelay counts the extents below k that are not being copied, or not in time, for one reason.
 type RepairDelay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        RepairDelay_Reason     `protobuf:"varint,1,opt,name=reason,proto3,enum=depotfs.v1.RepairDelay_Reason" json:"reason,omitempty"`
@@ -707,18 +710,19 @@ const file_depotfs_v1_space_proto_rawDesc = "" +
 	"\rroom_shortage\x18\x03 \x01(\tR\froomShortage\x12)\n" +
 	"\x10admissible_bytes\x18\x04 \x01(\x03R\x0fadmissibleBytes\x12%\n" +
 	"\x0eupload_refusal\x18\x05 \x01(\tR\ruploadRefusal\x12/\n" +
-	"\x06delays\x18\x06 \x03(\v2\x17.depotfs.v1.RepairDelayR\x06delays\"\x93\x02\n" +
+	"\x06delays\x18\x06 \x03(\v2\x17.depotfs.v1.RepairDelayR\x06delays\"\xaa\x02\n" +
 	"\vRepairDelay\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.depotfs.v1.RepairDelay.ReasonR\x06reason\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"z\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x90\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_AWAITING_DEPOT\x10\x01\x12\x13\n" +
 	"\x0fREASON_NO_SPACE\x10\x02\x12\x12\n" +
 	"\x0eREASON_NO_SITE\x10\x03\x12\x14\n" +
-	"\x10REASON_NO_SOURCE\x10\x042\xb9\x01\n" +
+	"\x10REASON_NO_SOURCE\x10\x04\x12\x14\n" +
+	"\x0fREASON_TOO_SLOW\x10\x96\x012\xb9\x01\n" +
 	"\x11RetirementService\x12N\n" +
 	"\vSetRetiring\x12\x1e.depotfs.v1.SetRetiringRequest\x1a\x1f.depotfs.v1.SetRetiringResponse\x12T\n" +
 	"\rGetRetirement\x12 .depotfs.v1.GetRetirementRequest\x1a!.depotfs.v1.GetRetirementResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"

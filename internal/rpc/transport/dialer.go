@@ -48,6 +48,8 @@ type Dialer struct {
 	Timeout time.Duration
 	// HidesPaths makes InspectPath report every path as unknown. Tests set it to compress over loopback.
 	HidesPaths bool
+	// Dial, if set, replaces the operating system's network. Tests set it to simulate one.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	isMultiplexed bool
 }

@@ -27,15 +27,31 @@ func InspectRequestPath(request *http.Request) Path {
 	return inspectPath(conn)
 }
 
-func inspectPath(conn net.Conn) Path {
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		return readKernelPath(conn)
-	case interface{ NetConn() net.Conn }:
-		return inspectPath(conn.NetConn())
-	default:
-		return Path{}
+// LimitUnsentBytes makes the writes of the response to request block until the kernel has sent nearly all earlier bytes.
+func LimitUnsentBytes(request *http.Request) (restore func()) {
+	const maxUnsentBytes = 64 << 10
+	conn, _ := request.Context().Value(connKey{}).(net.Conn)
+	socket := findSocket(conn)
+	if socket == nil {
+		return func() {}
 	}
+	setMaxUnsentBytes(socket, maxUnsentBytes)
+	return func() { setMaxUnsentBytes(socket, 0) }
+}
+
+func inspectPath(conn net.Conn) Path {
+	if socket := findSocket(conn); socket != nil {
+		return readKernelPath(socket)
+	}
+	return Path{}
+}
+
+func findSocket(conn net.Conn) *net.TCPConn {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return findSocket(wrapper.NetConn())
+	}
+	socket, _ := conn.(*net.TCPConn)
+	return socket
 }
 
 // Each wrapper of a socket exposes the connection under it in the way that tls.Conn does.

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"net"
 	"time"
 )
 
@@ -19,7 +18,10 @@ func (d Dialer) MeasureRoundTrip(ctx context.Context, address string) (time.Dura
 	if tunneled, isTunnel := conn.(*tunnel); isTunnel {
 		return tunneled.roundTrip, nil
 	}
-	socket := conn.(*net.TCPConn)
+	socket := findSocket(conn)
+	if socket == nil {
+		return time.Since(startedAt), nil
+	}
 	_ = socket.SetLinger(0) // a reset leaves no port in TIME_WAIT
 	return cmp.Or(readKernelPath(socket).RoundTrip, time.Since(startedAt)), nil
 }

@@ -119,6 +119,9 @@ func addFallback(primary dialFunc, delay time.Duration, isPrimarySilent *atomic.
 }
 
 func (d Dialer) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
+	if d.Dial != nil {
+		return d.Dial(ctx, address)
+	}
 	conn, err := d.newNetDialer().DialContext(ctx, "tcp", address)
 	if err == nil && d.Router != nil && slices.Contains(d.Router.routes.RemoteManagers, address) {
 		d.Router.hasDirectRoute.Store(true)

@@ -30,3 +30,12 @@ func setAcknowledgmentTimeout(_, _ string, conn syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds())) // some sandboxes lack it
 	})
 }
+
+// setMaxUnsentBytes restores the system's default if byteCount is zero.
+func setMaxUnsentBytes(conn *net.TCPConn, byteCount int) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount) // some sandboxes lack it
+		})
+	}
+}

@@ -10,3 +10,5 @@ import (
 func readKernelPath(*net.TCPConn) Path { return Path{} }
 
 func setAcknowledgmentTimeout(string, string, syscall.RawConn) error { return nil }
+
+func setMaxUnsentBytes(*net.TCPConn, int) {}

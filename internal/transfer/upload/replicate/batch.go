@@ -61,6 +61,7 @@ type hop struct {
 	cancel    context.CancelFunc
 
 	startedAt, answeredAt, progressedAt time.Time
+	queuedAt                            time.Time // see recordQueued
 	receivedBytes                       int64
 	stalledTime                         time.Duration     // since progressedAt, without the waits for the client, the upstream or the disk
 	samples                             [2]progressSample // the older one first

@@ -30,7 +30,7 @@ type outcome struct {
 func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 	h.extents, h.startedAt, h.progressedAt = slices.Clone(b.extents), now, now
 	h.isLocal = h.method != methodPull && h.target.Site == s.config.WriterSite
-	h.ctx, h.cancel = context.WithCancel(s.ctx)
+	h.ctx, h.cancel = context.WithCancel(depotclient.WithQueueHandler(s.ctx, func() { s.recordQueued(b, h) }))
 	for _, extent := range h.extents {
 		seed := exnode.NewKeySeed()
 		h.replicas = append(h.replicas, Replica{Depot: s.known[h.target.ID], Seed: seed, Key: seed.DeriveManageKey(s.config.Epoch, extent.job.Path, extent.Offset)})
@@ -149,6 +149,21 @@ func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
 	s.streamCount++
 	s.flow.Charge(byteCount)
 	return s.flow.StartStream(h.target.Depot, byteCount)
+}
+
+// recordQueued takes a report that h waits for its turn at a depot. That counts as progress, and later batches prefer other sites.
+func (s *Scheduler) recordQueued(b *batch, h *hop) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(h.queuedAt) > wire.QueueReportTimeout {
+		for _, candidate := range s.known {
+			if candidate.Site == h.target.Site && !h.isLocal {
+				s.health.Avoid(candidate.ID, link.MinAvoidance)
+			}
+		}
+	}
+	h.queuedAt, h.progressedAt, h.stalledTime, b.idleTime, s.idleTime = now, now, 0, 0, 0
 }
 
 // recordProgress takes a report of the depot of h. It requires s.mutex.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -37,7 +38,7 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 				h.progressedAt = now
 			}
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
-			isSlow := h.estimateRemainingTime(b.byteCount, now) > maxTime
+			isSlow := h.estimateRemainingTime(b.byteCount, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout
 			if h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
 				isSlow = isSlow && now.Sub(h.startedAt) > factor*s.hopTime // the other depots' disks may be as slow
 			}

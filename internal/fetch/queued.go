@@ -1,0 +1,57 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/link"
+)
+
+// recordQueued takes a depot's report that the attempt waits for its turn, which counts as progress.
+func (a *attempt) recordQueued() {
+	a.recordReply()
+	a.job.mutex.Lock()
+	defer a.job.mutex.Unlock()
+	if !slices.Contains(a.job.attempts, a) {
+		return
+	}
+	now := time.Now()
+	a.queuedAt, a.startedAt, a.lastBlockAt, a.isLate, a.isSilent, a.wasLate = now, now, now, false, false, false
+	a.job.idleTime = 0
+	a.job.operation.hasTimedOut.Store(false)
+	a.stream.Restart()
+	for _, request := range a.requests {
+		if request.task.OnQueued != nil {
+			request.task.OnQueued()
+		}
+	}
+	if a.source.kind == kindSiteCache { // it has chosen the best source itself
+		return
+	}
+	a.job.health.RecordLate(a.source.Depot.ID)
+	if !a.isCancelled && !slices.ContainsFunc(a.requests, a.lacksIdleSource) {
+		a.isCancelled = true
+		a.cancel(errReplaced)
+	}
+}
+
+func (a *attempt) lacksIdleSource(request *sourceRequest) bool {
+	return !slices.ContainsFunc(a.job.listUntriedReplicas(request.task, a.queuedAt), func(other source) bool {
+		return a.job.rankSource(other, request.task.AvoidedSites, false) < rankSlow
+	})
+}
+
+// assessDelay returns how the attempt compares with a new one. A wait in a depot's queue or for the receiver is no delay.
+func (a *attempt) assessDelay() link.Delay {
+	switch {
+	case time.Since(a.queuedAt) < wire.QueueReportTimeout:
+		return link.Delay{}
+	case a.source.kind == kindSiteCache:
+		return a.assessSiteCacheDelay()
+	case a.isInOnBlock || a.isLimitedByReceiver():
+		return link.Delay{}
+	default:
+		return a.stream.AssessDelay()
+	}
+}

@@ -1,0 +1,126 @@
+package reconcile
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// copyBatch is the copies that one depot makes for one request.
+type copyBatch struct {
+	target       placement.Candidate
+	link         *siteLink
+	queue        *depotQueue
+	isBackground bool // yield to user transfers on every depot
+	isHedge      bool
+	// isTrial means that the target's site has not answered. The transfer will probably stall,
+	// so its extents may be copied elsewhere meanwhile.
+	isTrial     bool
+	trialSource *exnode.DepotID // see sourceTrial
+	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
+	lease, repairWindow        time.Duration
+	items                      []copyItem
+	cost, byteCount, maxLength int64
+	startedAt                  time.Time
+
+	// The job sets these. progressAge is the age of the batch when receivedBytes last rose.
+	receivedBytes, progressAge atomic.Int64
+	isConfirmed                atomic.Bool
+
+	// These belong to the dispatcher's goroutine; see reviewBatch.
+	cancel                   context.CancelFunc
+	reviewedAt, overdueSince time.Time
+	remainingTime            time.Duration
+	isRepair                 bool
+}
+
+func (b *copyBatch) isOverdue() bool   { return !b.overdueSince.IsZero() }
+func (b *copyBatch) isReceiving() bool { return b.receivedBytes.Load() < b.byteCount }
+
+// addQueuedCost changes the windows of the target. A source trial counts toward none.
+func (b *copyBatch) addQueuedCost(cost int64) {
+	if b.trialSource == nil {
+		b.link.queuedCost.Add(cost)
+		b.queue.queuedCost.Add(cost)
+	}
+}
+
+// recordProgress takes the cost that the target has received so far.
+func (b *copyBatch) recordProgress(receivedCost int64) {
+	if cost := receivedCost - b.receivedBytes.Load(); cost > 0 {
+		b.receivedBytes.Store(receivedCost)
+		b.progressAge.Store(int64(time.Since(b.startedAt)))
+		b.addQueuedCost(-cost)
+		b.link.newCost.Add(cost)
+		b.queue.newCost.Add(cost)
+	}
+}
+
+func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
+	// A depot that failed may have been merely slow.
+	doublings := d.peers.get(batch.target.ID).asTarget.doublings
+	for _, item := range batch.items {
+		doublings = max(doublings, d.peers.get(item.sources[0].Depot.ID).asSource.doublings)
+	}
+	options := depotclient.CallOptions{
+		Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings),
+		WaitsForDisk: true, OnProgress: batch.recordProgress,
+	}
+	charge := d.charges.addCharge(batch.target.ID, batch.byteCount)
+	jobCtx, cancel := context.WithCancel(ctx)
+	batch.cancel = cancel
+	d.runningBatches.Store(batch, nil)
+	d.jobs.Go(func() {
+		defer d.runningBatches.Delete(batch)
+		defer cancel()
+		transfer := d.transferBatch(jobCtx, batch, options)
+		if len(transfer.copied) == len(batch.items) {
+			batch.recordProgress(batch.cost)
+		} else if jobCtx.Err() != nil { // no depot is at fault
+			transfer = copyOutcome{copied: transfer.copied, copiedBytes: transfer.copiedBytes}
+		}
+		d.postEvent(ctx, func() {
+			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
+			d.finishTransfer(batch, transfer)
+		})
+		outcome := d.completeBatch(ctx, jobCtx, batch, transfer)
+		d.postEvent(ctx, func() { d.finishBatch(batch, outcome) })
+	})
+}
+
+func (d *dispatcher) finishTransfer(batch *copyBatch, outcome copyOutcome) {
+	batch.addQueuedCost(batch.receivedBytes.Load() - batch.cost)
+	if batch.trialSource != nil {
+		d.peers.get(*batch.trialSource).trial.isRunning = false
+	}
+	d.pool.FinishTransfer(batch.target.ID, 0)
+	batch.isTrial = false
+	d.recordPenalties(batch.target.Depot, outcome, time.Now())
+	if outcome.copiedBytes > 0 {
+		d.peers.get(batch.target.ID).lastCopy = copySample{outcome.copiedBytes, time.Since(batch.startedAt), time.Now()}
+	}
+}
+
+func (d *dispatcher) finishBatch(batch *copyBatch, outcome copyOutcome) {
+	d.peers.recordBackoffs(batch.target.ID, outcome, time.Now())
+	isFinished := func(other *copyBatch) bool { return other == batch }
+	d.batches = slices.DeleteFunc(d.batches, isFinished)
+	batch.queue.batchCount, batch.queue.overdueLength = batch.queue.batchCount-1, 0 // the next review counts its other batches
+	tasks := make([]task, len(batch.items))
+	for index, item := range batch.items {
+		id := item.task.ExtentID
+		if d.batchesByExtent[id] = slices.DeleteFunc(d.batchesByExtent[id], isFinished); len(d.batchesByExtent[id]) == 0 {
+			delete(d.batchesByExtent, id)
+		}
+		for _, rival := range d.batchesByExtent[id] {
+			rival.reviewedAt = time.Time{} // it may have become needless
+		}
+		tasks[index] = item.task
+	}
+	d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
+}

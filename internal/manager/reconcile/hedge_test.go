@@ -1,0 +1,126 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const hedgeRepairWindow = 4 * time.Hour
+
+// planCopiesAfter ages a running batch, which has received part of its bytes until silence ago, and returns the next round's copies.
+func (f *fixture) planCopiesAfter(d *dispatcher, batch *copyBatch, age time.Duration, part float64, silence time.Duration) []*copyBatch {
+	batch.startedAt, batch.reviewedAt = time.Now().Add(-age), time.Time{}
+	batch.recordProgress(int64(part * float64(batch.byteCount)))
+	batch.progressAge.Store(int64(age - silence))
+	return f.planRound(d).copies
+}
+
+func planOneRepair(t *testing.T) (*fixture, *dispatcher, *copyBatch) {
+	f := newFixture(t, 6)
+	f.SetRepairWindow(hedgeRepairWindow)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	d := newDispatcher(f.reconciler)
+	return f, d, f.planRound(d).copies[0]
+}
+
+func TestRepairIsHedgedOnlyIfItWouldMissTheWindow(t *testing.T) {
+	for name, test := range map[string]struct {
+		age, silence time.Duration
+		part         float64
+		isConfirmed  bool
+		expected     int
+	}{
+		"too slow":               {age: time.Hour, part: 0.1, expected: 1},
+		"ends in time":           {age: time.Hour, part: 0.4},
+		"measured too briefly":   {age: 10 * time.Minute, part: 0.01},
+		"waits long for a sync":  {age: time.Hour, part: 1, silence: 40 * time.Minute, expected: 1},
+		"has just received all":  {age: time.Hour, part: 1, silence: time.Minute},
+		"waits for a slow log":   {age: time.Hour, part: 1, silence: 40 * time.Minute, isConfirmed: true},
+		"stopped before the end": {age: time.Hour, part: 0.9, silence: 40 * time.Minute, expected: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, d, slow := planOneRepair(t)
+			slow.isConfirmed.Store(test.isConfirmed)
+			slow.cancel = func() { t.Error("the first copy is cancelled") }
+
+			hedges := f.planCopiesAfter(d, slow, test.age, test.part, test.silence)
+
+			require.Len(t, hedges, test.expected)
+			for _, hedge := range hedges {
+				require.NotEqual(t, slow.target.ID, hedge.target.ID)
+			}
+			require.Empty(t, f.planCopiesAfter(d, slow, test.age, test.part, test.silence), "one hedge is enough")
+		})
+	}
+}
+
+func TestHedgeThatGainsNothingIsCancelledAndTheNextWaits(t *testing.T) {
+	f, d, slow := planOneRepair(t)
+	hedge, isCancelled := f.planCopiesAfter(d, slow, time.Hour, 0.1, 0)[0], false
+	hedge.cancel = func() { isCancelled = true }
+
+	require.Empty(t, f.planCopiesAfter(d, hedge, 10*time.Minute, 0.01, 0))
+
+	require.True(t, isCancelled)
+	d.finishTransfer(hedge, copyOutcome{})
+	d.finishBatch(hedge, copyOutcome{})
+	d.nextProbeAt = time.Now()
+	require.Len(t, f.planCopiesAfter(d, slow, time.Hour, 0.1, 0), 1)
+}
+
+func TestRepairDoesNotWaitForASlowCopyThatBeganAtK(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SetRepairWindow(hedgeRepairWindow)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.changePolicy("/file", &pb.PolicyChange{Sites: []string{"site-05"}})
+	d := newDispatcher(f.reconciler)
+	slow := f.planRound(d).copies[0]
+	require.Empty(t, f.planCopiesAfter(d, slow, time.Hour, 0.1, 0), "the extent is at k")
+
+	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
+
+	repairs := f.planCopiesAfter(d, slow, time.Hour, 0.1, 0)
+	require.NotEmpty(t, repairs)
+	for _, repair := range repairs {
+		require.NotEqual(t, slow.target.Site, repair.target.Site)
+	}
+}
+
+func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SetRepairWindow(hedgeRepairWindow)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.addTrash("/removed", 5)
+	f.fillDepot(5, 0)
+	f.SendHeartbeat(5)
+	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.StopDepot(1)
+	d := newDispatcher(f.reconciler)
+	hung := f.planRound(d).copies[0]
+	listTrashAfterPass := func() []string {
+		f.planRound(d)
+		return f.runPurger(&trashPurger{Reconciler: f.reconciler}, d.shortages.results[unsettledScanner])
+	}
+	require.Len(t, listTrashAfterPass(), 1)
+
+	f.planCopiesAfter(d, hung, time.Hour, 1, time.Hour)
+
+	require.Empty(t, listTrashAfterPass())
+}
+
+func TestSlowDepotTakesNoRepairFromAnotherAtItsSite(t *testing.T) {
+	f := newTwoTargetFixture(t)
+	d, slow := newDispatcher(f.reconciler), f.Depots[5].Depot  // the emptier one
+	d.pacer.getLink(slow.Site).newCost.Add(64 * minWindowCost) // depot 4 has enlarged the site's window
+	(&copyBatch{link: d.pacer.getLink(slow.Site), queue: d.pacer.getDepotQueue(slow)}).addQueuedCost(maxBatchCost)
+
+	copies := f.planRound(d).copies
+
+	require.Len(t, copies, 1)
+	require.Equal(t, f.Depots[4].ID, copies[0].target.ID)
+}
