@@ -20,11 +20,12 @@ type processRecord struct {
 	LockInode uint64 `json:"lock_inode"`
 }
 
-// describeProcess finds no process that has exited, and none without /proc.
+// describeProcess finds no process that has exited, and none unless /proc shows the caller's PID namespace.
 func (d Directory) describeProcess(pid int) (record processRecord, found bool) {
 	var lock unix.Stat_t
+	self, selfErr := procfs.Self()
 	process, err := procfs.NewProc(pid)
-	if err != nil || unix.Stat(d.resolvePath(lockFile), &lock) != nil {
+	if selfErr != nil || self.PID != os.Getpid() || err != nil || unix.Stat(d.resolvePath(lockFile), &lock) != nil {
 		return record, false
 	}
 	status, err := process.Stat()
