@@ -50,6 +50,7 @@ type entryRecord struct {
 	ExtentCount    int64             `json:"extent_count,omitempty"`
 	MinReplicas    int               `json:"min_replicas,omitempty"`
 	Unfinished     []UnfinishedMark  `json:"unfinished,omitempty"` // only the direct marks
+	IsOutput       bool              `json:"output,omitempty"`
 }
 
 type extentRecord struct {
@@ -76,6 +77,7 @@ func encodeEntry(file File) *entryRecord {
 		ModTimeSeconds: file.ModTime.Unix(), ModTimeNanos: int64(file.ModTime.Nanosecond()),
 		LinkTarget: byteString(file.LinkTarget), Metadata: file.Metadata,
 		Size: file.Size, MD5: file.Checksums.MD5, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas, Unfinished: file.Tree.GetDirectMarks(),
+		IsOutput: file.OutputPath == file.Path,
 	}
 }
 
@@ -87,8 +89,12 @@ func (r *entryRecord) decode() File {
 			tree.Unfinished = append(tree.Unfinished, mark)
 		}
 	}
+	var outputPath string // an output's descendants do not repeat it
+	if r.IsOutput {
+		outputPath = string(r.Path)
+	}
 	return File{
-		Path: string(r.Path),
+		Path: string(r.Path), OutputPath: outputPath,
 		Attributes: Attributes{
 			Type: r.Type, Mode: r.Mode.Perm(), ModTime: time.Unix(r.ModTimeSeconds, r.ModTimeNanos),
 			LinkTarget: string(r.LinkTarget), Metadata: r.Metadata,

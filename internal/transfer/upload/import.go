@@ -26,8 +26,10 @@ type treeImport struct {
 	*operation
 	portable    *exnode.Portable
 	modes       localsource.DirectoryModes
-	comparisons map[string]comparison  // by remote path
-	resumed     map[string]resumedCopy // by remote path
+	comparisons map[string]comparison      // by remote path
+	resumed     map[string]resumedCopy     // by remote path
+	remotes     map[string]remoteStatus    // by remote path; only for the entries that may be outputs
+	outputs     map[string]*importedOutput // by final path
 }
 
 // Import is Copy for the file or tree in a portable exNode. Like Put, it copies only what the
@@ -43,6 +45,7 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 	}
 	source := sha256.Sum256([]byte(portable.Root))
 	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable, comparisons: map[string]comparison{}}
+	u.remotes = map[string]remoteStatus{}
 	defer u.cancel(nil)
 	u.setRoot(root)
 	if err := u.openSession(session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree), GetClosedBits: u.getClosedBits}); err != nil {
@@ -54,7 +57,12 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 // saveTree has the stages of a pipeline. A portable exNode can only be read in order, so each reads all of it.
 func (u *treeImport) saveTree() error {
 	if !u.isRootNew {
-		if err := u.compareExported(); err != nil {
+		if err := u.compareExported(func(string) bool { return true }); err != nil {
+			return err
+		}
+	}
+	if u.portable.IsTree {
+		if err := u.planOutputs(); err != nil {
 			return err
 		}
 	}
@@ -72,7 +80,7 @@ func (u *treeImport) saveTree() error {
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		if source := u.newSourceFile(remotePath, node); node.Type != exnode.TypeDirectory {
 			source.declaration = d.last
-			u.saveFile(source)
+			u.startFile(source, func(saved session.Saved, err error) { u.recordEntry(source, saved, err) })
 		}
 		return nil
 	})
@@ -80,7 +88,10 @@ func (u *treeImport) saveTree() error {
 		return err
 	}
 	u.expectCompletion()
-	return waitForDeclarations(u.recordFile)
+	if err := waitForDeclarations(u.recordEntry); err != nil {
+		return err
+	}
+	return u.sealOutputs()
 }
 
 func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
@@ -91,10 +102,19 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 	// An export does not say what is missing. No source has a file of this name, so only the import of a later export confirms it.
 	restName := fmt.Sprintf("./export-%x", sha256.Sum256([]byte(u.portable.Root)))
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(remotePath)
+		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(getFinalPath(remotePath))
 		progress.Bytes += source.skippedBytes
 		reservedBytes += u.scaleReservation(source.comparison, source.size-source.skippedBytes)
-		if node.Type != exnode.TypeDirectory {
+		if node.Type == exnode.TypeDirectory {
+			u.modes.SetDirectory(relativePath, node.Mode)
+		}
+		if staged, isStaged := exnode.ParseStagedPath(remotePath); isStaged {
+			d.addStaged(u.getRelativePath(staged.OutputPath), source)
+			if staged.FinalPath == staged.OutputPath && u.remotes[staged.OutputPath].entryCount == 0 {
+				d.addFile(relativePath, false) // so that only its publication finishes the tree
+			}
+			return nil
+		} else if node.Type != exnode.TypeDirectory {
 			d.addFile(relativePath, source.saved != nil)
 			d.declareFileState(relativePath, isUnfinished[localsource.GetParent(relativePath)])
 			if u.options.Partial {
@@ -102,7 +122,6 @@ func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
 			}
 			return listing.WrapUnfinished(exnode.UnfinishedError{Path: node.Path, Marks: node.Tree.Unfinished}) // the copy of a lone file could have no mark
 		}
-		u.modes.SetDirectory(relativePath, node.Mode)
 		if d.addDirectory(relativePath, source, true); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
 			unfinished.AddDirectory(node.File)
 			isUnfinished[relativePath] = true
@@ -138,12 +157,18 @@ func (d *declarations) declareFileState(relativePath string, isUnfinished bool) 
 }
 
 func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
-	return u.modes.GetClosedBits(u.getRelativePath(remotePath))
+	return u.modes.GetClosedBits(u.getRelativePath(getFinalPath(remotePath)))
+}
+
+// newUncomparedFile may be called while compareExported writes u.comparisons.
+func (u *treeImport) newUncomparedFile(remotePath string, node exnode.ExNode) *sourceFile {
+	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
+	source.attributes.SourceFingerprint = u.options.CopyRecords[node.Path]
+	return source
 }
 
 func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourceFile {
-	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
-	source.attributes.SourceFingerprint = u.options.CopyRecords[node.Path]
+	source := u.newUncomparedFile(remotePath, node)
 	if source.comparison = u.comparisons[remotePath]; source.saved != nil {
 		source.extents, source.skippedBytes = nil, source.size
 	}
@@ -153,7 +178,7 @@ func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourc
 func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNode) error) error {
 	for node, err := range u.portable.ExNodes() {
 		if err = cmp.Or(err, u.session.Err()); err == nil {
-			err = visit(path.Join(u.root, strings.TrimPrefix(node.Path, u.portable.Root)), node)
+			err = visit(u.findStagedPath(path.Join(u.root, strings.TrimPrefix(node.Path, u.portable.Root))), node)
 		}
 		if err != nil {
 			return err
@@ -166,15 +191,21 @@ func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNo
 type exportedEntry struct {
 	*sourceFile
 	contentKey contentKey
+	isOutput   bool
+	remote     remoteStatus
 }
 
-// compareExported sets u.comparisons.
-func (u *treeImport) compareExported() error {
+// compareExported adds the selected paths to u.comparisons and u.remotes.
+func (u *treeImport) compareExported(isSelected func(remotePath string) bool) error {
 	var readErr error
 	entries := func(yield func(exportedEntry) bool) {
 		readErr = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+			if !isSelected(remotePath) {
+				return nil
+			}
 			key, err := computeContentKey(node.Type, node.Extents)
-			if err == nil && !yield(exportedEntry{u.newSourceFile(remotePath, node), key}) {
+			entry := exportedEntry{sourceFile: u.newUncomparedFile(remotePath, node), contentKey: key, isOutput: node.OutputPath != ""}
+			if err == nil && !yield(entry) {
 				return context.Canceled
 			}
 			return err
@@ -186,6 +217,7 @@ func (u *treeImport) compareExported() error {
 		} else if entry.comparison != (comparison{}) {
 			u.comparisons[entry.path] = entry.comparison
 		}
+		u.recordRemote(entry)
 	}
 	return readErr
 }
@@ -201,6 +233,7 @@ func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]e
 	}
 	comparisons := make([]comparison, len(page))
 	for index, remote := range remotes {
+		page[index].remote = newRemoteStatus(&remote)
 		if comparisons[index] = newMismatch(&remote.File); remote.Type != page[index].attributes.Type || remote.Unreadable {
 			continue
 		}

@@ -1,0 +1,61 @@
+# Staging and publishing outputs in the catalog
+
+A watch saved each file at its final path, and marks said which directories were not whole. Versions could therefore mix, and the watch had to guess what belonged
+together; see [the executions that no upload can tell apart](bugs/executions-that-no-upload-can-tell-apart.md). The catalog needed a place for a version that is saved but not
+yet visible, and one command that makes it visible. The options below were weighed from the code. Only the chosen ones were built and measured.
+
+## Where a version is staged
+
+| Option | Verdict |
+|---|---|
+| A hidden root, like the trash | No path leads there, so saving, comparing, resuming, permissions, quotas and `mv` of the run would each need a second form |
+| A sibling with a longer name | A name of 255 bytes has no room, and the final name could not be read from the path |
+| A sibling directory, `DIR/.depotfs-staged-ID/NAME` | Chosen. The final path is the staged one without one element, and a client computes both without a request |
+
+The cost is that directory totals, and so `du`, include staged data, and that listings have one more test for each entry.
+
+`BenchmarkPublish` replaces a published output by another of the same size, in memory, on an AMD EPYC with a load average above 60, three times each:
+
+| Files | Rows read and written | Time |
+|---|---|---|
+| 10 | 54 | 0.77 ms |
+| 500,000 | 54 | 0.65 ms |
+
+The old rule for a replaced tree searched up to a million entries for a receipt. Each directory now has a flag that the first receipt below it clears, so most
+replacements search nothing. A tree without the flag is searched for 16,384 entries, and is kept if it has more.
+
+## Parts
+
+| Option | Verdict |
+|---|---|
+| All parts write one staged tree | No merge, but a header that every host writes differs while it grows, and a part could not withdraw a file without an owner for each entry |
+| One tree for each part, merged by its seal | Chosen. The merge takes 2,048 entries a command. A part counts as sealed only once it is merged, so a kill in between is like a kill before |
+
+Only the client knows that its source lacks an output, so it seals those as empty itself. The catalog does that only for a part that has succeeded and has not staged the name.
+A tombstone remembers each name that all parts have sealed. Without it, one host could stage an output again after its `rm`, and the others would count as empty.
+
+## Two watches
+
+The first design took any request of the earlier attempt for proof that it is live. A killed client's last request can be committed after its successor has started,
+which would have failed that successor for nothing. The proof is now a heartbeat which says that its client has seen the later attempt.
+
+An attempt never resumes an upload of format 4. The closing of a run drops its attempts' missing names, and those are all that marks a half-written output of that release.
+
+## What the models found
+
+`TestRunsFollowTheirModel` sends random requests to the catalog and to a model, with steps of 1, 3 and 2,048 entries.
+
+| Finding | Cause |
+|---|---|
+| A merge ignored the conflict of a nested file, and deleted the directory that still held it | A shadowed `err` |
+| The closing of a run could repeat one step forever | A step was charged before the comparison that it then had no room for |
+| A part that was restarted after the closing found none of its outputs | Its upload lacked the attempt's staging version |
+
+`TestWatchedRunsKeepTheirInvariants` runs real job chains while sites are killed.
+
+| Finding | Cause |
+|---|---|
+| Each seed with parts exited 6: a part staged a published output again | The header that all hosts write had another host's receipt and time, so it was taken for a new file |
+| A successful watch exited 1 and kept its sources, in 2 of 64 seeds | A site stopped during its last check |
+
+The closing also cleared the mark of a half-written file that had been moved out of the run. It now leaves everything outside the run's root.
