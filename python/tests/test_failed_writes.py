@@ -104,6 +104,14 @@ def test_cache_has_only_a_complete_file(file_url: str) -> None:
     assert DepotFileSystem().cat_file(file_url) == b"new"
 
 
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+def test_cache_with_the_same_names_keeps_the_previous_file(file_url: str, protocol: str) -> None:
+    opener = fsspec.open(f"{protocol}::{file_url}", "wb", **{protocol: {"same_names": True}})
+    with pytest.raises(KeyError, match="its bytes are in"), opener as output:
+        raise KeyError(output.write(b"part"))
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+
+
 def test_put_of_a_report_in_a_handler_is_saved(file_url: str) -> None:
     try:
         raise KeyError

@@ -6,10 +6,18 @@ import sys
 from typing import Any
 
 from fsspec.implementations.cache_mapper import HashCacheMapper
+from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 
 from depotfs._arguments import to_path_list
 from depotfs._client import TRANSFER_BLOCK_SIZE, Client
 from depotfs._writer import make_unclosed_path, raise_unpublished, save_unclosed
+
+
+def is_cached_file(source: str, path: str) -> bool:
+    """With ``same_names=True``, only the instance of the cache knows its files."""
+    caches = [*SimpleCacheFileSystem._cache.values(), *WholeFileCacheFileSystem._cache.values()]
+    cached_paths = [os.path.join(cache.storage[-1], cache.hash_name(path)) for cache in caches]
+    return source in cached_paths or os.path.basename(source) == HashCacheMapper()(path)
 
 
 def check_cached_files_complete(client: Client, sources: Any, paths: Any) -> None:
@@ -17,12 +25,12 @@ def check_cached_files_complete(client: Client, sources: Any, paths: Any) -> Non
 
     The cache does not say when it has opened a file, so every exception counts as newer.
     """
-    error, get_cache_name = sys.exception(), HashCacheMapper()
+    error = sys.exception()
     if error is None or not (isinstance(sources, str | list) and isinstance(paths, str | list)):
         return
     messages = []
     for source, path in zip(to_path_list(sources), to_path_list(paths), strict=False):
-        if os.path.basename(source) == get_cache_name(path):
+        if is_cached_file(source, path):
             with open(source, "rb") as file:
                 chunks = iter(functools.partial(file.read, TRANSFER_BLOCK_SIZE), b"")
                 messages.append(save_unclosed(client, path, "wb", make_unclosed_path(path), chunks))
