@@ -133,3 +133,11 @@ def test_rsync_raises_on_request(run_url: str, tmp_path: Path) -> None:
     with pytest.raises(OSError) as failure:
         rsync(run_url, str(tmp_path / "copy"), on_error="raise")
     assert failure.value.errno == errno.ENODATA
+
+
+def test_get_of_a_match_whose_name_is_not_utf8(run_url: str, tmp_path: Path) -> None:
+    names = ["other", "run-\udcff"]
+    DepotFileSystem().pipe({f"{run_url}/{name}": b"data" for name in names})
+    DepotFileSystem().get(f"{run_url}/*", f"{tmp_path}/matches/")
+    run_depotfs("get", run_url.removeprefix("depotfs://"), tmp_path / "selected", "--exclude", names[1])
+    assert (sorted(os.listdir(tmp_path / "matches")), os.listdir(tmp_path / "selected")) == (names, names[:1])

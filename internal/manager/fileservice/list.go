@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
@@ -142,7 +143,9 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pattern_roots has %d paths, the limit is %d", count, maxPatternRoots))
 	}
 	if len(request.GetInclude())+len(request.GetExclude()) > 0 && !request.GetIncludeStaged() { // patterns name final paths
-		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), append([]string{path}, request.GetPatternRoots()...)...); err != nil {
+		decode := pbconv.ConvertStrings[string, []byte]
+		roots := append([]string{path}, decode(request.GetPatternRoots())...)
+		if l.filter, err = pattern.NewFilter(decode(request.GetInclude()), decode(request.GetExclude()), roots...); err != nil {
 			return nil, err
 		}
 		l.prefixes = slices.Compact(slices.Sorted(slices.Values(l.filter.ListPrefixes())))

@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 func (f fixture) saveEmptyFiles(paths ...string) {
@@ -60,7 +61,8 @@ func TestPrunedListingSelectsWhatTheFilterDoes(t *testing.T) {
 			name, isDirectory := strings.CutSuffix(strings.TrimPrefix(sortKey, "/run/"), "/")
 			return !filter.IsSelected(name, isDirectory)
 		}
-		listed := f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, Include: patterns[0], Exclude: patterns[1], Limit: random.Uint32N(5)})
+		include, exclude := pbconv.ConvertStrings[[]byte](patterns[0]), pbconv.ConvertStrings[[]byte](patterns[1])
+		listed := f.listSortKeys(&pb.ListRequest{Path: []byte("/run"), Recursive: true, Include: include, Exclude: exclude, Limit: random.Uint32N(5)})
 		require.False(t, slices.ContainsFunc(listed, func(sortKey string) bool { return isUnselected(sortKey) && !strings.HasSuffix(sortKey, "/") }), patterns)
 		require.Equal(t, slices.DeleteFunc(slices.Clone(all), isUnselected), slices.DeleteFunc(listed, isUnselected), patterns)
 	}

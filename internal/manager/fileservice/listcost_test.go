@@ -16,7 +16,7 @@ import (
 func TestListingBoundsTheWorkOfItsPatterns(t *testing.T) {
 	f, longPath := newFixture(t), "/run"+strings.Repeat("/"+strings.Repeat("d", 250), 4)
 	f.saveEmptyFiles("/run/short", longPath)
-	request := &pb.ListRequest{Path: []byte("/run"), Recursive: true, Include: []string{strings.Repeat("{a,b}", 13)}}
+	request := &pb.ListRequest{Path: []byte("/run"), Recursive: true, Include: [][]byte{[]byte(strings.Repeat("{a,b}", 13))}}
 	listed := f.listSortKeys(request)
 	require.NotContains(t, listed, "/run/short")
 	require.Contains(t, listed, longPath, "an entry whose match could take long is left to the client")
@@ -31,7 +31,7 @@ func TestListingBoundsTheWorkOfItsPatterns(t *testing.T) {
 	_, err = listing.readPage(ctx, page, maxPageFiles)
 	require.ErrorIs(t, err, context.Canceled)
 
-	request.PatternRoots = make([]string, maxPatternRoots+1)
+	request.PatternRoots = make([][]byte, maxPatternRoots+1)
 	_, err = f.service.List(f.ctx, request)
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 }
@@ -53,7 +53,7 @@ func TestSlowFilterEndsItsPage(t *testing.T) {
 	page, err := f.service.openPage(f.ctx)
 	require.NoError(t, err)
 	defer page.view.Close()
-	listing, err := startListing(page, &pb.ListRequest{Path: []byte("/run"), Recursive: true, Exclude: []string{"z"}})
+	listing, err := startListing(page, &pb.ListRequest{Path: []byte("/run"), Recursive: true, Exclude: [][]byte{[]byte("z")}})
 	require.NoError(t, err)
 	response, err := listing.readPage(&slowContext{Context: f.ctx}, page, maxPageFiles)
 	require.NoError(t, err)

@@ -306,8 +306,8 @@ type ListRequest struct {
 	Brief          bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                                        // omits the version, policy, checksums, extent count and extents of regular files
 	// The arguments of pattern.NewFilter, with path as the root. The listing omits what they do not select,
 	// except directories that may hold something selected, and does not read pruned subtrees.
-	Include []string `protobuf:"bytes,8,rep,name=include,proto3" json:"include,omitempty"`
-	Exclude []string `protobuf:"bytes,9,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Include [][]byte `protobuf:"bytes,8,rep,name=include,proto3" json:"include,omitempty"`
+	Exclude [][]byte `protobuf:"bytes,9,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	// If set, omit the entries that were not written or moved after this revision, and the directories whose Tree.version is at most this.
 	ChangedAfter uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	// The revision of the first page of the listing that this request continues. If set, the request
@@ -315,7 +315,7 @@ type ListRequest struct {
 	// If the directory in which the listing stands has become unreadable, the page starts by repeating it.
 	ContinuesRevision uint64   `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
 	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
-	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
+	PatternRoots      [][]byte `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
 	AllowsMoves       bool     `protobuf:"varint,15,opt,name=allows_moves,json=allowsMoves,proto3" json:"allows_moves,omitempty"`                  // continues_revision then causes no failure
 	// Return a placeholder, a regular file with tree.unfinished and no content_id, for each of these: the unfinished marker of a
 	// marked directory; a name that an upload has declared and not saved; and a file that an open run has saved outside an output.
@@ -404,14 +404,14 @@ func (x *ListRequest) GetBrief() bool {
 	return false
 }
 
-func (x *ListRequest) GetInclude() []string {
+func (x *ListRequest) GetInclude() [][]byte {
 	if x != nil {
 		return x.Include
 	}
 	return nil
 }
 
-func (x *ListRequest) GetExclude() []string {
+func (x *ListRequest) GetExclude() [][]byte {
 	if x != nil {
 		return x.Exclude
 	}
@@ -439,7 +439,7 @@ func (x *ListRequest) GetExtentsSizeLimit() int64 {
 	return 0
 }
 
-func (x *ListRequest) GetPatternRoots() []string {
+func (x *ListRequest) GetPatternRoots() [][]byte {
 	if x != nil {
 		return x.PatternRoots
 	}
@@ -3396,13 +3396,13 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12&\n" +
 	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\x12\x14\n" +
 	"\x05brief\x18\a \x01(\bR\x05brief\x12\x18\n" +
-	"\ainclude\x18\b \x03(\tR\ainclude\x12\x18\n" +
-	"\aexclude\x18\t \x03(\tR\aexclude\x12#\n" +
+	"\ainclude\x18\b \x03(\fR\ainclude\x12\x18\n" +
+	"\aexclude\x18\t \x03(\fR\aexclude\x12#\n" +
 	"\rchanged_after\x18\n" +
 	" \x01(\x04R\fchangedAfter\x12-\n" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
-	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
+	"\rpattern_roots\x18\r \x03(\fR\fpatternRoots\x12!\n" +
 	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\x12\x1a\n" +
 	"\bin_place\x18\x8c\x01 \x01(\bR\ainPlace\x12%\n" +
 	"\x0einclude_staged\x18d \x01(\bR\rincludeStagedJ\x04\b\x0e\x10\x0f\"\xd8\x02\n" +

@@ -36,8 +36,8 @@ func invertMap[K, V comparable](forward map[K]V) map[V]K {
 	return inverse
 }
 
-// ConvertStrings converts between slices of string types, such as sites and their names.
-func ConvertStrings[To, From ~string](values []From) []To {
+// ConvertStrings converts between slices of string or byte slice types, such as sites and their names.
+func ConvertStrings[To, From ~string | ~[]byte](values []From) []To {
 	var converted []To
 	for _, value := range values {
 		converted = append(converted, To(value))

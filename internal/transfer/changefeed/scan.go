@@ -59,7 +59,7 @@ func (f *Feed) newListRequest(scan *Scan) *pb.ListRequest {
 		Recursive: true, IncludeExtents: true, SkipLeaseWait: true, ContinuesRevision: uint64(f.revision), AllowsMoves: true,
 	}
 	if patterns := f.consumer.GetPatterns(); string(scan.Path) == f.root && f.resolvedRoot == f.root {
-		request.Include, request.Exclude, request.PatternRoots = patterns.Include, patterns.Exclude, patterns.PatternRoots
+		patterns.SetPatterns(request)
 	}
 	return request
 }

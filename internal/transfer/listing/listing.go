@@ -116,9 +116,9 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			Include: options.Include, Exclude: options.Exclude, InPlace: options.IncludeMarkers,
+			InPlace: options.IncludeMarkers, ExtentsSizeLimit: options.ExtentsSizeLimit,
 		}
-		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
+		options.SetPatterns(request)
 		isFirst := true
 		for page, err := range r.ReadPages(ctx, request, options) {
 			if err != nil {
@@ -247,4 +247,10 @@ func decodeExtents(messages []*pb.Extent, depots pbconv.DepotTable, sentAt time.
 		}
 	}
 	return extents, err
+}
+
+// SetPatterns copies the patterns of o and their roots to request. Like names, they need not be valid UTF-8.
+func (o Options) SetPatterns(request *pb.ListRequest) {
+	encode := pbconv.ConvertStrings[[]byte, string]
+	request.Include, request.Exclude, request.PatternRoots = encode(o.Include), encode(o.Exclude), encode(o.PatternRoots)
 }
