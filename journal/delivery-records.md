@@ -47,3 +47,21 @@ A follower kept a version that only a concurrent `get` had seen as the user's fi
 | A shared log in LOCAL | Not built: every `get` would leave a file, and appends are unsafe without locks |
 | Comparing with the trash | Not built: a follower is usually another user, who cannot see it |
 | **An extended attribute with a digest of the extents** | Chosen. A first `get` into a new directory sets none. Without extended attributes the file is kept, as before |
+
+## Cost
+
+One machine at a load average of 60 to 110 from other programs, three sites on tmpfs, and five alternating runs of each client. Seconds, median (worst):
+
+| `get` | baed4339 | Now |
+|---|---|---|
+| 20,000 files of 1 KiB, to tmpfs | 0.54 (0.82) | 0.62 (0.90) |
+| The same, into an existing directory, so with labels | 0.57 (0.81) | 0.67 (0.85) |
+| The same files to ext4 | 3.63 (4.45) | 4.29 (4.55) |
+| The same, into an existing directory | 3.67 (4.17) | 3.82 (6.47) |
+| 4 files of 256 MiB, to tmpfs | 0.37 (0.41) | 0.39 (0.50) |
+| The same, to ext4 | 0.82 (1.59) | 0.94 (1.00) |
+| `--follow` of the small files, to tmpfs | 1.73 (2.20) | 2.02 (2.39) |
+| `--follow` of the same as 100 published outputs | 1.20 (1.60) | 0.73 (1.18) |
+
+The ranges overlap in all rows but the last, yet most medians are 4 to 18% higher. A download of 200 files makes 5,550 file system calls, against 5,503.
+Outputs of 100 MB reached a subscriber 0.62, 0.40 and 0.47 s after their rename at the source.

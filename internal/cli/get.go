@@ -79,7 +79,7 @@ matches nothing is an error.`,
 }
 
 func addDestinationFlags(command *cobra.Command, isInPlace, followsLocalLinks *bool) {
-	command.Flags().BoolVar(isInPlace, "inplace", false, "overwrite a file that may be written but not replaced; a kill then leaves it incomplete")
+	command.Flags().BoolVar(isInPlace, "inplace", false, "overwrite a file that cannot be replaced; a kill then leaves it incomplete")
 	command.Flags().BoolVar(followsLocalLinks, "follow-local-links", false, "follow a symlink in LOCAL even if it has a name from REMOTE")
 }
 

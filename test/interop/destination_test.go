@@ -115,9 +115,9 @@ func (f destinationFixture) newDownload(t *testing.T, user uint32, tree exported
 }
 
 // requireDownload checks the names and contents that arrive, and returns the warnings.
-func (f destinationFixture) requireDownload(t *testing.T, user uint32, tree exportedTree, localPath string, flags ...string) (stderr string) {
+func (f destinationFixture) requireDownload(t *testing.T, user uint32, tree exportedTree, localPath string, flags ...string) string {
 	t.Helper()
-	stderr = f.newDownload(t, user, tree, localPath, flags...).Run().RequireExitCode(0).Stderr
+	stderr := f.newDownload(t, user, tree, localPath, flags...).Run().RequireExitCode(0).Stderr
 	runProgram(t, "diff", "--recursive", "--brief", tree.source, localPath)
 	return stderr
 }

@@ -79,7 +79,8 @@ func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cu
 			return err
 		}
 		staged, isStaged := exnode.ParseStagedPath(content.Path)
-		if isStaged && !includesStaged || !exnode.IsWithin(content.Path, root) && !(isStaged && exnode.IsWithin(staged.FinalPath, root)) {
+		isInTree := exnode.IsWithin(content.Path, root) || isStaged && exnode.IsWithin(staged.FinalPath, root)
+		if !isInTree || isStaged && !includesStaged {
 			continue
 		}
 		if isReadable, err := p.mayReadPending(content); err != nil {

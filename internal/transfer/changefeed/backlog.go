@@ -318,9 +318,11 @@ func (f *Feed) isBeingDelivered(unit string) bool {
 // IsIdle reports whether the consumer has no delivery running.
 func (f *Feed) IsIdle() bool { return !f.hasItem(func(i *item) bool { return i.isRunning }) }
 
-// IsCurrent reports whether all that is readable and finished has been delivered, and every loss reported. It belongs to the goroutine of Poll.
+// IsCurrent reports whether all that is readable and finished has been delivered, and every loss reported.
+// It belongs to the goroutine of Poll.
 func (f *Feed) IsCurrent() bool {
-	return len(f.spans)+len(f.scans) == 0 && !f.hasItem(func(i *item) bool { return !i.IsUnreadable && (i.blockingErr == nil || !i.dueAt.IsZero()) })
+	isUndecided := func(i *item) bool { return !i.IsUnreadable && (i.blockingErr == nil || !i.dueAt.IsZero()) }
+	return len(f.spans)+len(f.scans) == 0 && !f.hasItem(isUndecided)
 }
 
 func (f *Feed) hasItem(matches func(*item) bool) bool {

@@ -115,7 +115,8 @@ type Feed struct {
 // New returns a feed of the canonical path root. The zero position starts with everything that exists.
 func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
 	f := &Feed{
-		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: position.Moves, vacancies: map[string]exnode.Version{},
+		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root,
+		moves: position.Moves, vacancies: map[string]exnode.Version{},
 		spans: position.Spans, unnamedRemovals: position.UnnamedRemovals, awaitsRoot: position.AwaitsRoot, retirementRetryTimes: map[string]time.Time{},
 		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, history: position.History, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
@@ -168,16 +169,22 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	f.withLock(func() { f.lacksRecords = false })
 	after := f.revision
 	consumer.SetWriterSites(pbconv.ConvertStrings[exnode.Site](response.GetWriterSites()))
-	if err := f.applyChanges(ctx, response); err != nil {
+	offers, err := f.applyChanges(ctx, response)
+	if err != nil {
 		return Status{}, err
 	}
 	if err := f.runScans(ctx); err != nil {
 		return Status{}, err
 	}
-	err = f.recheckBacklog(ctx) // what is complete goes first
-	if err == nil && (response.GetRecheckRequired() || !f.hasPolled) && response.GetActiveUploads() > 0 {
+	if err := f.recheckBacklog(ctx); err != nil { // a prefetch may wait for the link, so what is complete goes first
+		return Status{}, err
+	}
+	for _, offer := range offers {
+		f.dispatchEntry(ctx, offer, response.GetActiveUploads() > 0)
+	}
+	if (response.GetRecheckRequired() || !f.hasPolled) && response.GetActiveUploads() > 0 {
 		err = f.prefetchExisting(ctx)
-	} else if err == nil {
+	} else {
 		err = f.prefetchStaged(ctx, response.GetStagedTrees(), after)
 	}
 	if err != nil {
@@ -202,10 +209,11 @@ func (f *Feed) requestChanges(ctx context.Context, wait time.Duration) (*pb.Poll
 }
 
 // applyChanges puts a whole response in the backlog, in one step with its revision, before it starts any delivery.
-func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesResponse) error {
+// It returns the pending and staged files.
+func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesResponse) (offers []entry, _ error) {
 	entries, err := f.decodeEntries(response.GetFiles(), response.GetDepots())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.applyRestore(exnode.Version(response.GetRestoredRevision()))
 	if slices.ContainsFunc(response.GetRemovals(), func(removal *pb.Removal) bool { return len(removal.GetDestination()) > 0 || f.tookPartOfUnit(removal) }) {
@@ -229,9 +237,13 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 		}
 	})
 	for _, entry := range entries {
-		f.dispatchEntry(ctx, entry, response.GetActiveUploads() > 0)
+		if entry.isListed() {
+			f.dispatchEntry(ctx, entry, response.GetActiveUploads() > 0)
+		} else {
+			offers = append(offers, entry)
+		}
 	}
-	return ctx.Err()
+	return offers, ctx.Err()
 }
 
 // dispatchEntry passes an entry on. It leaves a directory unit to recheckBacklog, which runs once all its entries have been admitted.
@@ -298,7 +310,8 @@ func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []en
 		decoded.Path, decoded.OutputPath = f.decodePath([]byte(decoded.Path)), f.decodeOutputPath(decoded.OutputPath)
 		entries = append(entries, entry{
 			Entry: decoded, isPending: file.GetPending(), isStaged: isStaged,
-			relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()), lastRemoval: exnode.Version(file.GetTree().GetLastRemoval()),
+			relativeLinkRevision: exnode.Version(file.GetRelativeLinkRevision()),
+			lastRemoval:          exnode.Version(file.GetTree().GetLastRemoval()),
 		})
 	}
 	return entries, nil

@@ -46,7 +46,8 @@ func TestNewOutputCostsTheSameInALargeRun(t *testing.T) {
 		require.Len(t, f.copies, 20*(outputCount+1))
 		position, revision := f.feed.GetPosition(), f.GetView().Revision()
 		require.Less(t, len(position.Records.Tail), 21*64, "only the new output's records are left to store")
-		require.Equal(t, Position{ResolvedRoot: "/run", Revision: revision, Records: position.Records, History: History{LastChange: revision}}, position)
+		expected := Position{ResolvedRoot: "/run", Revision: revision, Records: position.Records, History: History{LastChange: revision}}
+		require.Equal(t, expected, position)
 		return f.messageBytes
 	}
 	require.InEpsilon(t, measureBytes(0), measureBytes(100), 0.1)

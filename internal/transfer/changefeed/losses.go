@@ -96,7 +96,8 @@ func (f *Feed) reportDeselectedUnit(e entry) {
 		f.withLock(func() {
 			wasDelivered = f.records.getRecord(e.Path).Digest|f.records.getRecord(cmp.Or(e.OutputPath, e.Path)).Digest != 0
 		})
-		if !wasDelivered && f.consumer.FindUnit(formerPath, e.isDirectory()) == formerPath && f.consumer.FindUnit(e.Path, e.isDirectory()) == "" {
+		wasUnit := f.consumer.FindUnit(formerPath, e.isDirectory()) == formerPath
+		if wasUnit && !wasDelivered && f.consumer.FindUnit(e.Path, e.isDirectory()) == "" {
 			f.consumer.ReportLoss(formerPath, false)
 		}
 	}

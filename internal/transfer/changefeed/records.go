@@ -155,7 +155,8 @@ func (t *recordTree) compactIfDue() {
 // dropOldLeaves deletes up to *remainingCount nodes that have no children, and no link revision after maxRevision.
 func (n *recordNode) dropOldLeaves(maxRevision exnode.Version, remainingCount *int) {
 	for name, child := range n.children {
-		if child.dropOldLeaves(maxRevision, remainingCount); *remainingCount > 0 && len(child.children) == 0 && child.LinkRevision <= maxRevision {
+		child.dropOldLeaves(maxRevision, remainingCount)
+		if *remainingCount > 0 && len(child.children) == 0 && child.LinkRevision <= maxRevision {
 			delete(n.children, name)
 			*remainingCount--
 		}

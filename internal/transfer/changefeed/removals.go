@@ -41,7 +41,8 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
 			f.discardItems(source, removal.GetIsDirectory()) // what is replaced is no loss
 		default:
-			if undelivered := f.discardItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
+			undelivered := f.discardItems(source, removal.GetIsDirectory())
+			if isIncomplete || len(undelivered) > 0 || f.tookPartOfUnit(removal) {
 				f.reportLoss(removal)
 			}
 		}
@@ -104,7 +105,8 @@ func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete, isOu
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, item := range undelivered {
-		if newPath := listing.ReplaceRoot(string(item.Path), source, destination); item.LossRevision != 0 && f.consumer.IsRequired(newPath, true) {
+		newPath := listing.ReplaceRoot(string(item.Path), source, destination)
+		if item.LossRevision != 0 && f.consumer.IsRequired(newPath, true) {
 			item.Path, item.dueAt, item.wasAbsent, f.backlog[newPath] = Path(newPath), time.Now(), false, item
 		}
 	}

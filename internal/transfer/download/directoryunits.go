@@ -165,7 +165,9 @@ func (m *mirror) compareWithRecord(ctx context.Context, delivery changefeed.Deli
 
 // listUnit yields the entries that a directory unit requires. It computes the delivery's digest and result.matches,
 // and ends with [fetch.ErrSuperseded] if the directory is no longer that of delivery.
-func (m *mirror) listUnit(ctx context.Context, delivery changefeed.Delivery, includeExtents bool, result *deliveryResult) iter.Seq2[exnode.ExNode, error] {
+func (m *mirror) listUnit(ctx context.Context, delivery changefeed.Delivery, includeExtents bool,
+	result *deliveryResult,
+) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
 		*delivery.Digest = 0
 		for node, err := range m.catalog.listTree(ctx, delivery.ResolvedPath, listing.Options{}, includeExtents) {
@@ -195,7 +197,9 @@ func (m *mirror) listUnit(ctx context.Context, delivery changefeed.Delivery, inc
 }
 
 // deliverDirectory continues staged, unless that is nil.
-func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Delivery, staged *stagedUnit, writerSites []exnode.Site) (result deliveryResult) {
+func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Delivery, staged *stagedUnit,
+	writerSites []exnode.Site,
+) (result deliveryResult) {
 	if staged == nil {
 		if staged, result.err = m.openStagedUnit(delivery.Path); result.err != nil {
 			return result
@@ -205,7 +209,7 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 	ctx, staged.abort = context.WithCancelCause(ctx)
 	defer staged.abort(nil)
 	name := m.getDirectoryName(delivery.Path)
-	output := destination.StagedOutput{Name: name, FinalName: name, Manifest: map[string]bool{destination.RootName: true}, Version: delivery.Tree.Version}
+	output := destination.StagedOutput{Name: name, FinalName: name, Manifest: map[string]bool{}, Version: delivery.Tree.Version}
 	if delivery.IsIncomplete {
 		output.FinalName = addNameSuffix(name, incompleteSuffix)
 	}
@@ -216,7 +220,8 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 			break
 		}
 		stagedName := staged.getLocalName(node.Path)
-		if output.Manifest[stagedName] = output.Manifest[stagedName] || m.isSelected(node.File); hasCopy && node.Type != exnode.TypeDirectory {
+		output.Manifest[stagedName] = stagedName == destination.RootName || m.isSelected(node.File)
+		if hasCopy && node.Type != exnode.TypeDirectory {
 			staged.tree.LinkFrom(m.tree, m.getLocalName(node.Path), stagedName)
 		}
 		if node.Type != exnode.TypeFile {

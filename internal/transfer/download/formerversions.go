@@ -44,7 +44,8 @@ func (t *treeDownload) separateFormerVersion(ctx context.Context, file exnode.Fi
 		return err
 	case name == destination.RootName:
 		return connect.NewError(connect.CodeAborted, fmt.Errorf(
-			"%s has another version of %q, and entries that the published output %q lacks, such as %q; move those away, or use a new directory",
+			"%s has another version of %q, and entries that the published output %q lacks, such as %q; "+
+				"move those away, or use a new directory",
 			t.directory, t.getLocalName(file.Path), t.remoteRoot, extras[0]))
 	}
 	numberedName, err := t.tree.MoveExtraEntries(name, extras, current.output.Tree.Version)

@@ -78,10 +78,11 @@ func (m *mirror) WaitForDeliveries() { m.jobs.Wait() }
 
 func (m *mirror) Prefetch(ctx context.Context, offer changefeed.Offer) {
 	isFileUnit := offer.Unit == offer.Path
+	directory := exnode.File{Path: offer.Unit, Attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: fs.ModePerm}}
 	switch {
 	case isFileUnit && m.prepareDestination(offer.File):
 		m.prefetchExtents(ctx, offer, m.writerSites)
-	case !isFileUnit && m.prepareDestination(exnode.File{Path: offer.Unit, Attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: fs.ModePerm}}):
+	case !isFileUnit && m.prepareDestination(directory):
 		m.prefetchIntoUnit(ctx, offer)
 	}
 }
@@ -101,16 +102,15 @@ func (m *mirror) startUnit(ctx context.Context, delivery changefeed.Delivery, on
 
 // deliverFile writes a regular file or a symlink, and calls onResult.
 func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult func(error)) {
-	switch {
-	case entry.Type == exnode.TypeSymlink:
-		err := m.preserveUserFile(m.getLocalName(entry.Path), entry.Version)
-		if err == nil {
-			err = m.tree.MakeSymlink(m.getLocalName(entry.Path), entry.Attributes)
-		}
-		onResult(err)
-	default:
+	if entry.Type != exnode.TypeSymlink {
 		m.startFile(ctx, m.catalog.newExNode(ctx, entry), m.writerSites, onResult)
+		return
 	}
+	err := m.preserveUserFile(m.getLocalName(entry.Path), entry.Version)
+	if err == nil {
+		err = m.tree.MakeSymlink(m.getLocalName(entry.Path), entry.Attributes)
+	}
+	onResult(err)
 }
 
 // discardPrefetches deletes what has been prefetched of the selected units.

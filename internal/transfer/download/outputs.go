@@ -183,7 +183,8 @@ func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
 	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(offer.Unit))) != nil {
 		return
 	}
-	if err := f.declareParents(ctx, offer.Unit); err == nil || errors.Is(err, fetch.ErrSuperseded) { // a pending file may have no parent yet
+	// A pending file may have no parent yet.
+	if err := f.declareParents(ctx, offer.Unit); err == nil || errors.Is(err, fetch.ErrSuperseded) {
 		f.isCleanedUp = false
 		f.mirror.Prefetch(ctx, offer)
 	}

@@ -39,7 +39,8 @@ func (f *fixture) startSubscriber() (kill func()) {
 	feed, localRoot := changefeed.New(f, "/run", changefeed.Position{}), f.localRoot
 	var group errgroup.Group
 	group.Go(func() error {
-		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, fakeReceiver{feed, func([]string) {}})
+		receiver := fakeReceiver{feed, func([]string) {}}
+		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, receiver)
 	})
 	time.Sleep(time.Second + time.Millisecond) // on the fake clock, this ends between two polls
 	return func() {

@@ -162,5 +162,6 @@ func (p *pendingFile) listUnwrittenExtents(node exnode.ExNode) iter.Seq2[exnode.
 
 func (p *pendingFile) isWritten(extent exnode.Extent) bool {
 	found, _ := p.findClaim(extent)
-	return found != nil && !p.hasLostWrite.Load() && *found == claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest, isWritten: true}
+	expected := claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest, isWritten: true}
+	return found != nil && *found == expected && !p.hasLostWrite.Load()
 }

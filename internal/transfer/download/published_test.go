@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -28,7 +29,6 @@ import (
 // runOutputCommand takes "stage", "register" or "publish" with PATH=CONTENT, or "seal" with paths. An output is a child of /run.
 // "register" leaves the files pending, and "publish" is "stage" and "seal" at once.
 func (f *scriptFixture) runOutputCommand(words []string) {
-	writer := catalogtest.WithUser(f.t.Context(), "alice")
 	if f.run == nil {
 		f.openRun()
 	}
@@ -50,13 +50,19 @@ func (f *scriptFixture) runOutputCommand(words []string) {
 			f.commitDirectory(path.Dir(string(file.GetPath())))
 			file.Commit = nil
 		}
-		require.Zero(f.t, f.SaveFiles(writer, f.run.GetToken(), file)[0].GetErrorCode())
+		f.saveInRun(file)
 	}
 	for output := range outputs {
 		if words[0] == "seal" || words[0] == "publish" {
 			f.sealOutput(output)
 		}
 	}
+}
+
+func (f *scriptFixture) saveInRun(update *pb.FileUpdate) *pb.FileResult {
+	result := f.SaveFiles(catalogtest.WithUser(f.t.Context(), "alice"), f.run.GetToken(), update)[0]
+	require.Empty(f.t, result.GetErrorMessage())
+	return result
 }
 
 func (f *scriptFixture) openRun() {
@@ -72,7 +78,7 @@ func (f *scriptFixture) openRun() {
 func (f *scriptFixture) commitDirectory(stagedPath string) {
 	if staged, _ := exnode.ParseStagedPath(stagedPath); staged.FinalPath != "" {
 		commit := &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o755}}
-		f.SaveFiles(catalogtest.WithUser(f.t.Context(), "alice"), f.run.GetToken(), &pb.FileUpdate{Path: []byte(stagedPath), Commit: commit})
+		f.saveInRun(&pb.FileUpdate{Path: []byte(stagedPath), Commit: commit})
 	}
 }
 
@@ -93,7 +99,7 @@ func (f *scriptFixture) sealOutput(output string) {
 		seal.ByteCount += int64(size)
 	}
 	delete(f.stagedFiles, output)
-	result := f.SaveFiles(catalogtest.WithUser(f.t.Context(), "alice"), f.run.GetToken(), &pb.FileUpdate{Path: []byte(output), Seal: seal})[0]
+	result := f.saveInRun(&pb.FileUpdate{Path: []byte(output), Seal: seal})
 	require.Equal(f.t, pb.OutputState_OUTPUT_STATE_PUBLISHED, result.GetSeal().GetState(), result)
 }
 
@@ -153,7 +159,7 @@ func TestStagedBytesArriveEarlyAndGetTheirNamesAtThePublication(t *testing.T) {
 					if f.runScript("stage /run/plt/a=1 /run/chk=33; register /run/plt/sub/b=22"); startsLate {
 						defer start(test.remotePath)()
 					}
-					expectedBytes := strings.Count(test.expected, "1") + strings.Count(test.expected, "2") + strings.Count(test.expected, "3")
+					expectedBytes := len(regexp.MustCompile(`\d`).FindAllString(test.expected, -1))
 					require.Equal(t, expectedBytes, f.countFetchedBytes())
 					require.Empty(t, f.listVisibleNames())
 

@@ -113,7 +113,8 @@ func TestEachCopyIsOneWholeVersionAfterRandomPublications(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				m := &outputModel{scriptFixture: newScriptFixture(t), random: rand.New(rand.NewPCG(seed, 0)), staged: map[string]int{}, published: map[string]int{}}
+				m := &outputModel{scriptFixture: newScriptFixture(t), random: rand.New(rand.NewPCG(seed, 0))}
+				m.staged, m.published = map[string]int{}, map[string]int{}
 				m.runSequence(seed%2 == 0)
 			})
 		})

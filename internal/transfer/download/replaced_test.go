@@ -119,7 +119,8 @@ func (f *scriptFixture) requireEntries(expected string) {
 	require.NoError(f.t, fs.WalkDir(localFS, ".", func(name string, _ fs.DirEntry, err error) error {
 		content, _ := fs.ReadFile(localFS, name)
 		if children, _ := fs.ReadDir(localFS, name); len(children) == 0 && !strings.HasPrefix(name, StateDirectoryName) {
-			names = append(names, strings.TrimSuffix(regexp.MustCompile(`([-~])[0-9a-f]+~`).ReplaceAllString(name, "${1}N~")+"="+string(content), "="))
+			name = regexp.MustCompile(`([-~])[0-9a-f]+~`).ReplaceAllString(name, "${1}N~")
+			names = append(names, strings.TrimSuffix(name+"="+string(content), "="))
 		}
 		return err
 	}))

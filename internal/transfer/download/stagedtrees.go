@@ -57,7 +57,8 @@ func (e *Engine) addStagedTrees(ctx context.Context, t *treeDownload) (isFound b
 
 // addStagedTree ignores a tree that is published or discarded meanwhile. root is the resolved remote root.
 func (t *treeDownload) addStagedTree(ctx context.Context, tree, root string, names stagedNames) error {
-	for entry, err := range t.catalog.List(ctx, tree, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true}) {
+	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true}
+	for entry, err := range t.catalog.List(ctx, tree, options) {
 		if err = errors.Join(err, ctx.Err()); connect.CodeOf(err) == connect.CodeNotFound {
 			return nil
 		} else if err != nil {

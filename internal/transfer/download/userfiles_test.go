@@ -147,6 +147,9 @@ func TestSubscriberKeepsAFileThatIsEditedDuringTheSyncOfItsSuccessor(t *testing.
 }
 
 func TestFollowerReplacesAVersionThatOnlyAnotherDownloadHasSeen(t *testing.T) {
+	if err := unix.Setxattr(t.TempDir(), "user.probe", []byte("1"), 0); err != nil {
+		t.Skip("the temporary directory has no extended attributes: ", err)
+	}
 	for _, isEdited := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.saveFile("/run/a", []byte("1"), 64)

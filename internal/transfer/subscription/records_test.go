@@ -13,7 +13,8 @@ import (
 )
 
 // positionOfVersion1 has the fields that the fourth release stores. plt2 is in its backlog.
-const positionOfVersion1 = `{"version":1,"cluster":"","remote":"/run","include":["plt*"],"exclude":null,"resolved_root":"/run","revision":%[1]d,
+const positionOfVersion1 = `{"version":1,"cluster":"","remote":"/run","include":["plt*"],"exclude":null,
+"resolved_root":"/run","revision":%[1]d,
 "backlog":[{"path":"/run/a/plt2","after":0}],"scans":null,"spans":null,"last_change":%[1]d,"base_revision":3,"unprocessed":null,
 "started_at":"2000-01-01T00:00:00Z"}`
 
@@ -24,7 +25,8 @@ func TestVersion1ContinuesWithoutRepeatingOrSkippingAnOutput(t *testing.T) {
 			f.saveFiles("/run/a/plt0", "/run/a/plt1/x", "/run/a/plt2/y", "/run/a/plt3/z")
 			require.NoError(t, download.CreateStateDirectory(config.LocalDirectory))
 			position := fmt.Appendf(nil, positionOfVersion1, f.GetView().Revision())
-			require.NoError(t, os.WriteFile(filepath.Join(config.LocalDirectory, download.StateDirectoryName, "position.json"), position, 0o600))
+			positionPath := filepath.Join(config.LocalDirectory, download.StateDirectoryName, "position.json")
+			require.NoError(t, os.WriteFile(positionPath, position, 0o600))
 			f.saveFiles("/run/a/plt3/grown", "/run/a/plt4")
 			directory := "/run/a"
 			if isRenamedWhileStopped {

@@ -155,7 +155,8 @@ func (s *subscription) saveUntilCancelled(ctx context.Context) error {
 			return nil
 		}
 		err := s.saveProgress()
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) || errors.Is(err, destination.ErrReplaced) || errors.Is(err, errTakenOver) {
+		hasLostDirectory := errors.Is(err, fs.ErrNotExist) || errors.Is(err, destination.ErrReplaced) || errors.Is(err, errTakenOver)
+		if hasLostDirectory || errors.Is(err, errAnnouncement) {
 			return err
 		}
 		if err != nil && !hasFailed {

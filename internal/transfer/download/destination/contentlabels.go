@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash"
 	"iter"
@@ -38,7 +39,7 @@ func (p *Partial) setLabel(size int64, attributes exnode.Attributes) {
 		return
 	}
 	label, isValid := encodeLabel(newLabelHash(p.name, size, attributes.ModTime.Unix()), p.Extents)
-	if isValid && unix.Fsetxattr(int(p.file.Fd()), labelAttribute, label, 0) == unix.ENOTSUP { //nolint:errorlint // it returns a bare errno
+	if isValid && errors.Is(unix.Fsetxattr(int(p.file.Fd()), labelAttribute, label, 0), unix.ENOTSUP) {
 		p.tree.skipsLabels.Store(true)
 	}
 }

@@ -107,9 +107,9 @@ func TestConcurrentDownloadsOfOneFileAllSucceed(t *testing.T) {
 }
 
 // startUnlockedPartial writes the start of file "a" as a download of its own would on a file system without locks.
-func startUnlockedPartial(t *testing.T, root, contentKey, content string) *Partial {
+func startUnlockedPartial(t *testing.T, root, content string) *Partial {
 	tree := openTestTree(t, root)
-	partial := tree.NewPartial("a", contentKey, 0)
+	partial := tree.NewPartial("a", "key", 0)
 	t.Cleanup(func() {
 		partial.Close()
 		require.NoError(t, tree.Finish())
@@ -121,10 +121,10 @@ func startUnlockedPartial(t *testing.T, root, contentKey, content string) *Parti
 
 func TestDelayedRenamePublishesNoOtherDownloadsFileWithoutLocks(t *testing.T) {
 	root := t.TempDir()
-	delayed := startUnlockedPartial(t, root, "key", "whole")
+	delayed := startUnlockedPartial(t, root, "whole")
 	delayed.BeforeReplace = func() error {
-		require.NoError(t, startUnlockedPartial(t, root, "key", "whole").Publish(5, fileAttributes))
-		startUnlockedPartial(t, root, "key", "wh")
+		require.NoError(t, startUnlockedPartial(t, root, "whole").Publish(5, fileAttributes))
+		startUnlockedPartial(t, root, "wh")
 		return nil
 	}
 	require.ErrorIs(t, delayed.Publish(5, fileAttributes), ErrPartialLost)
@@ -133,8 +133,8 @@ func TestDelayedRenamePublishesNoOtherDownloadsFileWithoutLocks(t *testing.T) {
 
 func TestDownloadContinuesFromAFileThatAnotherHasTakenOver(t *testing.T) {
 	root := t.TempDir()
-	first := startUnlockedPartial(t, root, "key", "whole")
-	second := startUnlockedPartial(t, root, "key", "wh")
+	first := startUnlockedPartial(t, root, "whole")
+	second := startUnlockedPartial(t, root, "wh")
 	require.ErrorIs(t, first.Publish(5, fileAttributes), ErrPartialLost)
 	restarted := first.Restart()
 	defer restarted.Close()
@@ -280,7 +280,7 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 
 func TestRemoteEntryCannotTakeTheNameOfAPartialFile(t *testing.T) {
 	root := t.TempDir()
-	partial := startUnlockedPartial(t, root, "key", "right")
+	partial := startUnlockedPartial(t, root, "right")
 	require.ErrorContains(t, writeFile(partial.tree, partial.hiddenName, []byte("wrong"), fileAttributes), "reserved")
 	require.NoError(t, partial.Publish(5, fileAttributes))
 	requireContent(t, root+"/a", "right")
