@@ -127,8 +127,6 @@ func (s *fileSaver) applyExpectation(directory Entry, declaration *pb.Declaratio
 	isShared := expectation == pb.Expectation_EXPECTATION_SHARED
 	if isShared && s.predatesFormat(4) {
 		return nil
-	} else if (isShared || expectation == pb.Expectation_EXPECTATION_FORMAT4_OPEN || len(otherIDs) > 0) && !s.predatesFormat(5) {
-		return newOutdatedWatchError()
 	}
 	switch expectation {
 	case pb.Expectation_EXPECTATION_OPEN, pb.Expectation_EXPECTATION_FORMAT4_OPEN, pb.Expectation_EXPECTATION_SHARED:

@@ -18,9 +18,7 @@ const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13
 
 // renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload.
 func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) error {
-	if !s.predatesFormat(5) {
-		return newOutdatedWatchError()
-	} else if err := ValidatePath(oldPath); err != nil {
+	if err := ValidatePath(oldPath); err != nil {
 		return err
 	} else if !exnode.IsWithin(oldPath, s.upload.Root) || exnode.IsWithin(newPath, oldPath) || exnode.IsWithin(oldPath, newPath) {
 		return reject(connect.CodeInvalidArgument, "cannot rename %q to %q in the upload of %q", oldPath, newPath, s.upload.Root)

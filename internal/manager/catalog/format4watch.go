@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -11,8 +12,17 @@ import (
 // Up to format 4, a watch guessed which files form an output, and which other watches shared its root.
 // This file has what the marks and the log entries of such a watch still need.
 
-func newOutdatedWatchError() error {
-	return reject(connect.CodeFailedPrecondition, "this client guesses the outputs of a run; upgrade depotfs, and name them with --output")
+// checkNotFromFormat4Watch rejects a whole command, which ends its client. After the rejection
+// of single updates, that would go on saving into directories that have no mark.
+func (s *state) checkNotFromFormat4Watch(updates []*pb.FileUpdate) error {
+	if !s.predatesFormat(5) && slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool {
+		expectation := update.GetDeclaration().GetExpectation()
+		return expectation == pb.Expectation_EXPECTATION_FORMAT4_OPEN || expectation == pb.Expectation_EXPECTATION_SHARED ||
+			len(update.GetDeclaration().GetOtherUploadIds()) > 0 || len(update.GetRenamedFrom()) > 0
+	}) {
+		return reject(connect.CodeFailedPrecondition, "this client guesses the outputs of a run; upgrade depotfs, and name them with --output")
+	}
+	return nil
 }
 
 // closeSharedDirectories closes what the completed uploads of a root have left open for the others, once none has that root open.

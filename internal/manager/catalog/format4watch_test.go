@@ -75,8 +75,9 @@ func TestWatchOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 		{Path: []byte("/run"), Declaration: &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_SHARED}},
 		{Path: []byte("/run/plt3"), RenamedFrom: []byte("/run/plt2")},
 	} {
-		result := s.saveFile(update)
-		require.EqualValues(t, connect.CodeFailedPrecondition, result.GetErrorCode())
-		require.Contains(t, result.GetErrorMessage(), "upgrade depotfs")
+		err := s.propose(s.NewSaveCommand(s.ctx, s.token, newTextUpdate("/run/unmarked/a", "1"), update))
+		requireErrorCode(t, connect.CodeFailedPrecondition, err)
+		require.ErrorContains(t, err, "upgrade depotfs")
 	}
+	require.NotContains(t, s.listPaths(), "/run/unmarked")
 }

@@ -372,3 +372,35 @@ func TestStagedOutputsAreListedInPages(t *testing.T) {
 	}
 	require.Equal(t, []int{1500, 1500}, []int{len(outputs), len(paths)})
 }
+
+func TestPrivateSubdirectoryOutlastsAVersionThatLacksIt(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	publishWithSubdirectory := func() {
+		p := s.startPublisher("/out", "disk", nil)
+		p.stage("/out")
+		p.mustSaveFile(newDirectoryUpdate(p.getStagedPath("/out")+"/private", 0o755))
+		p.mustSaveFile(newTextUpdate(p.getStagedPath("/out")+"/private/a", "1"))
+		p.requireSeal(published, "/out", &pb.Seal{EntryCount: 3, ByteCount: catalogtest.ExtentLength})
+	}
+	publishWithSubdirectory()
+	require.NoError(t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/out/private"), ModeChanges: newModeAssignment(0o700)}))
+	for range 2 {
+		s.startPublisher("/out", "disk", nil).publish("/out", "b=1")
+	}
+	require.NoError(t, s.emptyTrash("/out"))
+	collectAllGarbage(t, s.Fixture)
+	publishWithSubdirectory()
+	require.EqualValues(t, 0o700, s.getEntry("/out/private").Attributes.GetMode())
+	require.EqualValues(t, 0o755, s.getEntry("/out").Attributes.GetMode())
+}
+
+func TestMoveMergesNoPublishedOutputs(t *testing.T) {
+	t.Parallel()
+	p := startSession(t).startPublisher("/", "disk", nil)
+	p.publish("/first/plt", "a=1")
+	p.publish("/second/plt", "b=2")
+	requireErrorCode(t, connect.CodeFailedPrecondition, p.moveTree("/second/plt", "/first/plt"))
+	requireErrorCode(t, connect.CodeFailedPrecondition, p.moveTree("/second", "/first"))
+	require.Equal(t, []string{"plt/a=1"}, p.listTexts("/first"))
+}

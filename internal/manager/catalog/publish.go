@@ -260,7 +260,7 @@ func (t *transaction) displaceVersion(replaced Entry) (keptPath []byte, err erro
 	}
 	if err != nil {
 		return nil, err
-	} else if err := t.abortUploadsWithMarksIn(replaced); err != nil {
+	} else if err := cmp.Or(t.abortUploadsWithMarksIn(replaced), t.keepPrivatePaths(replaced)); err != nil {
 		return nil, err
 	}
 	if isKept || replaced.IsDirectory() { // followers must not merge its successor into their copy
@@ -273,6 +273,19 @@ func (t *transaction) displaceVersion(replaced Entry) (keptPath []byte, err erro
 		return nil, t.moveToTrash(replaced, true)
 	}
 	return []byte(kept.path), t.attachEntry(replaced, kept)
+}
+
+// keepPrivatePaths treats a replaced tree with private subdirectories like a removed one. Its successor may lack them, and the next have them again.
+func (t *transaction) keepPrivatePaths(replaced Entry) error {
+	if !replaced.IsDirectory() {
+		return nil
+	}
+	directory, err := t.readDirectory(replaced.Directory)
+	if err == nil && directory.hasOtherGuard() {
+		t.writeTombstone(replaced, t.caller.GetName())
+		t.stepEntryCount += maxStepEntries // it has searched the tree
+	}
+	return err
 }
 
 // mayBecomeOnlyCopy reports whether the entry is an only copy, or can become one without a change to it.

@@ -84,6 +84,12 @@ func (t *transaction) reservePaths(root Entry, chargedUser string) (Entry, error
 	return root, err
 }
 
+// hasOtherGuard reports whether some descendants are behind another guard than the directory's own.
+func (d *Directory) hasOtherGuard() bool {
+	_, hasOwnGuard := d.guarded[d.guard]
+	return d.hasTooManyGuards || len(d.guarded) > 1 || len(d.guarded) == 1 && !hasOwnGuard
+}
+
 // listProtectedSubdirectories returns the descendants that need a reservation. In a large tree it
 // reads only the directories whose summary shows entries behind another guard than their own.
 func (t *transaction) listProtectedSubdirectories(root Entry) (protected []Entry, isComplete bool, _ error) {
@@ -96,10 +102,7 @@ func (t *transaction) listProtectedSubdirectories(root Entry) (protected []Entry
 		if err != nil || tree.Directories == 0 || directory.Attributes.GetMode()&0o077 == 0 && directory.modePendingFrom != anyUpload {
 			return false, err // nobody else can save below a directory that is closed to all
 		}
-		guarded := tree.directory.guarded
-		_, hasOwnGuard := guarded[tree.directory.guard]
-		hasOtherGuard := tree.directory.hasTooManyGuards || len(guarded) > 1 || len(guarded) == 1 && !hasOwnGuard
-		return hasOtherGuard || rootTree.CountEntries() <= maxFullySearchedEntries, nil
+		return tree.directory.hasOtherGuard() || rootTree.CountEntries() <= maxFullySearchedEntries, nil
 	}
 	entryCount := 0
 	for entry, err := range t.ScanDescendants(root, Walk{Descend: mayHaveProtected}) {

@@ -49,7 +49,7 @@ func (u Upload) getStrictestPolicy(updates []*pb.FileUpdate) exnode.Policy {
 
 func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResponse, error) {
 	upload, err := t.RequireUpload(command.GetToken(), t.caller.GetName())
-	if err != nil {
+	if err := cmp.Or(err, t.checkNotFromFormat4Watch(command.GetFiles())); err != nil {
 		return nil, err
 	}
 	if HasCommit(command.GetFiles()) {

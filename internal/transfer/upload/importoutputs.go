@@ -69,7 +69,7 @@ func (u *treeImport) planOutputs() error {
 		return nil
 	})
 	maps.DeleteFunc(outputs, func(outputPath string, output *importedOutput) bool {
-		isUnchanged := output.presentCount == output.part.EntryCount && output.presentCount == u.remotes[outputPath].entryCount
+		isUnchanged := output.presentCount == output.part.EntryCount && output.part.EntryCount == u.remotes[outputPath].entryCount
 		output.presentCount = 0
 		return isUnchanged
 	})
