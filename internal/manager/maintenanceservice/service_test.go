@@ -143,6 +143,9 @@ func TestStatusSaysWhyRepairIsNotMoving(t *testing.T) {
 
 	c.StopDepot(4)
 	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_AWAITING_DEPOT: 2})
+	service.config.GetProjectedMiss = func(context.Context) *pb.GetProjectedMissResponse { return &pb.GetProjectedMissResponse{Extents: 1} }
+	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_AWAITING_DEPOT: 2, pb.RepairDelay_REASON_TOO_SLOW: 1})
+	service.config.GetProjectedMiss = nil
 	c.SetRepairWindow(time.Nanosecond)
 	c.SaveFile("/filler-2", 2, 1)
 	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_NO_SPACE: 2})

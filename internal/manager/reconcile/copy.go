@@ -17,7 +17,6 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -146,87 +145,78 @@ func (r *Reconciler) completeBatch(ctx, confirmCtx context.Context, batch *copyB
 	return outcome
 }
 
-// listCopies confirms and commits items, again if the catalog finds the confirmation too old. It renews their short leases
+// listCopies confirms and commits items, again if the catalog finds the confirmation too old. It renews their leases
 // meanwhile. Catalog time stands still behind a slow log, so a command may be accepted after those leases would have ended.
 func (r *Reconciler) listCopies(ctx, confirmCtx context.Context, batch *copyBatch, items []copyItem) (confirmErr, commitErr error) {
 	renewalCtx, cancel := context.WithCancel(ctx)
 	defer wait.RunPeriodically(batch.lease/renewalDivisor, func() {
 		requestCtx, cancelRequest := context.WithTimeout(renewalCtx, batch.lease/2)
 		defer cancelRequest()
-		_, _ = r.config.Depots.Refresh(requestCtx, batch.target.Depot, listTargetKeys(items), batch.lease) // the next tick retries
+		lease := batch.lease
+		if batch.isConfirmed.Load() {
+			lease = depotclient.LongestLease
+		}
+		_, _ = r.config.Depots.Refresh(requestCtx, batch.target.Depot, listTargetKeys(items), lease) // the next tick retries
 	})()
 	defer cancel()
 	for range maxCommitAttempts {
 		view := r.config.Catalog.OpenLocalView()
-		minLease, confirmedAt := view.Settings().MinLease, view.Time()
+		confirmedAt := view.Time()
 		view.Close()
-		deadline, err := r.confirmCopies(confirmCtx, batch, items, minLease)
-		batch.isConfirmed.Store(true)
+		deadline, err := r.confirmCopies(confirmCtx, batch, items)
 		if err != nil && confirmCtx.Err() != nil { // the target is not at fault
 			return nil, commitErr
 		} else if err != nil {
 			return err, commitErr
 		}
-		if commitErr = r.commitCopies(ctx, batch.target, items, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
+		batch.isConfirmed.Store(true)
+		if commitErr = r.commitCopies(ctx, batch, items, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
 			break
 		}
 	}
 	return nil, commitErr
 }
 
-// confirmCopies checks every item with the target, and returns their earliest
-// lease deadline. It renews the leases if a slow batch has left less than minLease.
-func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items []copyItem, minLease time.Duration) (time.Time, error) {
+// confirmCopies checks every item with the target, and gives it the longest lease, whose deadline it returns.
+// That precedes the commit, because the depot or every manager may be unreachable from then on.
+func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items []copyItem) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(confirmTimeout, batch.repairWindow))
 	defer cancel()
 	readKeys := make([]exnode.ReadKey, len(items))
 	for index, item := range items {
 		readKeys[index] = item.targetKey.ReadKey()
 	}
-	var deadline time.Time
 	allocations, err := r.config.Depots.Probe(ctx, batch.target.Depot, readKeys)
 	for index, allocation := range allocations {
 		err = cmp.Or(err, allocation.Check(items[index].extent.Length, items[index].extent.Digest))
-		if index == 0 || allocation.Deadline.Before(deadline) {
-			deadline = allocation.Deadline
-		}
 	}
-	if err != nil || time.Until(deadline) >= minLease {
-		return deadline, err
+	if err != nil {
+		return time.Time{}, err
 	}
-	refreshed, err := r.config.Depots.Refresh(ctx, batch.target.Depot, listTargetKeys(items), batch.lease)
+	refreshed, err := r.config.Depots.Refresh(ctx, batch.target.Depot, listTargetKeys(items), depotclient.LongestLease)
 	if len(refreshed.Exceptions) > 0 {
 		err = fmt.Errorf("%d copies expired before they were listed", len(refreshed.Exceptions))
 	}
 	return refreshed.Deadline, err
 }
 
-func (r *Reconciler) commitCopies(ctx context.Context, target placement.Candidate, items []copyItem, confirmedAt catalog.Time, deadline time.Time) error {
-	// Half of the lease is left for the first sweep.
-	command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(time.Until(deadline) / 2)}
+func (r *Reconciler) commitCopies(
+	ctx context.Context, batch *copyBatch, items []copyItem, confirmedAt catalog.Time, deadline time.Time,
+) error {
+	// At least half of the lease is left for the first sweep.
+	command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(min(batch.lease, time.Until(deadline)) / 2)}
 	for _, item := range items {
 		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
-			Replica:        item.extent.EncodeReplicaReference(catalog.DepotNumber(target.Number), item.targetKey),
+			Replica:        item.extent.EncodeReplicaReference(catalog.DepotNumber(batch.target.Number), item.targetKey),
 			Digest:         item.extent.Digest[:],
 			UnlessExcluded: item.isDroppedByTrim,
 		})
 	}
 	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	if err == nil {
-		r.config.Resolver.Leases.RecordConfirmation(target.ID, catalog.Revision(result.GetRevision()), r.extendLeases(ctx, target.Depot, items, deadline))
+		r.config.Resolver.Leases.RecordConfirmation(batch.target.ID, catalog.Revision(result.GetRevision()), deadline)
 	}
 	return err
-}
-
-// extendLeases gives listed copies the longest lease, and returns their deadline. After a failure, renewal does it.
-func (r *Reconciler) extendLeases(ctx context.Context, target exnode.Depot, items []copyItem, deadline time.Time) time.Time {
-	ctx, cancel := context.WithTimeout(ctx, depotclient.DefaultStallTimeout)
-	defer cancel()
-	refreshed, err := r.config.Depots.Refresh(ctx, target, listTargetKeys(items), depotclient.LongestLease)
-	if err != nil || len(refreshed.Exceptions) > 0 {
-		return deadline
-	}
-	return refreshed.Deadline
 }
 
 func listTargetKeys(items []copyItem) []exnode.ManageKey {

@@ -22,7 +22,7 @@ type copyBatch struct {
 	// so its extents may be copied elsewhere meanwhile.
 	isTrial     bool
 	trialSource *exnode.DepotID // see sourceTrial
-	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
+	// lease is short, so that a copy that is never confirmed does not hold its space for longer than a repair may take.
 	lease, repairWindow        time.Duration
 	items                      []copyItem
 	cost, byteCount, maxLength int64

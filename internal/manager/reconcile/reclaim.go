@@ -21,7 +21,7 @@ import (
 //
 //   - An upload's allocation, if its epoch has ended. Only a command with that epoch can list it.
 //   - A copy whose lease is longer than the one that it was made with. A delisted key is never
-//     listed again. Renewal may also extend a copy before it is listed, so the copies of running batches stay.
+//     listed again. A copy is extended just before it is listed, so the copies of running batches stay.
 //
 // Allocations without such a tag may belong to a direct user of the depot, and stay.
 

@@ -50,3 +50,18 @@ func TestCopiesAreConfirmedAgainAfterALateCommit(t *testing.T) {
 
 	f.requireGoodCopies("/file", 2)
 }
+
+func TestCopyHasTheLongestLeaseBeforeItIsListed(t *testing.T) {
+	f := newFixture(t, 2)
+	batch, outcome := f.transferOneCopy(10 * time.Minute)
+	f.Catalog.Log.BeforeNextProposal.Store(new(func() {
+		allocations, err := f.DepotClient.Probe(t.Context(), batch.target.Depot, []exnode.ReadKey{batch.items[0].targetKey.ReadKey()})
+		require.NoError(t, err)
+		require.Greater(t, time.Until(allocations[0].Deadline), f.Depots[2].GetStatus().MaxLease*2/3)
+		f.Depots[2].Stop()
+	}))
+
+	f.reconciler.completeBatch(t.Context(), t.Context(), batch, outcome)
+
+	require.Len(t, f.ListExtents("/file")[0].Replicas, 2)
+}
