@@ -25,7 +25,11 @@ import (
 	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
-const largeSiteDepots = 40
+const (
+	largeSiteDepots = 40
+	// A cluster of fewer sites has larger depots, so that it still has the room to repair two of them.
+	spaciousSiteCount = 10
+)
 
 type options struct {
 	siteCount, lostSiteCount int
@@ -116,6 +120,7 @@ func (o options) runPhase(ctx context.Context) (err error) {
 // buildTopology returns small sites whose depots differ tenfold in capacity, followed by the sites that fail.
 func (o options) buildTopology() *localcluster.Topology {
 	topology := &localcluster.Topology{}
+	capacityUnit := o.dataSize / 10 * units.Size(max(1, spaciousSiteCount-o.siteCount))
 	for index := range o.siteCount {
 		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Address: testbed.GetSiteAddress(index)}
 		depotCount := 2 + index%3
@@ -123,7 +128,7 @@ func (o options) buildTopology() *localcluster.Topology {
 			depotCount = largeSiteDepots
 		}
 		for depotIndex := range depotCount {
-			site.Depots = append(site.Depots, localcluster.Depot{Capacity: o.dataSize / 10 * units.Size(1+(index+depotIndex)%10)})
+			site.Depots = append(site.Depots, localcluster.Depot{Capacity: capacityUnit * units.Size(1+(index+depotIndex)%10)})
 		}
 		topology.Sites = append(topology.Sites, site)
 	}

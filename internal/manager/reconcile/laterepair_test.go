@@ -1,3 +1,7 @@
+//go:build !race
+
+// These simulations move hundreds of megabytes, which takes the race detector a minute for each.
+
 package reconcile
 
 import (
@@ -18,7 +22,6 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/identity"
-	"github.com/suvela/depotfs/internal/testutil/simnet"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
@@ -111,23 +114,24 @@ func TestRepairMeetsItsWindowOnALinkThatUsersSaturate(t *testing.T) {
 	type layout struct{ sources, targets []*shapedDepot }
 	for name, startUsers := range map[string]func(*shapedCluster, layout) (*atomic.Int64, func()){
 		"downloads from the sources": func(c *shapedCluster, depots layout) (*atomic.Int64, func()) {
-			c.getSite("source-1").Outbound, c.getSite("source-2").Outbound = simnet.NewLink(linkRate/2), simnet.NewLink(linkRate/2)
+			c.getSite("source-1").Outbound.SetRate(linkRate / 2)
+			c.getSite("source-2").Outbound.SetRate(linkRate / 2)
 			return c.startUsers("other", userCount, c.newGet(depots.sources, 512<<10))
 		},
 		"downloads to the target site": func(c *shapedCluster, depots layout) (*atomic.Int64, func()) {
-			c.getSite("target").Inbound = simnet.NewLink(linkRate)
+			c.getSite("target").Inbound.SetRate(linkRate)
 			return c.startUsers("target", userCount, c.newGet(depots.sources, 512<<10))
 		},
 		"stores": func(c *shapedCluster, depots layout) (*atomic.Int64, func()) {
-			c.getSite("target").Inbound = simnet.NewLink(linkRate)
+			c.getSite("target").Inbound.SetRate(linkRate)
 			return c.startUsers("other", userCount, c.newPut(depots.targets, nil, 128<<10))
 		},
 		"writes": func(c *shapedCluster, depots layout) (*atomic.Int64, func()) {
-			c.getSite("target").Inbound = simnet.NewLink(linkRate)
+			c.getSite("target").Inbound.SetRate(linkRate)
 			return c.startUsers("other", userCount/4, c.newPut(depots.targets, nil, 3<<20))
 		},
 		"pulls": func(c *shapedCluster, depots layout) (*atomic.Int64, func()) {
-			c.getSite("target").Inbound = simnet.NewLink(linkRate)
+			c.getSite("target").Inbound.SetRate(linkRate)
 			return c.startUsers("source-1", userCount, c.newPut(depots.targets, depots.sources[0], 512<<10))
 		},
 	} {
@@ -161,8 +165,8 @@ func (c *shapedCluster) listLimits() (limits []float64) {
 func TestUsersAreNotLimitedWhileRepairIsOnTime(t *testing.T) {
 	runShapedCluster(t, 100*time.Second, func(c *shapedCluster) {
 		lost, targets := c.saveAtThreeSites(60, 1<<20), c.addDepots("target", 2, 0)
-		c.getSite("target").Inbound = simnet.NewLink(2e6)
-		c.getSite("other").Outbound = simnet.NewLink(5e5)
+		c.getSite("target").Inbound.SetRate(2e6)
+		c.getSite("other").Outbound.SetRate(5e5)
 		_, stopUsers := c.startUsers("other", 2, c.newPut(targets, nil, 128<<10))
 		defer stopUsers()
 

@@ -24,21 +24,26 @@ const (
 	siteRoundTrip  = 10 * time.Millisecond
 )
 
-// Link is one direction of a host's or a site's connection. A nil Link has no limit.
+// Link is one direction of a host's or a site's connection. The zero value has no limit.
 type Link struct {
 	bytesPerSecond float64
 	mutex          sync.Mutex
 	idleAt         time.Time
 }
 
-// NewLink returns an idle link.
-func NewLink(bytesPerSecond float64) *Link { return &Link{bytesPerSecond: bytesPerSecond} }
+// SetRate limits the link.
+func (l *Link) SetRate(bytesPerSecond float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bytesPerSecond = bytesPerSecond
+}
 
 func (l *Link) transmit(byteCount int) {
-	if l == nil || byteCount <= maxMessageSize {
+	l.mutex.Lock()
+	if l.bytesPerSecond == 0 || byteCount <= maxMessageSize {
+		l.mutex.Unlock()
 		return
 	}
-	l.mutex.Lock()
 	if now := time.Now(); l.idleAt.Before(now) {
 		l.idleAt = now
 	}
@@ -49,16 +54,13 @@ func (l *Link) transmit(byteCount int) {
 }
 
 func (l *Link) getQueueDelay() time.Duration {
-	if l == nil {
-		return 0
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return min(max(0, time.Until(l.idleAt)), maxQueueDelay)
 }
 
 // Site has the links that its hosts share for the traffic with other sites.
-type Site struct{ Inbound, Outbound *Link }
+type Site struct{ Inbound, Outbound Link }
 
 // Network joins hosts. Its connections close when its context ends.
 type Network struct {
@@ -70,9 +72,9 @@ type Network struct {
 // New returns a network without hosts.
 func New(ctx context.Context) *Network { return &Network{ctx: ctx} }
 
-// Host is a machine with one listener. Set its links while it has no traffic.
+// Host is a machine with one listener.
 type Host struct {
-	Inbound  *Link
+	Inbound  Link
 	network  *Network
 	site     *Site
 	address  netip.AddrPort
@@ -119,7 +121,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	peer := found.(*Host)
 	if h.site != peer.site {
 		roundTrip := siteRoundTrip
-		for _, link := range []*Link{h.site.Outbound, peer.site.Inbound, peer.Inbound, peer.site.Outbound, h.site.Inbound, h.Inbound} {
+		for _, link := range []*Link{&h.site.Outbound, &peer.site.Inbound, &peer.Inbound, &peer.site.Outbound, &h.site.Inbound, &h.Inbound} {
 			roundTrip += link.getQueueDelay()
 		}
 		time.Sleep(roundTrip)
