@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -137,13 +138,17 @@ func (m *runModel) runChain() {
 			time.Sleep(50 * time.Millisecond)
 		}
 	})
-	for firstStep, keepsDisks := 0, false; ; keepsDisks = m.random.IntN(2) == 0 && !m.hasStaleWatchOnDisks() {
+	for firstStep, endStep, keepsDisks := 0, modelStepCount, false; ; keepsDisks = m.random.IntN(3) > 0 && !m.hasStaleWatchOnDisks() {
 		m.startJob(keepsDisks)
-		step, err := m.runSteps(firstStep)
+		step, err := m.runSteps(firstStep, endStep)
 		if err == nil {
 			break
 		}
-		firstStep = max(0, step-m.random.IntN(3))
+		firstStep, endStep = max(0, step-m.random.IntN(3)), modelStepCount
+		// The next job may succeed before it reaches the step that was interrupted. Nothing tells the parts of two killed jobs apart.
+		if firstStep < step && (len(m.disks) == 1 || m.jobNumber == 1) && m.random.IntN(2) == 0 {
+			endStep = step
+		}
 	}
 	m.finishRun()
 }
@@ -152,8 +157,8 @@ func (m *runModel) hasStaleWatchOnDisks() bool {
 	return slices.ContainsFunc(m.staleWatches, func(watch *harness.Command) bool { return slices.Contains(m.disks, watch.Args[2]) })
 }
 
-func (m *runModel) runSteps(firstStep int) (step int, _ error) {
-	for step = firstStep; step < modelStepCount; step++ {
+func (m *runModel) runSteps(firstStep, endStep int) (step int, _ error) {
+	for step = firstStep; step < endStep; step++ {
 		m.appendToLogs(step)
 		for _, layout := range m.layouts {
 			if err := m.writeStep(layout, step); err != nil {
@@ -399,6 +404,7 @@ func (m *runModel) checkDelivery(logs map[string]string) {
 		require.NoError(m.t, m.history.checkOutputsAreWhole(downloaded))
 		require.Nil(m.t, m.history.findUndeliveredVersion(downloaded), "it is not published")
 	})
+	m.checkIncompleteOutputs(downloaded)
 	for name, content := range logs {
 		harness.RequireFileContent(m.t, directory+"/"+name, []byte(content))
 	}
@@ -413,6 +419,20 @@ func (m *runModel) checkDelivery(logs map[string]string) {
 		}
 		return true
 	})
+}
+
+// checkIncompleteOutputs requires that what an earlier job has left unsignalled on the last job's disks is kept under another name.
+func (m *runModel) checkIncompleteOutputs(saved observedOutputs) {
+	for _, disk := range m.disks {
+		local := readLocalOutputs(disk)
+		for output, versions := range m.history.versions {
+			if latest := versions[len(versions)-1]; !latest.isSignalled && latest.isStartedOn[disk] {
+				require.Positive(m.t, len(local[output])+len(local[output+".temp"]), "the source of %s is gone", output)
+				require.Contains(m.t, slices.Collect(maps.Keys(saved)), "."+output+".~incomplete~")
+				m.logEvent("%s is kept as incomplete", output)
+			}
+		}
+	}
 }
 
 // checkScratch requires that --remove-source has freed all that the last job has written.

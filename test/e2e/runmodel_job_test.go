@@ -64,7 +64,7 @@ func (m *runModel) planParts(layout outputLayout, step int) (parts []hostPart, c
 		if layout.isSparse && step%2 == 1 && host > 0 {
 			break
 		} else if versions[name] == nil {
-			versions[name] = &modelVersion{name: name, files: map[string]*modelFile{}}
+			versions[name] = &modelVersion{name: name, files: map[string]*modelFile{}, isStartedOn: map[string]bool{}}
 			m.withHistory(func() { m.history.versions[name] = append(m.history.versions[name], versions[name]) })
 		}
 		part := hostPart{version: versions[name], disk: m.disks[host], paths: []string{name}}
@@ -126,6 +126,7 @@ func (m *runModel) writePart(layout outputLayout, part hostPart, contents map[st
 		m.signalPreviousGroup(layout)
 		require.NoError(m.t, os.MkdirAll(filepath.Dir(localPath), 0o755))
 		require.NoError(m.t, os.WriteFile(localPath, []byte(content[:len(content)/2]), 0o644))
+		part.version.isStartedOn[part.disk] = true
 		if err := m.injectFault(); err != nil {
 			return err
 		}

@@ -28,8 +28,9 @@ type modelFile struct {
 type modelVersion struct {
 	name string
 	// files is keyed by the path below the run's root.
-	files map[string]*modelFile
-	disks []string
+	files       map[string]*modelFile
+	disks       []string
+	isStartedOn map[string]bool // by disk
 	// isSignalled is set just before the last host declares it complete.
 	isSignalled bool
 	// isDue means that it must be published, or replaced by a later version, once the run has succeeded.
