@@ -39,7 +39,13 @@ A tombstone remembers each name that all parts have sealed. Without it, one host
 The first design took any request of the earlier attempt for proof that it is live. A killed client's last request can be committed after its successor has started,
 which would have failed that successor for nothing. The proof is now a heartbeat which says that its client has seen the later attempt.
 
-An attempt never resumes an upload of format 4. The closing of a run drops its attempts' missing names, and those are all that marks a half-written output of that release.
+## Runs of the previous release
+
+Its half-written outputs are at their final paths, and only their missing names mark them. Dropping those names would make them read as whole. Keeping them, as the first
+version did, made the next job exit 6 for a `plt00004.temp` that nobody would ever complete, which a trial with the released binary showed at once. The closing now
+renames each such output to `.NAME.~incomplete~`, by that release's own rule for what an output is.
+
+A running watch of that release first had only its declarations refused. It went on saving into directories without marks, so the whole command is now refused.
 
 ## What the models found
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -56,15 +57,31 @@ func TestPlainUploadFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 	require.Empty(t, s.listUnfinished())
 }
 
-func TestHalfWrittenOutputOfAnEarlierReleaseStaysUnfinished(t *testing.T) {
-	t.Parallel()
-	for _, source := range []string{"disk", "other disk"} {
+func TestHalfWrittenOutputsOfAnEarlierReleaseBecomeIncomplete(t *testing.T) {
+	for source, stepEntryCount := range map[string]int{"disk": 1, "other disk": 2048} {
+		catalog.SetMaxStepEntries(t, stepEntryCount)
 		s := startInterruptedFormat4Watch(t)
-		s.startWatch(source, "job", 0, 0).requireFinish(runClosed)
-		require.Equal(t, []string{"/run", "/run/plt2"}, s.listUnfinished())
-		require.NoError(t, s.abortRun("/run"))
+		closure := s.startWatch(source, "job", 0, 0).requireFinish(runClosed)
+		require.EqualValues(t, 2, closure.GetIncompleteCount())
 		require.Empty(t, s.listUnfinished())
+		require.Equal(t, []string{".log.~incomplete~=old", ".plt2.~incomplete~/a=old", "plt1/a=old"}, s.listTexts("/run"))
 	}
+}
+
+func TestOutputOfAnEarlierReleaseIsItsOutermostNumberedName(t *testing.T) {
+	t.Parallel()
+	s := startFormat4Session(t).startDeclaredTree("/run", "disk", "")
+	for _, directory := range []string{"/run/s15/plt1/level0", "/run/out/plt1/level0", "/run/out"} {
+		s.mustSaveFile(newTextUpdate(directory+"/a", "old"))
+		s.declare(directory, &pb.Declaration{Names: splitNames("b")})
+	}
+	s.declare("/run", &pb.Declaration{Expectation: pb.Expectation_EXPECTATION_FORMAT4_OPEN})
+	s.Log.CommandFormat = 0
+	p := s.startWatch("other disk", "job", 0, 0)
+	p.publish("/run/s15/plt2", "a=new")
+	p.requireFinish(runClosed)
+	require.Empty(t, s.listUnfinished())
+	require.Equal(t, []string{"out/.plt1.~incomplete~/level0/a=old", "out/a=old", "s15/.plt1.~incomplete~/level0/a=old", "s15/plt2/a=new"}, s.listTexts("/run"))
 }
 
 func TestWatchOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {

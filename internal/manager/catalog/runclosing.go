@@ -107,6 +107,8 @@ func (c *runCloser) closeRun() error {
 		return err
 	} else if err := c.publishSealedOutputs(); err != nil {
 		return err
+	} else if err := c.closeFormat4Watches(); err != nil {
+		return err
 	}
 	// A move can have brought in the marks of another run.
 	err = c.visitRootMarks(run.root.Path, func(_ Entry, id markID, record *pb.MarkRecord) error {
@@ -144,6 +146,9 @@ func (c *runCloser) dropMarks(root markID) error {
 // dropMark takes the path of the mark's directory, which is empty if that has been removed.
 func (c *runCloser) dropMark(id markID, path string) error {
 	record, err := c.editMark(id)
+	if err == nil && path != "" && record.GetMissingCount() > 0 && !c.isIndexed(id.upload) {
+		err = c.keepFormat4Outputs(id)
+	}
 	if err != nil {
 		return err
 	} else if err := c.chargeStep(1 + int(record.GetMissingCount())); err != nil {
@@ -269,7 +274,7 @@ func (c *runCloser) keepIncompleteOutput(staged Entry) error {
 		staged.Path, staged.above = kept.path, parent.self
 		return cmp.Or(c.moveToTrash(staged, true), c.deleteEmptyStagingDirectory(directory))
 	}
-	pbconv.MergeRunClosure(c.closure, &pb.RunClosure{IncompletePaths: [][]byte{[]byte(kept.path)}, IncompleteCount: 1})
+	c.recordIncomplete(kept.path)
 	_, name := splitPath(kept.path)
 	moved, err := c.relinkEntry(staged, parent, name)
 	if err != nil {
@@ -277,4 +282,8 @@ func (c *runCloser) keepIncompleteOutput(staged Entry) error {
 	}
 	c.recordArrival(moved)
 	return c.deleteEmptyStagingDirectory(directory)
+}
+
+func (c *runCloser) recordIncomplete(path string) {
+	pbconv.MergeRunClosure(c.closure, &pb.RunClosure{IncompletePaths: [][]byte{[]byte(path)}, IncompleteCount: 1})
 }

@@ -190,8 +190,8 @@ func validateRunRequest(request *pb.OpenUploadRequest) error {
 }
 
 // mayResume reports whether a request may take over an upload with its root and source.
-// The closing of a run drops the missing names of its attempts' uploads. So those stay among attempts, and no attempt takes
-// an upload of format 4, whose missing names are all that marks a half-written output.
+// The closing of a run drops the missing names of its attempts' uploads. So those stay among attempts,
+// and an upload of format 4 is left to closeFormat4Watches.
 func (r *reader) mayResume(request *pb.RunRequest, upload Upload) (bool, error) {
 	if upload.Run == nil {
 		return request == nil || r.isIndexed(upload.ID), nil
