@@ -43,6 +43,9 @@ Python only pairs the arguments, and sends the pairs as jobs in one request. End
 
 - **Patterns are not translated** to `--include`: the syntaxes differ, and a match that is a symlink must be followed, as in a shell. Each match is an argument,
   and those of one directory are one upload. A literal `--include` for each match would cost matches times entries.
+- **Several jobs are one batch.** Each job marked only its own tree, and a copy of a file marks nothing, so a kill or a failure between jobs left a part that read as whole.
+  One more upload now declares a name in each receiving directory, and confirms it at the end. It is identified by the pattern and not by the matches, which
+  may differ at the repetition. Declaring the matches instead cannot cover a directory that is created before its job begins. A kill before the batch leaves only empty directories.
 - **One file still passes through Python.** File objects and pipes need that path, and the engine would give a temporary file the remote mode and time.
 - **A directory in a list keeps its tree.** fsspec flattens it, which needed a second walk in Python, with its own check for unreadable directories.
 - **The agent opens local paths,** so its identity now includes the mount namespace and the groups.

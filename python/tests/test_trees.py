@@ -80,6 +80,45 @@ def test_killed_put_leaves_an_unfinished_tree(run_url: str, source: Path, suffix
     assert list(filesystem.cat(f"{path}/*").values()) == [b"new"] * 10
 
 
+def test_killed_put_of_a_pattern_in_several_directories_leaves_each_unfinished(run_url: str, tmp_path: Path) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://") + "/run"
+    names = ["plt1", "plt2"]
+    for name in names:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "Header").write_bytes(b"new")
+    program = f"import depotfs; depotfs.DepotFileSystem().put('{tmp_path}/*/Header', {path!r})"
+    with block_reads(tmp_path / "plt2/Header"), subprocess.Popen([sys.executable, "-c", program]) as put:
+        try:
+            wait_until(lambda: DepotFileSystem(partial=True).exists(f"{path}/plt1/Header"))
+        finally:
+            put.kill()
+        wait_until(lambda: b'"active"' not in run_depotfs("uploads", "ls", "--json", path))
+    assert [name for name in names if not filesystem.exists(f"{path}/{name}/!UNFINISHED")] == []
+    filesystem.put(f"{tmp_path}/*/Header", path)
+    assert filesystem.find(path) == [f"{path}/{name}/Header" for name in names]
+
+
+def test_failed_copy_of_a_pattern_is_unfinished_until_it_is_repeated(
+    run_url: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/{name}": b"data" for name in ("run/a", "run/b/child", "copy/b")})
+    with pytest.raises(NotADirectoryError):
+        filesystem.copy(f"{path}/run/*", f"{path}/copy/", recursive=True)
+    assert filesystem.exists(f"{path}/copy/!UNFINISHED")
+    filesystem.rm(f"{path}/copy/b")
+    filesystem.pipe_file(f"{path}/run/later", b"data")
+    filesystem.copy(f"{path}/run/*", f"{path}/copy/", recursive=True)
+    assert filesystem.find(f"{path}/copy") == [f"{path}/copy/{name}" for name in ("a", "b/child", "later")]
+    assert not caplog.records
+
+
+def test_absent_member_of_a_list_leaves_no_unfinished_copy(run_url: str, file_url: str) -> None:
+    with pytest.raises(FileNotFoundError):
+        DepotFileSystem().copy([file_url, f"{run_url}/absent"], f"{run_url}/copy/")
+    assert list(DepotFileSystem().get_mapper(f"{run_url}/copy")) == ["data"]
+
+
 @pytest.mark.parametrize("cause", ["signal", "callback"])
 def test_interrupted_put_saves_nothing_afterwards(run_url: str, source: Path, cause: str) -> None:
     hook = ProgressHook(lambda: os.kill(os.getpid(), signal.SIGINT) if cause == "signal" else {}["absent"])

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,6 +70,7 @@ type runningJob struct {
 
 // newTransferOperation returns an operation whose body is a JSON list of [transferJob]. A job that fails does not stop the others.
 // The caller cancels them by ending its side of the connection, and then still gets the last [transferReport].
+// With the query's "batch", several jobs are one [client.Client.RunUploadBatch] of that identity.
 func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
 	return func(c *call) error {
 		var jobs []transferJob
@@ -79,15 +81,22 @@ func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
 		t, isDone := &transfer{}, make(chan struct{})
 		go func() {
 			defer close(isDone)
-			var group errgroup.Group
-			group.SetLimit(maxConcurrentJobs)
-			for _, job := range jobs {
-				group.Go(func() error {
-					t.recordError(runJob(&runningJob{call: c, transferJob: job, transfer: t}))
-					return nil
-				})
+			runJobs := func(ctx context.Context) error {
+				jobCall := *c
+				jobCall.ctx = ctx
+				return t.runJobs(&jobCall, jobs, runJob)
 			}
-			_ = group.Wait() // the jobs record their own errors
+			if len(jobs) < 2 || !c.query.Has("batch") {
+				_ = runJobs(c.ctx) // the jobs record their own errors
+				return
+			}
+			var directories []string
+			for _, job := range jobs {
+				directories = append(directories, path.Dir(job.getExactDestination()))
+			}
+			if err := c.Client.RunUploadBatch(c.ctx, directories, c.query.Get("batch"), runJobs); len(t.errs) == 0 {
+				t.recordError(err)
+			}
 		}()
 		for isLast := false; !isLast; {
 			select {
@@ -101,6 +110,22 @@ func newTransferOperation(runJob func(*runningJob) error) func(*call) error {
 		}
 		return nil
 	}
+}
+
+// runJobs records all errors, and returns the first except that of an absent source, which leaves nothing to finish.
+func (t *transfer) runJobs(c *call, jobs []transferJob, runJob func(*runningJob) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentJobs)
+	for _, job := range jobs {
+		group.Go(func() error {
+			err := runJob(&runningJob{call: c, transferJob: job, transfer: t})
+			if t.recordError(err); err != nil && getTransferErrno(err) == syscall.ENOENT {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 func (t *transfer) recordError(err error) {
@@ -157,7 +182,7 @@ func (j *runningJob) newPutOptions() client.PutOptions {
 }
 
 // getExactDestination returns the path of the copy of the first source.
-func (j *runningJob) getExactDestination() string {
+func (j transferJob) getExactDestination() string {
 	destination := string(j.Destination)
 	if strings.HasSuffix(destination, "/") {
 		return destination + path.Base(string(j.Sources[0]))

@@ -24,7 +24,7 @@ func (o *operation) reportUnfinished() error {
 		return nil
 	} else if o.options.Watch != nil {
 		return o.checkFinished()
-	} else if !o.wasUnfinished {
+	} else if !o.wasUnfinished || o.ctx.Value(batchKey{}) != nil {
 		return nil
 	}
 	if err := o.checkFinished(); errors.Is(err, errStillUnfinished) { // after another error, readers see the marks in any case

@@ -199,7 +199,7 @@ class Client:
     def write_bytes(self, path: str, mode: str, data: Bytes, **arguments: str) -> None:
         retry_call(lambda: self.write_file(path, mode, len(data), [data], **arguments), is_idempotent=mode == "wb")
 
-    def transfer_trees(self, operation: str, jobs: list[dict[str, Any]], callback: Callback, **arguments: bool) -> None:
+    def transfer_trees(self, operation: str, jobs: list[dict[str, Any]], callback: Callback, **arguments: Any) -> None:
         """Run ``jobs``. A repetition resumes them. ``callback`` counts files."""
         reported_count, arguments["partial"] = 0, self._partial
 

@@ -39,7 +39,7 @@ from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._local import download_file, get_default_permissions, upload_file
 from depotfs._reader import FileReader
 from depotfs._transaction import RestoringTransaction, check_no_enclosing_transaction
-from depotfs._trees import encode_jobs
+from depotfs._trees import encode_jobs, make_batch_identity
 from depotfs._writer import CompressedWriter, FileWriter, TextWriter
 
 Entry = dict[str, Any]
@@ -421,7 +421,7 @@ class DepotFileSystem(AsyncFileSystem):
 
     # Transfers. The agent runs a tree whole, as the depotfs program would.
 
-    async def _transfer_trees(self, operation: str, pairs: list[Pair], callback: Callback, **arguments: bool) -> None:
+    async def _transfer_trees(self, operation: str, pairs: list[Pair], callback: Callback, **arguments: Any) -> None:
         if not pairs:
             return
         superseded: list[FileWriter] = []
@@ -506,7 +506,7 @@ class DepotFileSystem(AsyncFileSystem):
                 raise ValueError(f"mode is {mode!r}, but the directory {pair.source!r} is merged into its destination")
         await self._transfer_entries(self._put_file, list_parents(pairs))
         await self._transfer_entries(bind(self._put_file, mode=mode), entries, callback)
-        await self._transfer_trees("put", trees, callback)
+        await self._transfer_trees("put", trees, callback, batch=make_batch_identity(LocalPaths(), lpath))
 
     async def _put_file(
         self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -533,7 +533,7 @@ class DepotFileSystem(AsyncFileSystem):
         trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
         await self._transfer_entries(self._cp_file, list_parents(pairs))
         await self._transfer_entries(self._cp_file, [*set(pairs).difference(trees)])
-        await self._transfer_trees("copy", trees, DEFAULT_CALLBACK)
+        await self._transfer_trees("copy", trees, DEFAULT_CALLBACK, batch=make_batch_identity(self, path1))
 
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
         await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))

@@ -1,11 +1,12 @@
 """The jobs with which the agent transfers whole trees; see ``internal/frontend/agent/transfers.go``."""
 
+import hashlib
 import posixpath
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
 
-from depotfs._arguments import Pair
+from depotfs._arguments import Pair, to_path_list
 from depotfs._client import encode_name, to_absolute_path
 
 
@@ -22,6 +23,12 @@ def encode_jobs(pairs: Iterable[Pair], merges_siblings: bool) -> list[dict[str, 
         {"sources": sources, "destination": encode_name(destination), "exclude": list_excludes(maxdepth)}
         for (destination, maxdepth, _), sources in sources_by_job.items()
     ]
+
+
+def make_batch_identity(filesystem: Any, source: Any) -> str:
+    """Identify a pattern or a list, so that its repetition finishes the tree, whatever matches by then."""
+    paths = sorted(to_absolute_path(filesystem._strip_protocol(path)) for path in to_path_list(source))
+    return hashlib.sha256(ascii(paths).encode()).hexdigest()
 
 
 def list_excludes(maxdepth: int | None) -> list[str]:
