@@ -136,9 +136,29 @@ func (r *round) findOpenBatch(extent *extentState, sourceIndexes []int, targets 
 	return nil
 }
 
+// siteClass is the copies to one site that have the same windows.
+type siteClass struct {
+	site                            exnode.Site
+	isRepair, isBackground, isPaced bool
+}
+
+// isSiteFull reports whether no depot at site admits a new batch. That lasts for the round, so its deferred tasks do not visit every depot.
+func (r *round) isSiteFull(site exnode.Site, pace urgency) bool {
+	class := siteClass{site, pace.priority.isRepair(), pace.isBackground(), r.pacer.isPaced(site, pace)}
+	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.space.depots[site], func(space *depotSpace) bool {
+		depot, _ := r.snapshot.view.Depots().Get(space.number)
+		return r.pacer.admitsTarget(depot.Depot, pace, true)
+	})
+	return r.isFull[class]
+}
+
 // openBatch adds an empty batch to this round. It returns nil if none of targets has room in its windows.
 func (r *round) openBatch(length int64, targets targetSet, pace urgency) *copyBatch {
-	chosen, err := r.pool.Choose(r.newPlacementRequest(length, targetSet{targets.sites, func(depot exnode.Depot) bool {
+	sites := slices.DeleteFunc(slices.Clone(targets.sites), func(site exnode.Site) bool { return r.isSiteFull(site, pace) })
+	if len(sites) == 0 {
+		return nil
+	}
+	chosen, err := r.pool.Choose(r.newPlacementRequest(length, targetSet{sites, func(depot exnode.Depot) bool {
 		return r.pacer.getDepotQueue(depot).batchCount < maxDepotBatches &&
 			targets.isUsable(depot) && r.pacer.admitsTarget(depot, pace, true)
 	}}))

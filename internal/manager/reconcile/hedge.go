@@ -107,10 +107,9 @@ func (r *round) reviewBatch(batch *copyBatch, repairWindow time.Duration) {
 	observation := min(max(time.Until(pace.windowEnd)/4, windowTime), getLongestObservation(repairWindow))
 	batch.isRepair = pace.priority.isRepair()
 	isOverdue := len(hedges) > 0 && r.projectBatch(batch, observation, pace.computeAllowedTime(repairWindow))
-	directory := r.config.Resolver.Directory
-	switch isDown := directory.Get(batch.target.ID).IsOffline() && !directory.IsHeard(batch.target.ID); {
+	switch {
 	case batch.isConfirmed.Load():
-	case isDown, len(hedges) == 0 && (batch.isOverdue() || batch.isHedge):
+	case len(hedges) == 0 && (batch.isOverdue() || batch.isHedge):
 		batch.cancel()
 	case isOverdue && batch.isHedge && batch.isReceiving() &&
 		!slices.ContainsFunc(hedges, func(next task) bool { return r.isFastest(batch, next) }):

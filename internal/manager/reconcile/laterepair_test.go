@@ -22,6 +22,7 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
@@ -153,6 +154,34 @@ func TestRepairMeetsItsWindowOnALinkThatUsersSaturate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestReaderStaysWithASiteCacheThatWaitsInAQueue(t *testing.T) {
+	runShapedCluster(t, time.Hour, func(c *shapedCluster) {
+		source, cacheDepot := c.addDepots("source", 1, 0)[0], c.addDepots("reader", 1, 0)[0]
+		limit := &pb.LinkLimit{Link: &pb.SiteLink{Site: "source"}, TransferCount: 1e-9, ValidityNanos: int64(5 * userTimeout)}
+		source.server.SetLinkLimits([]*pb.LinkLimit{limit})
+		_, dialer := c.addHost(identity.RoleUser, "reader")
+		client := depotclient.New(dialer)
+		network := link.NewNetwork(c.ctx, link.Config{Site: "reader", ProbeDepot: client.Ping})
+		c.getSite("source").Outbound.SetRate(1e6)
+		require.NoError(t, c.newGet([]*shapedDepot{source}, 64<<10)(client, network, "reader")) // the pause after it lasts until the expiry
+		key, data := exnode.NewManageKey(), newRandomBytes(64<<10)
+		replicas := []exnode.Replica{{Depot: source.Depot, ReadKey: key.ReadKey(), State: exnode.StateVerified}}
+		extent := exnode.Extent{Length: int64(len(data)), Digest: c.store(source, key, data), Replicas: replicas}
+		cache := fetch.NewSiteCache(func(context.Context) ([]exnode.Depot, error) { return []exnode.Depot{cacheDepot.Depot}, nil })
+		defer cache.Close()
+		cache.RefreshDepots()
+		time.Sleep(time.Second)
+		requested, startedAt := &fetch.Range{Extent: extent, Buffer: make([]byte, len(data))}, time.Now()
+
+		// It has no Loader, so it cannot read the replica itself.
+		config := fetch.Config{CacheLoader: client, Cache: cache, Site: "reader", Timeout: userTimeout, Network: network}
+		fetch.New(config).Fetch(c.ctx, []*fetch.Range{requested})
+
+		require.NoError(t, requested.Err)
+		require.Greater(t, time.Since(startedAt), 4*userTimeout)
+	})
 }
 
 func (c *shapedCluster) listLimits() (limits []float64) {

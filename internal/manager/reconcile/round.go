@@ -26,6 +26,7 @@ type round struct {
 	currentPenalties  map[exnode.DepotID]time.Duration
 	subtractAdoptions func(*extentState, plan) plan
 	hedgeBySource     map[exnode.Site]*copyBatch // the hedge that each site is sending
+	isFull            map[siteClass]bool
 
 	copies       []*copyBatch
 	removals     []*removalBatch
@@ -43,7 +44,8 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 	}
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
-		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view), hedgeBySource: map[exnode.Site]*copyBatch{},
+		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
+		hedgeBySource: map[exnode.Site]*copyBatch{}, isFull: map[siteClass]bool{},
 	}
 }
 
