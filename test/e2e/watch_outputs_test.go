@@ -25,6 +25,10 @@ func TestOutputs(t *testing.T) {
 		"failed job publishes its last good group": testFailedJobPublishesItsLastGoodGroup,
 		"restarted watch sends nothing again":      testRestartedWatchSendsNothingAgain,
 		"identical rewrite is no new version":      testIdenticalRewriteIsNoNewVersion,
+		"success during a slow deletion":           testSuccessDuringASlowDeletion,
+		"temporary name is created again":          testTemporaryNameIsCreatedAgain,
+		"removed output does not return":           testRemovedOutputDoesNotReturn,
+		"failed part outlasts the other":           testFailedPartOutlastsTheOther,
 		"staged version is pruned":                 testStagedVersionIsPruned,
 		"interrupted deletion goes on":             testInterruptedDeletionGoesOn,
 		"watch without flags suggests some":        testWatchWithoutFlagsSuggestsSome,
@@ -160,6 +164,57 @@ func testIdenticalRewriteIsNoNewVersion(t *testing.T, user harness.User) {
 	run.requireWhole("plt1", expected)
 	require.Empty(t, run.listKeptNames())
 	require.Equal(t, 1, strings.Count(run.log.String(), "published /identical/plt1"))
+}
+
+func testSuccessDuringASlowDeletion(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/slow-deletion")
+	watch := run.startWatch("--output", "next:plt#", "--min-age", "3s")
+	run.writeVersion("plt1", "a b c", "plot")
+	run.writeAndStage("plt1/d")
+	run.deleteEntries("plt1/a")
+	run.writeStatus("0")
+	time.Sleep(500 * time.Millisecond)
+	run.deleteEntries("plt1")
+	watch.Wait().RequireExitCode(0)
+	run.runGet("plt1").RequireExitCode(3)
+}
+
+func testTemporaryNameIsCreatedAgain(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/recreated")
+	watch := run.startWatch(renameFlags...)
+	run.waitUntilPublished("plt1", run.renameIntoPlace("plt1", "Header rank0 rank1 rank2", "published"))
+	run.writeAndStage("plt1.temp/Header", "plt1.temp/rank0", "plt1.temp/rank1")
+	user.MustRun("chmod", "o=", run.remotePath+"/plt1")
+	var expected map[string]string
+	run.changeWithinOneScan(watch, func() {
+		run.deleteEntries("plt1.temp")
+		expected = run.renameIntoPlace("plt1", "Header rank0", "last")
+	})
+	run.waitUntilPublished("plt1", expected)
+	run.endWatch(watch)
+	require.Regexp(t, `(?m)^drwxr-x---.* plt1/`, user.MustRun("ls", "-l", run.remotePath).Stdout)
+	require.Empty(t, run.listKeptNames())
+}
+
+func testRemovedOutputDoesNotReturn(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/not-returning")
+	watch := run.startWatch(removalFlags...)
+	run.publishAndRemove("plt1", "level/data", "plot")
+	run.crashJob(watch)
+	user.MustRun("rm", "-r", run.remotePath+"/plt1")
+	run.endWatch(run.startWatch(removalFlags...))
+	require.Empty(t, listRemoteNames(user, run.remotePath))
+}
+
+func testFailedPartOutlastsTheOther(t *testing.T, user harness.User) {
+	failed, good := newWatchedRun(t, user, "/failed-part"), newWatchedRun(t, user, "/failed-part")
+	failed.writeFile("a.log", "a")
+	failed.crashJob(failed.startPart("0/2"))
+	good.writeFile("b.log", "b")
+	good.endWatch(good.startPart("1/2"))
+	good.runGet("").RequireExitCode(6)
+	failed.endWatch(failed.startPart("0/2"))
+	good.requireWhole("", map[string]string{"a.log": "a", "b.log": "b"})
 }
 
 func testStagedVersionIsPruned(t *testing.T, user harness.User) {

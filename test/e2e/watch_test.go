@@ -254,16 +254,20 @@ func TestWatchOutlastsOutagesLongerThanItsTimeout(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
 	run := newWatchedRun(t, cluster.User, "/run")
 	const timeout = time.Second
-	watch := run.startWatch("--timeout", timeout.String())
+	watch := run.startWatch("--timeout", timeout.String(), "--output", "rename:plt-*")
 	run.waitUntilSaved("first", harness.WriteRandomFile(t, run.source+"/first", 10))
 	for name, nodes := range map[string][]localcluster.Node{"depot": cluster.Depots()[:1], "managers": cluster.Managers()} {
+		run.writeAndStage("plt-" + name + ".temp/stale")
 		cluster.Kill(nodes...)
+		run.deleteEntries("plt-" + name + ".temp/stale")
+		plot := run.renameIntoPlace("plt-"+name, "Header", name)
 		data := harness.WriteRandomFile(t, run.source+"/"+name, 5<<20)
 		time.Sleep(4 * timeout)
 		cluster.Start(nodes...)
 		run.waitUntilSaved(name, data)
+		run.waitUntilPublished("plt-"+name, plot)
 	}
-	require.EqualValues(t, 3, run.endWatch(watch).Files)
+	require.EqualValues(t, 5, run.endWatch(watch).Files)
 	requireRemoteTree(t, cluster.User, run.remotePath, run.source)
 }
 

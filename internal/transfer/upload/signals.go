@@ -182,8 +182,10 @@ func (t *outputTable) isComplete(o *output, end runEnd) bool {
 	switch {
 	case o.isTemporary:
 		return false
-	case end == runIsComplete, end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
+	case end == runIsComplete:
 		return true
+	case end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
+		return isQuiet || !o.hasLostFile
 	case t.distrustsEarlierParts && !t.isFromAttempt(o) && end != runSucceeded:
 		return false
 	}

@@ -127,7 +127,7 @@ func (w *watch) followUntilEnd() error {
 		if end == runGoesOn {
 			deadline = time.Now().Add(w.outputs.minAge + 2*localsource.ScanInterval)
 			w.reportHints()
-		} else if end != runFailed || time.Now().After(deadline) || !w.hasAgingOutput() {
+		} else if time.Now().After(deadline) || !w.hasAgingOutput(end) {
 			return nil
 		}
 		for _, runStep := range steps {

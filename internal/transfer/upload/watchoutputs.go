@@ -189,10 +189,12 @@ func (w *watch) retryKeptOutput(r removal, entry *localsource.Entry, err error) 
 	})
 }
 
-// hasAgingOutput reports whether the signal "next" of an output lacks only the minimum age, which a failed run can still provide.
-func (w *watch) hasAgingOutput() bool {
+// hasAgingOutput reports whether an output of a run that has ended lacks only the minimum age: for the
+// signal "next" after a failure, or after a success because the job may still be deleting it.
+func (w *watch) hasAgingOutput(end runEnd) bool {
 	for o := range w.byState[outputUnsealed] {
-		if !o.isTemporary && w.outputs.hasSuccessor(o) && !w.outputs.isComplete(o, runFailed) {
+		isAging := w.outputs.hasSuccessor(o) || end == runSucceeded && o.hasLostFile
+		if isAging && !o.isTemporary && !w.outputs.isComplete(o, end) {
 			return true
 		}
 	}
