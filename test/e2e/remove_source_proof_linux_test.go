@@ -106,7 +106,7 @@ func TestRemovalRestsOnSavedContent(t *testing.T) {
 			require.NoError(t, err)
 			linkTargets = append(linkTargets, linkTarget)
 		}
-		require.Equal(t, []string{"second", "first"}, linkTargets)
+		require.Equal(t, []string{"first", "second"}, linkTargets) // the name of a kept version begins with a dot
 	})
 	t.Run("import has the MD5 that rclone compares", func(t *testing.T) {
 		run := newWatchedRun(t, cluster.ForTest(t), "/exported")

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
@@ -38,7 +40,7 @@ func TestOutputs(t *testing.T) {
 		"two watches contest a run":                testTwoWatchesContestARun,
 		"parts that differ fail":                   testPartsThatDifferFail,
 		"part passes an output that it lacks":      testPartPassesAnOutputThatItLacks,
-		"part of an earlier attempt needs all":     testPartOfAnEarlierAttemptNeedsAll,
+		"leftover parts mix with nothing":          testLeftoverPartsMixWithNothing,
 		"parts of plain puts":                      testPartsOfPlainPuts,
 	})
 }
@@ -291,8 +293,9 @@ func testAtomicPut(t *testing.T, admin harness.User) {
 	runPut(user, "--atomic", run.source, run.remotePath)
 	require.Zero(t, runPut(user, "--atomic", run.source, run.remotePath).TransferredBytes)
 
-	run.deleteEntries("level")
 	run.writeFile("a", "second")
+	require.Contains(t, user.Run("put", run.source, run.remotePath, "--include", "a").RequireExitCode(6).Stderr, "leave out /atomic/chk/level/b")
+	run.deleteEntries("level")
 	harness.WriteRandomFile(t, run.source+"/large", 2<<20)
 	admin.MustRun("user", "quota", "atomic", "1MiB")
 	user.Run("put", "--atomic", run.source, run.remotePath, "--timeout", "1s").RequireExitCode(4)
@@ -383,22 +386,30 @@ func testPartPassesAnOutputThatItLacks(t *testing.T, user harness.User) {
 	first.requireLocalNames()
 }
 
-// The second job has one of the first job's two disks.
-func testPartOfAnEarlierAttemptNeedsAll(t *testing.T, user harness.User) {
-	kept, fresh := newWatchedRun(t, user, "/mixed-disks"), newWatchedRun(t, user, "/mixed-disks")
-	watch := kept.startPart("0/2", "--output", "rename:plt#")
-	kept.renameIntoPlace("plt1", "rank0", "first job")
-	kept.renameIntoPlace("plt2", "rank0", "first job")
-	kept.crashJob(watch)
-	flags := []string{"--output", "rename:plt#", "--attempt", "job-2"}
-	keptWatch, freshWatch := kept.startPart("0/2", flags...), fresh.startPart("1/2", flags...)
-	kept.waitForScan()
-	kept.renameIntoPlace("plt2", "rank0", "second job")
-	fresh.renameIntoPlace("plt2", "rank1", "second job")
-	kept.waitUntilPublished("plt2", map[string]string{"rank0": "second job", "rank1": "second job"})
-	kept.endWatch(keptWatch)
-	fresh.endWatch(freshWatch)
-	kept.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
+// The first job leaves a part of each output on the first disk, and some on the second.
+func testLeftoverPartsMixWithNothing(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/leftovers"), newWatchedRun(t, user, "/leftovers")
+	flags := []string{"--output", "rename:plt#", "--output", "next:chk#"}
+	watch := first.startPart("0/2", flags...)
+	first.waitForScan()
+	killCommand(t, watch)
+	first.writeVersion(".", "plt1/rank0 plt2/rank0 plt3/rank0 plt4/rank0 chk1 chk2", "first job")
+	second.writeFile("plt4/rank1", "first job")
+	flags = append(flags, "--attempt", "job-2")
+	firstWatch, secondWatch := first.startPart("0/2", flags...), second.startPart("1/2", flags...)
+	first.waitForScan()
+	first.deleteEntries("chk1")
+	first.renameIntoPlace("plt2", "rank0", "second job")
+	second.writeVersion(".", "plt2/rank1 plt3/rank1 chk1 chk2", "second job")
+	first.waitUntilPublished("plt2", map[string]string{"rank0": "second job", "rank1": "second job"})
+	second.endWatch(secondWatch)
+	first.endWatch(firstWatch)
+	first.requireWhole("plt3", map[string]string{"rank1": "second job"})
+	first.requireWhole("plt4", map[string]string{"rank0": "first job", "rank1": "first job"})
+	for _, name := range []string{"chk1", "chk2"} {
+		requireRemoteContent(t, user, first.remotePath+"/"+name, []byte("second job"))
+	}
+	first.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
 }
 
 func testPartsOfPlainPuts(t *testing.T, user harness.User) {
@@ -408,15 +419,43 @@ func testPartsOfPlainPuts(t *testing.T, user harness.User) {
 		runPut(user, append(arguments, flags...)...)
 	}
 	hosts[0].writeVersion("chk", "rank0", "constant")
+	hosts[0].writeFile("inputs", "shared")
 	for _, attempt := range []string{"first", "second"} {
 		hosts[1].writeVersion("chk", "rank1", attempt)
+		hosts[1].writeFile("inputs", "shared")
 		putPart(0, attempt)
 		putPart(0, attempt)
 		hosts[0].runGet("").RequireExitCode(6)
 		putPart(1, attempt)
-		hosts[0].requireWhole("", map[string]string{"chk/rank0": "constant", "chk/rank1": attempt})
+		hosts[0].requireWhole("", map[string]string{"inputs": "shared", "chk/rank0": "constant", "chk/rank1": attempt})
 	}
 	putPart(0, "second", "--remove-source")
 	hosts[0].requireLocalNames()
-	hosts[0].requireWhole("", map[string]string{"chk/rank0": "constant", "chk/rank1": "second"})
+	hosts[0].requireWhole("", map[string]string{"inputs": "shared", "chk/rank0": "constant", "chk/rank1": "second"})
+}
+
+// The depot stops after the first part has succeeded, when that can send nothing more, and before the second has.
+func TestPartsRemoveTheirSourcesAfterTheLossOfADepot(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 4, DepotsPerSite: 1})
+	first, second := newWatchedRun(t, cluster.User, "/run"), newWatchedRun(t, cluster.User, "/run")
+	flags := []string{"--output", "rename:plt#", "--remove-source", "--timeout", "3m"}
+	firstWatch, secondWatch := first.startPart("0/2", flags...), second.startPart("1/2", flags...)
+	first.renameIntoPlace("plt1", "rank0", "part")
+	second.renameIntoPlace("plt1", "rank1", "part")
+	first.waitUntilPublished("plt1", map[string]string{"rank0": "part", "rank1": "part"})
+	writer, err := os.Create(first.source + "/log") // only the last pass saves it
+	require.NoError(t, err)
+	first.writeStatus("0")
+	first.waitUntilSaved("log", nil)
+	require.NoError(t, writer.Close())
+	type replica struct{ Site exnode.Site }
+	site := harness.DecodeLastLine[struct {
+		Extents []struct{ Replicas []replica }
+	}](cluster.MustRun("stat", "--json", "/run/plt1/rank0")).Extents[0].Replicas[0].Site
+	cluster.Kill(slices.DeleteFunc(cluster.Depots(), func(depot localcluster.Node) bool { return depot.Site != site })...)
+	second.endWatch(secondWatch)
+	firstWatch.Wait().RequireExitCode(0)
+	first.requireLocalNames()
+	second.requireLocalNames()
 }

@@ -22,10 +22,10 @@ type modelVersion struct {
 	changeTime  int
 
 	// Of a staged whole. After a failure, each file of unmerged may be there or in the failed part.
-	sealedParts                  map[uint32]bool
-	hasFailed                    bool
-	needsEveryPart, hasEmptyPart bool
-	unmerged                     modelFiles
+	sealedParts                     map[uint32]bool
+	hasFailed                       bool
+	needsEveryPart, hasOrdinaryPart bool
+	unmerged                        modelFiles
 
 	// Of a version at its path.
 	isPublished bool
@@ -239,7 +239,7 @@ func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart
 		attempt.stage.wholes[output] = whole
 	}
 	if !whole.hasFailed && !whole.sealedParts[client.part] {
-		whole.needsEveryPart = whole.needsEveryPart || needsEveryPart
+		whole.needsEveryPart, whole.hasOrdinaryPart = whole.needsEveryPart || needsEveryPart, whole.hasOrdinaryPart || !needsEveryPart
 		m.mergePart(client, output, whole)
 	}
 	return m.publishIfSealed(attempt, output), 0
@@ -248,7 +248,7 @@ func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart
 func (m *runModel) mergePart(client *modelClient, output string, whole *modelVersion) {
 	own := client.getPart(output)
 	if own == nil {
-		whole.sealedParts[client.part], whole.hasEmptyPart = true, true
+		whole.sealedParts[client.part], whole.hasOrdinaryPart = true, true
 		return
 	}
 	whole.changeTime = m.time
@@ -271,7 +271,7 @@ func (m *runModel) publishIfSealed(attempt *modelAttempt, output string) pb.Outp
 	}
 	for part := range attempt.partCount {
 		isEmpty := attempt.succeeded[part] && attempt.stage.parts[modelPartID{output, part}] == nil && !whole.needsEveryPart
-		if !whole.sealedParts[part] && !isEmpty || whole.hasEmptyPart && whole.needsEveryPart {
+		if !whole.sealedParts[part] && !isEmpty || whole.hasOrdinaryPart && whole.needsEveryPart {
 			return pb.OutputState_OUTPUT_STATE_SEALED
 		}
 	}

@@ -94,7 +94,7 @@ func (r *reader) describeStagedOutput(run uploadRun, path string) (*pb.StagedOut
 	_, hasOwnEntry, ownErr := r.getStagedEntry(run.upload, int(part), path)
 	whole, _, err := r.getStagedEntry(run.upload, wholeVersion, path)
 	output.HasOwnEntry, output.SealedPath, output.Failure = hasOwnEntry, []byte(whole.Path), whole.output.GetFailure()
-	output.UnsealedPartCount = run.countUnsealedParts(whole)
+	output.UnsealedPartCount, output.NeedsEveryPart = run.countUnsealedParts(whole), whole.output.GetNeedsEveryPart()
 	switch {
 	case output.GetFailure() != "":
 		output.State = pb.OutputState_OUTPUT_STATE_FAILED
@@ -172,7 +172,8 @@ func (s *fileSaver) addPart(whole Entry, own *Entry, path string, seal *pb.Seal)
 		return whole, err
 	}
 	s.editOutputRecord(&whole, func(record *pb.OutputRecord) {
-		record.SealedParts, record.HasEmptyPart = partSet(record.GetSealedParts()).with(part), record.GetHasEmptyPart() || own == nil
+		record.SealedParts = partSet(record.GetSealedParts()).with(part)
+		record.HasOrdinaryPart = record.GetHasOrdinaryPart() || own == nil || !seal.GetNeedsEveryPart()
 		record.NeedsEveryPart = record.GetNeedsEveryPart() || seal.GetNeedsEveryPart()
 	})
 	if own == nil {
@@ -264,7 +265,7 @@ func (t *transaction) publishIfSealed(run uploadRun, whole Entry) (*pb.SealResul
 	}
 	path := joinPath(whole.above.above.Path, whole.name)
 	lackingCount := run.upload.Run.GetPartCount() - partSet(whole.output.GetSealedParts()).count()
-	if whole.output.GetNeedsEveryPart() && (lackingCount > 0 || whole.output.GetHasEmptyPart()) {
+	if whole.output.GetNeedsEveryPart() && (lackingCount > 0 || whole.output.GetHasOrdinaryPart()) {
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, nil
 	} else if lackingCount >= extentsPerStepEntry {
 		if err := t.checkStep(); err != nil {

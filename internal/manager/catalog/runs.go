@@ -149,13 +149,14 @@ func (r *reader) GetRunStatus(upload Upload) (*pb.RunStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	previous := run.findAttempt(func(other *pb.AttemptRecord) bool {
+		return run.isCurrent(other) && other.GetRevision() < upload.Run.GetAttemptRevision()
+	})
 	state, err := r.getRunState(run)
 	return &pb.RunStatus{
 		State: state, StartTimeUnixNanos: run.attempt.GetStartTimeUnixNanos(), HasSucceeded: run.hasSucceeded(),
 		UnfinishedPartCount: countUnfinishedParts(run.attempt), AttemptRevision: upload.Run.GetAttemptRevision(),
-		HasEarlierAttempt: run.findAttempt(func(other *pb.AttemptRecord) bool {
-			return run.isCurrent(other) && other.GetRevision() < upload.Run.GetAttemptRevision()
-		}) != nil,
+		PreviousStartTimeUnixNanos: previous.GetStartTimeUnixNanos(),
 	}, err
 }
 

@@ -141,18 +141,21 @@ func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error
 	commit, declaration := update.GetCommit(), update.GetDeclaration()
 	if s.predatesFormat(5) || commit.GetIsReceipt() || commit == nil && declaration == nil && len(update.GetExtents()) == 0 {
 		return nil
-	} else if err := s.checkRunAcceptsChanges(); err != nil {
-		return err
+	}
+	runRefusal := s.checkRunAcceptsChanges()
+	if runRefusal != nil && (declaration != nil || commit.GetKeepContentId() != 0 || !s.run.hasSucceeded()) {
+		return runRefusal
 	} else if len(declaration.GetNames()) > 0 {
 		return s.checkOutsideOutput(joinPath(path, exnode.UnfinishedMarkerName))
 	}
-	refusal := s.checkOutsideOutput(path)
+	refusal := cmp.Or(runRefusal, s.checkOutsideOutput(path))
 	if refusal == nil || commit == nil || commit.GetKeepContentId() != 0 {
 		return nil
 	}
+	// A file may always be sent again, for more replicas before the removal of its source.
 	existing, found, err := s.access.GetEntry(path)
 	isSameFile := commit.GetIsSameContent() && existing.Content == exnode.ContentID(commit.GetSameContentId()) && existing.IsFile()
-	if err != nil || found && (existing.IsDirectory() || isSameFile) {
+	if err != nil || found && (existing.IsDirectory() && runRefusal == nil || isSameFile) {
 		return err
 	}
 	return refusal

@@ -238,15 +238,15 @@ func (x *RunRequest) GetIsPartial() bool {
 }
 
 type RunStatus struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	State               RunState               `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.RunState" json:"state,omitempty"`
-	StartTimeUnixNanos  int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt
-	HasSucceeded        bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
-	UnfinishedPartCount uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
-	AttemptRevision     uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`         // at which the attempt began
-	HasEarlierAttempt   bool                   `protobuf:"varint,6,opt,name=has_earlier_attempt,json=hasEarlierAttempt,proto3" json:"has_earlier_attempt,omitempty"` // since the run was opened
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	State                      RunState               `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.RunState" json:"state,omitempty"`
+	StartTimeUnixNanos         int64                  `protobuf:"fixed64,2,opt,name=start_time_unix_nanos,json=startTimeUnixNanos,proto3" json:"start_time_unix_nanos,omitempty"` // of the upload's attempt
+	HasSucceeded               bool                   `protobuf:"varint,3,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`                        // the upload's part has, so it may only request receipts and repeat seals
+	UnfinishedPartCount        uint32                 `protobuf:"varint,4,opt,name=unfinished_part_count,json=unfinishedPartCount,proto3" json:"unfinished_part_count,omitempty"`
+	AttemptRevision            uint64                 `protobuf:"varint,5,opt,name=attempt_revision,json=attemptRevision,proto3" json:"attempt_revision,omitempty"`                                         // at which the attempt began
+	PreviousStartTimeUnixNanos int64                  `protobuf:"fixed64,6,opt,name=previous_start_time_unix_nanos,json=previousStartTimeUnixNanos,proto3" json:"previous_start_time_unix_nanos,omitempty"` // of the attempt before this one; zero if there was none since the run was opened
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -314,11 +314,11 @@ func (x *RunStatus) GetAttemptRevision() uint64 {
 	return 0
 }
 
-func (x *RunStatus) GetHasEarlierAttempt() bool {
+func (x *RunStatus) GetPreviousStartTimeUnixNanos() int64 {
 	if x != nil {
-		return x.HasEarlierAttempt
+		return x.PreviousStartTimeUnixNanos
 	}
-	return false
+	return 0
 }
 
 // Seal states that the upload's part of an output is complete. It is idempotent.
@@ -330,7 +330,7 @@ type Seal struct {
 	// The answer to a SealResult's compared_content_id.
 	ComparedContentId uint64 `protobuf:"varint,3,opt,name=compared_content_id,json=comparedContentId,proto3" json:"compared_content_id,omitempty"`
 	IsIdentical       bool   `protobuf:"varint,4,opt,name=is_identical,json=isIdentical,proto3" json:"is_identical,omitempty"`
-	// No part may lack the output. One that an earlier attempt has written may have had parts on disks that are gone.
+	// The previous attempt has written the part, and may have had others on disks that are gone. So every part must be such a one.
 	NeedsEveryPart bool `protobuf:"varint,5,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -494,6 +494,7 @@ type StagedOutput struct {
 	SealedPath        []byte                 `protobuf:"bytes,4,opt,name=sealed_path,json=sealedPath,proto3" json:"sealed_path,omitempty"`                         // where the sealed parts are merged; empty if none is sealed
 	UnsealedPartCount uint32                 `protobuf:"varint,5,opt,name=unsealed_part_count,json=unsealedPartCount,proto3" json:"unsealed_part_count,omitempty"` // of those that have not succeeded
 	Failure           string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	NeedsEveryPart    bool                   `protobuf:"varint,120,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"` // as in any Seal so far
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -568,6 +569,13 @@ func (x *StagedOutput) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *StagedOutput) GetNeedsEveryPart() bool {
+	if x != nil {
+		return x.NeedsEveryPart
+	}
+	return false
 }
 
 // RunClosure describes what the closing of a run has left. Each list has only its first elements.
@@ -897,10 +905,10 @@ type OutputRecord struct {
 	NextComparedKey  []byte `protobuf:"bytes,6,opt,name=next_compared_key,json=nextComparedKey,proto3" json:"next_compared_key,omitempty"`
 	ComparedRevision uint64 `protobuf:"varint,7,opt,name=compared_revision,json=comparedRevision,proto3" json:"compared_revision,omitempty"`
 	HasDifference    bool   `protobuf:"varint,9,opt,name=has_difference,json=hasDifference,proto3" json:"has_difference,omitempty"`
-	NeedsEveryPart   bool   `protobuf:"varint,10,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"` // as in any Seal so far
-	HasEmptyPart     bool   `protobuf:"varint,11,opt,name=has_empty_part,json=hasEmptyPart,proto3" json:"has_empty_part,omitempty"`       // among the sealed ones
-	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"`           // of a staging directory: the run or upload under which it is indexed
-	StagingName      []byte `protobuf:"bytes,12,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"`             // and its name there, which it loses in the trash
+	NeedsEveryPart   bool   `protobuf:"varint,10,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`    // as in any Seal so far
+	HasOrdinaryPart  bool   `protobuf:"varint,11,opt,name=has_ordinary_part,json=hasOrdinaryPart,proto3" json:"has_ordinary_part,omitempty"` // a sealed one is empty, or has no needs_every_part
+	StagingScope     []byte `protobuf:"bytes,8,opt,name=staging_scope,json=stagingScope,proto3" json:"staging_scope,omitempty"`              // of a staging directory: the run or upload under which it is indexed
+	StagingName      []byte `protobuf:"bytes,12,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"`                // and its name there, which it loses in the trash
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -998,9 +1006,9 @@ func (x *OutputRecord) GetNeedsEveryPart() bool {
 	return false
 }
 
-func (x *OutputRecord) GetHasEmptyPart() bool {
+func (x *OutputRecord) GetHasOrdinaryPart() bool {
 	if x != nil {
-		return x.HasEmptyPart
+		return x.HasOrdinaryPart
 	}
 	return false
 }
@@ -1036,14 +1044,14 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12\x19\n" +
 	"\bis_watch\x18\x06 \x01(\bR\aisWatch\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\x9e\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\xb2\x02\n" +
 	"\tRunStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.depotfs.v1.RunStateR\x05state\x121\n" +
 	"\x15start_time_unix_nanos\x18\x02 \x01(\x10R\x12startTimeUnixNanos\x12#\n" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
 	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
-	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12.\n" +
-	"\x13has_earlier_attempt\x18\x06 \x01(\bR\x11hasEarlierAttempt\"\xc3\x01\n" +
+	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12B\n" +
+	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\xc3\x01\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
@@ -1059,7 +1067,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tkept_path\x18\x03 \x01(\fR\bkeptPath\x12#\n" +
 	"\rcompared_path\x18\x04 \x01(\fR\fcomparedPath\x12.\n" +
 	"\x13compared_content_id\x18\x05 \x01(\x04R\x11comparedContentId\x121\n" +
-	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\xe0\x01\n" +
+	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\x8a\x02\n" +
 	"\fStagedOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\"\n" +
@@ -1067,7 +1075,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\vsealed_path\x18\x04 \x01(\fR\n" +
 	"sealedPath\x12.\n" +
 	"\x13unsealed_part_count\x18\x05 \x01(\rR\x11unsealedPartCount\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"\xac\x01\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12(\n" +
+	"\x10needs_every_part\x18x \x01(\bR\x0eneedsEveryPart\"\xac\x01\n" +
 	"\n" +
 	"RunClosure\x12)\n" +
 	"\x10incomplete_paths\x18\x01 \x03(\fR\x0fincompletePaths\x12)\n" +
@@ -1096,7 +1105,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12'\n" +
 	"\x0fstaging_version\x18\x05 \x01(\x04R\x0estagingVersion\x12\x19\n" +
-	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xda\x03\n" +
+	"\bis_watch\x18\x06 \x01(\bR\aisWatch\"\xe0\x03\n" +
 	"\fOutputRecord\x12!\n" +
 	"\fis_published\x18\x01 \x01(\bR\visPublished\x12-\n" +
 	"\x12published_revision\x18\x02 \x01(\x04R\x11publishedRevision\x12!\n" +
@@ -1107,8 +1116,8 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x11compared_revision\x18\a \x01(\x04R\x10comparedRevision\x12%\n" +
 	"\x0ehas_difference\x18\t \x01(\bR\rhasDifference\x12(\n" +
 	"\x10needs_every_part\x18\n" +
-	" \x01(\bR\x0eneedsEveryPart\x12$\n" +
-	"\x0ehas_empty_part\x18\v \x01(\bR\fhasEmptyPart\x12#\n" +
+	" \x01(\bR\x0eneedsEveryPart\x12*\n" +
+	"\x11has_ordinary_part\x18\v \x01(\bR\x0fhasOrdinaryPart\x12#\n" +
 	"\rstaging_scope\x18\b \x01(\fR\fstagingScope\x12!\n" +
 	"\fstaging_name\x18\f \x01(\fR\vstagingName*\x7f\n" +
 	"\bRunState\x12\x19\n" +

@@ -156,9 +156,10 @@ func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.En
 }
 
 // isSuccessorOfRemoved reports whether entry is new since the removal of remote's source. It may still begin with
-// the same bytes, as a log does that repeats its first line.
+// the same bytes, as a log does that repeats its first line. The parts of one job may share a file.
 func (p *pipeline) isSuccessorOfRemoved(entry *localsource.Entry, remote listing.Entry) bool {
-	return p.options.RemoveSource && remote.Size > 0 && fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && !remote.ModTime.Equal(entry.ModTime())
+	return p.options.RemoveSource && p.options.PartCount < 2 && remote.Size > 0 &&
+		fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && !remote.ModTime.Equal(entry.ModTime())
 }
 
 // findPrefix returns nil unless data, which is that of entry, begins with all bytes of remote.

@@ -82,7 +82,7 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 	return p.endRun()
 }
 
-// endRun removes the sources that may go, and closes the run if it has succeeded. A catalog that knows of the success accepts no file, so
+// endRun removes the sources that may go, and closes the run if it has succeeded. A catalog that knows of the success accepts no new file, so
 // it is told last, unless the publication of outputs waits for the other parts.
 func (p *pass) endRun() (needsRepeat bool, err error) {
 	if err := p.checkUncontested(); err != nil {
@@ -95,7 +95,7 @@ func (p *pass) endRun() (needsRepeat bool, err error) {
 	mayFinish := func() bool { return isWhole() && !p.hasLostFiles }
 	isClosed := !p.isPartial && (mayFinish() || !p.hasRun())
 	if mayFinish() && p.options.PartCount > 1 {
-		if p.mayRepeat, err = false, p.finishRun(); err == nil && p.options.RemoveSource && isClosed {
+		if err = p.finishRun(); err == nil && p.options.RemoveSource && isClosed {
 			err = p.waitForOtherParts()
 		}
 		if err != nil {
@@ -225,7 +225,7 @@ func (p *pass) planTask(t task) {
 	if p.addTask(p.declarations, t, true); !t.IsDir() && p.end != runFailed && !exnode.IsStagedPath(t.remotePath) {
 		p.declarations.confirmReleasedNames(t.RelativePath)
 	}
-	if t.isUnchanged() {
+	if t.isUnchanged() || t.saved != nil && p.hasSucceeded() {
 		p.recordUnchanged(t)
 	} else if !t.IsDir() {
 		p.tasks = append(p.tasks, t)
@@ -235,7 +235,7 @@ func (p *pass) planTask(t task) {
 func (p *pass) recordUnchanged(t task) {
 	source := &sourceFile{path: p.getTaskPath(t), size: t.Size(), comparison: t.comparison}
 	if t.Mode().IsRegular() {
-		source.attributes.Type = exnode.TypeFile
+		source.attributes = exnode.Attributes{Type: exnode.TypeFile, Mode: t.Mode().Perm()}
 		p.unchanged.add(Progress{Files: 1, TotalFiles: 1, Bytes: t.Size(), TotalBytes: t.Size()})
 		if t.MayHaveWriter() {
 			p.warnOfWriter(t.Entry)
@@ -281,7 +281,7 @@ func (p *pass) sendPlan() error {
 	} else if err != nil {
 		return err
 	}
-	if len(p.tasks)+len(p.staged) == 0 && p.session.GetRunStatus().GetHasSucceeded() { // this command only repeats a finished part
+	if p.hasSucceeded() { // it may only send files again, and the catalog names any other
 		p.declarations = newDeclarations(p.marked)
 	}
 	waitForDeclarations, hasLaterDeclarations := p.startDeclarations(p.declarations), len(p.vanished)+len(p.staged) > 0

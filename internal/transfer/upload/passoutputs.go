@@ -9,6 +9,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -90,19 +92,25 @@ func (p *pass) planOutputs() error {
 	}
 	for _, c := range p.found.ordered {
 		for _, t := range c.compared {
-			if c.result == outputPublished && c.source == c.name && p.options.PartCount < 2 {
+			if c.result == outputPublished && c.source == c.name && (p.options.PartCount < 2 || t.saved == nil) {
 				p.planTask(t) // for its attributes and replicas
 			} else if c.result != outputUnsealed {
 				p.recordUnchanged(t)
 			}
 		}
-		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
+		c.isNew, c.isSuperseded, c.compared = c.compared[0].remote.entryCount == 0, p.isSuperseded(c), nil
 	}
 	// NAME and NAME.tmp are staged at one path, so the latter waits for the next pass.
 	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
 	isStaged := map[string]bool{}
 	for _, c := range changed {
-		if c.isTemporary && p.session.GetRunStatus() == nil {
+		if p.hasSucceeded() && (!c.isComplete || c.isInherited) {
+			continue // the pass before the success has staged it
+		} else if err := p.checkSelection(c); err != nil {
+			p.recordError(err)
+		} else if c.isSuperseded {
+			p.sendNotice(fmt.Sprintf("skipped %s: an earlier attempt has left it, and the other parts have a new version", c.entries[0].Path))
+		} else if c.isTemporary && p.session.GetRunStatus() == nil {
 			p.sendNotice(fmt.Sprintf("skipped %s: an output with a temporary name is never published", c.entries[0].Path))
 		} else if !isStaged[c.name] {
 			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
@@ -120,6 +128,22 @@ func (p *pass) planOutputs() error {
 		}
 	}
 	return err
+}
+
+// checkSelection fails if the patterns of a plain Put leave out a part of the published output that c would replace.
+func (p *pass) checkSelection(c *candidate) error {
+	if c.isNew || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || len(p.options.Include)+len(p.options.Exclude) == 0 {
+		return nil
+	}
+	for remote, err := range p.reader.List(p.ctx, p.getPublishedPath(c.output), listing.Options{Brief: true, Recursive: true}) {
+		if err != nil {
+			return err
+		} else if remote.Type != exnode.TypeDirectory && p.tree.IsExcluded(p.getRelativePath(remote.Path)) {
+			return connect.NewError(connect.CodeAborted, fmt.Errorf("%s is an output, which is replaced as a whole, but the patterns leave out %s; "+
+				"select all of it, or use --atomic", p.getPublishedPath(c.output), remote.Path))
+		}
+	}
+	return nil
 }
 
 // publishOutputs follows the commits. It surveys each staged output again, and seals those that are complete.

@@ -42,6 +42,7 @@ type candidate struct {
 	// isInherited means that no file is of this attempt, and that the caller has not declared the output complete.
 	isComplete, isFromAttempt, isInherited, needsEveryPart bool
 	isNew                                                  bool // its path is unused
+	isSuperseded                                           bool
 
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState
@@ -88,7 +89,7 @@ func (p *pipeline) readSignal(c *candidate, end runEnd) {
 	c.isComplete, c.sealedPath = p.outputs.isComplete(c.output, end), p.sealedPaths[c.name]
 	c.isInherited = end != runIsComplete && c.newestWrite.Before(p.outputs.attemptStart)
 	c.isFromAttempt = p.outputs.isFromAttempt(c.output)
-	c.needsEveryPart = end != runIsComplete && p.outputs.distrustsEarlierParts && !c.isFromAttempt
+	c.needsEveryPart = end != runIsComplete && p.outputs.hasEarlierParts() && !c.isFromAttempt
 }
 
 // newTask returns the task that compares entry, of o, with the version of o at remotePath.

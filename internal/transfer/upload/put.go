@@ -43,15 +43,17 @@ type put struct {
 	outputs   *outputTable
 	isPartial bool
 	keepCount int
+	// timeout is that of the cluster, which a watch replaces for all waits but that for other parts.
+	timeout time.Duration
 	// clockOffset is by how much the clock of the source's file system is ahead of this host's.
 	clockOffset time.Duration
 	// remainders has the relative paths of the directories that a killed Put was deleting.
 	remainders []string
 
-	// These are for a source that is one of several parts. The keys of the first two are the names of outputs.
+	// These are for a source that is one of several parts. The keys of the first three are the names of outputs.
 	sealedPaths, failedOutputs map[string]string
+	hasNewVersion              map[string]bool // that another part has sealed
 	lastSealed                 map[seriesKey]groupKey
-	partTimeout                time.Duration
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -80,7 +82,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	if err != nil {
 		return Result{}, err
 	}
-	state.partTimeout = e.cluster.Timeout
+	state.timeout = e.cluster.Timeout
 	var earlier Result // of the sessions that have failed
 	for isWaiting := false; ; isWaiting = true {
 		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
@@ -136,7 +138,8 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
-		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]groupKey{},
+		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, hasNewVersion: map[string]bool{},
+		lastSealed: map[seriesKey]groupKey{},
 	}
 	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree

@@ -46,10 +46,21 @@ func newRunRequest(options Options, startTime time.Time) *pb.RunRequest {
 // updateAttempt applies the last status of the run. Another client of the attempt may have begun earlier.
 func (p *pipeline) updateAttempt() {
 	status := p.session.GetRunStatus()
-	if p.watch != nil && status != nil {
-		p.outputs.attemptStart = p.tree.ConvertTime(time.Unix(0, status.GetStartTimeUnixNanos()).Add(p.clockOffset))
-		p.outputs.distrustsEarlierParts = p.options.PartCount > 1 && status.GetHasEarlierAttempt()
+	convertTime := func(unixNanos int64) time.Time { return p.tree.ConvertTime(time.Unix(0, unixNanos).Add(p.clockOffset)) }
+	if p.watch == nil || status == nil {
+		return
+	} else if p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos()); p.options.PartCount > 1 && status.GetPreviousStartTimeUnixNanos() != 0 {
+		p.outputs.previousStart = convertTime(status.GetPreviousStartTimeUnixNanos())
 	}
+}
+
+// hasSucceeded reports whether the catalog knows of the success of this part.
+func (p *pipeline) hasSucceeded() bool { return p.session.GetRunStatus().GetHasSucceeded() }
+
+// isSuperseded reports whether c is a leftover of which other parts have sealed a version of this attempt, so that this part lacks that.
+func (p *pipeline) isSuperseded(c *candidate) bool {
+	isPublished := uint64(c.compared[0].remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
+	return c.isInherited && p.outputs.isLeftover(c.output) && (isPublished || p.hasNewVersion[c.name])
 }
 
 // updateParts sets p.sealedPaths, and seals as empty each output that this part lacks and has passed.
@@ -66,6 +77,9 @@ func (p *pipeline) updateParts() error {
 	seals.SetLimit(maxConcurrentSeals)
 	for _, listed := range staged {
 		name, state := p.getRelativePath(string(listed.GetPath())), listed.GetState()
+		if len(listed.GetSealedPath()) > 0 && !listed.GetNeedsEveryPart() && p.outputs.hasEarlierParts() {
+			p.hasNewVersion[name] = true
+		}
 		if state == pb.OutputState_OUTPUT_STATE_FAILED {
 			p.failedOutputs[name] = listed.GetFailure()
 		}
@@ -75,6 +89,9 @@ func (p *pipeline) updateParts() error {
 		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() && p.hasPassed(name) {
 			seals.Go(func() error {
 				_, err := p.session.Seal(p.ctx, string(listed.GetPath()), session.Part{IsIdentical: p.isIdenticalToSource})
+				if connect.CodeOf(err) == connect.CodeNotFound { // it was discarded after the listing
+					return nil
+				}
 				return err
 			})
 		}
@@ -97,7 +114,10 @@ func (p *pipeline) recordSealed(o *output) {
 func (p *pipeline) hasPassed(name string) bool {
 	rule, counter := p.outputs.matchName(name, true)
 	last, hasSealed := p.lastSealed[seriesKey{rule, localsource.GetParent(name)}]
-	if _, err := p.lookupStagedSource(name, ""); !hasSealed || !localsource.IsAbsent(err) {
+	source, err := p.lookupStagedSource(name, "")
+	isLacking := localsource.IsAbsent(err) || err == nil && p.hasNewVersion[name] && p.outputs.isLeftover(p.outputs.bySource[source.RelativePath]) &&
+		(source.RelativePath != name || !p.hasTemporarySource(name))
+	if !hasSealed || !isLacking {
 		return false
 	} else if counter != "" {
 		order := compareNumbers(last.counter, counter)
@@ -154,7 +174,7 @@ func (p *pipeline) isRunOpen() bool {
 
 // waitForOtherParts returns once the run is closed, no other upload is saving it, or the timeout has passed.
 func (p *pipeline) waitForOtherParts() error {
-	for deadline := time.Now().Add(p.partTimeout); ; {
+	for deadline := time.Now().Add(p.timeout); ; {
 		listed, err := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)})
 		if err = cmp.Or(err, p.updateParts()); err != nil || !p.isRunOpen() || time.Now().After(deadline) ||
 			!slices.ContainsFunc(listed.GetUploads(), p.isOtherActiveUpload) {

@@ -74,8 +74,8 @@ type outputTable struct {
 	minAge time.Duration
 	// attemptStart is of the file system's clock. What was written before it may be what a killed job has left.
 	attemptStart time.Time
-	// distrustsEarlierParts means that an earlier attempt may have left parts of an output on hosts that this one lacks.
-	distrustsEarlierParts bool
+	// previousStart is set if the source is one of several parts, and the run has had another attempt, which began then.
+	previousStart time.Time
 
 	bySource map[string]*output
 	groups   map[groupKey]*outputGroup
@@ -166,6 +166,13 @@ func (t *outputTable) recordSurvey(o *output, entries []*localsource.Entry, getC
 // isFromAttempt reports whether every file of o was written since the attempt began.
 func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Before(t.attemptStart) }
 
+func (t *outputTable) hasEarlierParts() bool { return !t.previousStart.IsZero() }
+
+// isLeftover reports whether o is a part that an earlier attempt has left, and that this one has not written to.
+func (t *outputTable) isLeftover(o *output) bool {
+	return o != nil && t.hasEarlierParts() && !o.newestWrite.IsZero() && o.newestWrite.Before(t.attemptStart)
+}
+
 // isUntouched reports whether no file of o was written since the attempt began, or since o equalled the published output.
 func (t *outputTable) isUntouched(o *output) bool {
 	return o.newestWrite.Before(t.attemptStart) || !o.newestWrite.After(o.publishedWrite)
@@ -186,8 +193,8 @@ func (t *outputTable) isComplete(o *output, end runEnd) bool {
 		return true
 	case end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
 		return isQuiet || !o.hasLostFile
-	case t.distrustsEarlierParts && !t.isFromAttempt(o) && end != runSucceeded:
-		return false
+	case t.hasEarlierParts() && !t.isFromAttempt(o) && (end != runSucceeded || !t.isLeftover(o) || o.oldestWrite.Before(t.previousStart)):
+		return false // the job may still write it again, or the other parts may be of another attempt
 	}
 	switch o.rule.signal {
 	case signalRename:

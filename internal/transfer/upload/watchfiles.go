@@ -32,7 +32,7 @@ type queuedFile struct {
 
 // openRootDirectory declares that more is to come.
 func (w *watch) openRootDirectory() error {
-	if !w.tree.IsDirectory() || w.session.GetRunStatus().GetHasSucceeded() {
+	if !w.tree.IsDirectory() || w.hasSucceeded() {
 		return nil
 	}
 	d := newDeclarations(w.marked)
@@ -86,14 +86,14 @@ func (w *watch) saveReadyFiles() error {
 	return err
 }
 
-// isLeftToLaterStage takes a file of o, which may be nil. The last pass saves a temporary name that has no final one, if it still
-// exists. The publish stage compares the files of a part that is sealed.
+// isLeftToLaterStage takes a file of o, which may be nil. The last pass saves a temporary name that has no final one and a leftover
+// part, if they still exist. The publish stage compares the files of a part that is sealed.
 func (w *watch) isLeftToLaterStage(relativePath string, o *output) bool {
 	if o == nil {
 		return relativePath != "" && temporaryPattern.MatchString(relativePath)
 	}
 	_, isSealed := w.sealedPaths[o.name]
-	return temporaryPattern.MatchString(o.name) || isSealed && !o.mustStage
+	return temporaryPattern.MatchString(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage
 }
 
 // isBlocked reports whether the staged path of o is in use. A temporary name leaves it to an unpublished output with the final name.

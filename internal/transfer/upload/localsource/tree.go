@@ -164,6 +164,11 @@ func (t *Tree) FindFile(relativePath string) *Entry {
 	return nil
 }
 
+// IsExcluded reports whether the patterns leave out a file at relativePath, which need not exist.
+func (t *Tree) IsExcluded(relativePath string) bool {
+	return !slices.ContainsFunc(t.findSources(relativePath), func(s *source) bool { return s.isSelected(relativePath, false) })
+}
+
 // IsArgument reports whether relativePath is that of one of the paths that the tree was opened with.
 func (t *Tree) IsArgument(relativePath string) bool { return t.byName[relativePath] != nil }
 
