@@ -20,7 +20,8 @@ func TestStagedPathYieldsItsFinalPath(t *testing.T) {
 			require.Equal(t, exnode.StagedPath{Directory: directory}, staged)
 		}
 	}
-	for _, ordinary := range []string{"/", "/runs/.depotfs-staged-notes/a", "/x" + exnode.FormatStagingName(1, 0), "/" + exnode.FormatStagingName(1, 0) + "x"} {
+	name := exnode.FormatStagingName(1, 0)
+	for _, ordinary := range []string{"/", "/runs/.depotfs-staged-notes/a", "/x" + name, "/" + name + "x"} {
 		require.False(t, exnode.IsStagedPath(ordinary), ordinary)
 	}
 }

@@ -338,7 +338,8 @@ func (m *runModel) checkInvariants(ctx context.Context) error {
 	}
 	m.withHistory(func() {
 		if err == nil {
-			err = errors.Join(m.history.checkOutputsAreWhole(saved), m.history.checkNames(saved), checkNothingIsLost(files, disks, saved), m.checkSubscriber())
+			err = errors.Join(m.history.checkOutputsAreWhole(saved), m.history.checkNames(saved),
+				checkNothingIsLost(files, disks, saved), m.checkSubscriber())
 		}
 	})
 	if err != nil {

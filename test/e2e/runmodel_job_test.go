@@ -158,7 +158,8 @@ func (m *runModel) signalPart(layout outputLayout, part hostPart) {
 	}
 	m.discardLocal(part.disk, name, name)
 	require.NoError(m.t, os.Rename(filepath.Join(part.disk, name+".temp"), filepath.Join(part.disk, name)))
-	m.localFiles[localName{part.disk, name}], m.localFiles[localName{part.disk, name + ".temp"}] = m.localFiles[localName{part.disk, name + ".temp"}], nil
+	temporary := localName{part.disk, name + ".temp"}
+	m.localFiles[localName{part.disk, name}], m.localFiles[temporary] = m.localFiles[temporary], nil
 }
 
 // localName is an entry in the root of a disk.

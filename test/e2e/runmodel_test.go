@@ -93,7 +93,9 @@ func (v *modelVersion) isIn(actualName string, files map[string]observedFile) bo
 
 // findVersion returns the index of the signalled version that files are, or -1.
 func (h *runHistory) findVersion(output, actualName string, files map[string]observedFile) int {
-	return slices.IndexFunc(h.versions[output], func(version *modelVersion) bool { return version.isSignalled && version.isIn(actualName, files) })
+	return slices.IndexFunc(h.versions[output], func(version *modelVersion) bool {
+		return version.isSignalled && version.isIn(actualName, files)
+	})
 }
 
 var keptNamePattern = regexp.MustCompile(`^\.(.+)\.~(\d+|incomplete(?:-\d+)?)~$`)
@@ -127,7 +129,8 @@ func (h *runHistory) describeFiles(output string, files map[string]observedFile)
 func (h *runHistory) checkNames(saved observedOutputs) error {
 	for name := range saved {
 		match := keptNamePattern.FindStringSubmatch(name)
-		if match == nil && h.versions[name] == nil && !isLogName(name) || match != nil && strings.HasPrefix(match[2], "incomplete") && !h.isClosing {
+		if match == nil && h.versions[name] == nil && !isLogName(name) ||
+			match != nil && strings.HasPrefix(match[2], "incomplete") && !h.isClosing {
 			return fmt.Errorf("the run lists %s", name)
 		}
 	}

@@ -62,7 +62,8 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
 		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
-		nameChangeTime: record.GetNameChangeTimeUnixNanos(), isPublishedOutput: record.GetIsPublishedOutput(), hasNoOnlyCopy: record.GetHasNoOnlyCopy(),
+		nameChangeTime:    record.GetNameChangeTimeUnixNanos(),
+		isPublishedOutput: record.GetIsPublishedOutput(), hasNoOnlyCopy: record.GetHasNoOnlyCopy(),
 		guard: record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
 	}
 	for _, upload := range record.GetDirectMarks() {

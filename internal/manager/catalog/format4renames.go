@@ -11,7 +11,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// Up to format 4, a watch replayed the renames in its source. Only such log entries, and the access tombstones that they have left, need this file.
+// Up to format 4, a watch replayed the renames in its source.
+// Only such log entries, and the access tombstones that they have left, need this file.
 
 // maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
 const maxSearchedEntries, maxFormat3SearchedEntries = 1 << 20, 1 << 13

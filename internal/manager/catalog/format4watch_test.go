@@ -51,7 +51,8 @@ func TestWatchFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 func TestPlainUploadFinishesTheRunOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	s := startInterruptedFormat4Watch(t).startPublisher("/run", "other disk", nil)
-	s.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("./log/")}).declare("/run/plt2", &pb.Declaration{ConfirmedNames: splitNames("./a")})
+	s.declare("/run", &pb.Declaration{ConfirmedNames: splitNames("./log/")})
+	s.declare("/run/plt2", &pb.Declaration{ConfirmedNames: splitNames("./a")})
 	s.mustSaveFile(newTextUpdate("/run/plt2/b", "new"))
 	s.completeUpload()
 	require.Empty(t, s.listUnfinished())
@@ -81,7 +82,8 @@ func TestOutputOfAnEarlierReleaseIsItsOutermostNumberedName(t *testing.T) {
 	p.publish("/run/s15/plt2", "a=new")
 	p.requireFinish(runClosed)
 	require.Empty(t, s.listUnfinished())
-	require.Equal(t, []string{"out/.plt1.~incomplete~/level0/a=old", "out/a=old", "s15/.plt1.~incomplete~/level0/a=old", "s15/plt2/a=new"}, s.listTexts("/run"))
+	require.Equal(t, []string{"out/.plt1.~incomplete~/level0/a=old", "out/a=old", "s15/.plt1.~incomplete~/level0/a=old", "s15/plt2/a=new"},
+		s.listTexts("/run"))
 }
 
 func TestWatchOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {

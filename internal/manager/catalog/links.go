@@ -160,8 +160,8 @@ func (t *transaction) deleteEntry(entry Entry) error {
 // recordRemoval tells followers that a path is about to lose its entry, to destination
 // unless that is empty. Replacing a file is no removal.
 func (t *transaction) recordRemoval(entry Entry, destination string) error {
-	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory(), OutputPath: entry.GetOutputPath()}
-	if entry.above == nil && !t.predatesFormat(5) { // it was found by its content
+	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory()}
+	if removal.OutputPath = entry.GetOutputPath(); entry.above == nil && !t.predatesFormat(5) { // it was found by its content
 		found, _, err := t.GetEntry(entry.Path)
 		removal.OutputPath, t.writeErr = found.GetOutputPath(), cmp.Or(t.writeErr, err)
 	}

@@ -139,7 +139,8 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 	if err := m.access.CheckRead(source); err != nil {
 		return err
 	} else if source.output.GetIsPublished() && destination.output.GetIsPublished() {
-		return reject(connect.CodeFailedPrecondition, "%q and %q are published outputs, which never merge; remove the second first", source.Path, destination.Path)
+		return reject(connect.CodeFailedPrecondition, "%q and %q are published outputs, which never merge; remove the second first",
+			source.Path, destination.Path)
 	}
 	// The children's names go too, so a class that may search source but not list it counts as excluded.
 	for child, err := range m.scanChildren(source.withoutUnlistedSearch().withParent(source.above), "") {

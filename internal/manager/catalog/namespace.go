@@ -89,8 +89,8 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	} else if replaced != nil {
 		entry.Group, entry.hasProvisionalGroup, entry.ArrivalTimeUnixNanos = replaced.Group, replaced.hasProvisionalGroup, replaced.ArrivalTimeUnixNanos
 	}
-	if upload := t.saving.upload; upload.Run != nil && entry.IsFile() && !t.saving.isStaged && parent.GetOutputPath() == "" && entry.output == nil {
-		entry.runUpload = upload.ID
+	if t.saving.upload.Run != nil && entry.IsFile() && !t.saving.isStaged && parent.GetOutputPath() == "" && entry.output == nil {
+		entry.runUpload = t.saving.upload.ID
 	}
 	entry, err = t.restrictSavedEntry(entry, destination.path, parent, replaced)
 	if err == nil && existing != nil {

@@ -34,7 +34,8 @@ func (t *transaction) openUndeclared(upload Upload, path string) error {
 // reopenIfConfirmed follows a commit, before its name is confirmed. If another upload has confirmed the name
 // already, it may have done so for the files that this one has yet to replace, and nothing else marks the mix.
 func (s *fileSaver) reopenIfConfirmed(path string, commit *pb.FileCommit) error {
-	if !commit.GetIsDeclared() || s.predatesFormat(4) || !s.upload.isTree() || path == s.upload.Root || s.upload.Run != nil || s.saving.isStaged {
+	if !commit.GetIsDeclared() || s.predatesFormat(4) || !s.upload.isTree() || path == s.upload.Root ||
+		s.upload.Run != nil || s.saving.isStaged {
 		return nil
 	}
 	parent, err := s.access.getParent(Entry{Path: path})

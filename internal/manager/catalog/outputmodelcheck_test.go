@@ -147,7 +147,8 @@ func (c *runChecker) sendClientRequest(client *modelClient, output, name string)
 	case choice < 45:
 		text := chooseElement(c.random, []string{"a", "a", "a", "a", "b"})
 		c.record("  stage %s", text)
-		c.requireCode(c.model.stageFile(client, output, name, text), getResultError(p.saveFile(newTextUpdate(p.getStagedPath(path)+"/"+name, text))))
+		update := newTextUpdate(p.getStagedPath(path)+"/"+name, text)
+		c.requireCode(c.model.stageFile(client, output, name, text), getResultError(p.saveFile(update)))
 	case choice < 49:
 		c.record("  discard")
 		update := &pb.FileUpdate{Path: []byte(p.getStagedPath(path) + "/" + name), DiscardsStaged: true}

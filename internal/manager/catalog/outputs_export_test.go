@@ -55,7 +55,8 @@ func (r *reader) checkOutputFlags(entry Entry) error {
 			return fmt.Errorf("%q is not known to hold the only copy %q: %w", above.Path, entry.Path, err)
 		}
 	}
-	if directory, err := r.getDirectory(entry.Directory); entry.IsDirectory() && (err != nil || directory.isPublishedOutput != entry.output.GetIsPublished()) {
+	directory, err := r.getDirectory(entry.Directory)
+	if entry.IsDirectory() && (err != nil || directory.isPublishedOutput != entry.output.GetIsPublished()) {
 		return fmt.Errorf("the entry and the record of %q disagree on whether it is published: %w", entry.Path, err)
 	}
 	return nil

@@ -138,7 +138,8 @@ func TestOnlyItsUploadWritesAStagingDirectory(t *testing.T) {
 	s.startPublisher("/run", "other", nil).requireRejected(connect.CodeInvalidArgument, newTextUpdate(stagedPath, "1"))
 	requireErrorCode(t, connect.CodeInvalidArgument, s.moveTree("/other", stagedPath))
 	p.requireRejected(connect.CodeInvalidArgument, newTextUpdate(p.getStagedPath("/outside"), "1"))
-	for _, run := range []*pb.RunRequest{{AttemptId: []byte("a"), Part: 2, PartCount: 2}, {PartCount: 2}, {AttemptId: []byte("a"), PartCount: 1 << 20}} {
+	id := []byte("job")
+	for _, run := range []*pb.RunRequest{{AttemptId: id, Part: 2, PartCount: 2}, {PartCount: 2}, {AttemptId: id, PartCount: 1 << 20}} {
 		_, err := s.tryPublisher("/new", "disk", run)
 		requireErrorCode(t, connect.CodeInvalidArgument, err)
 	}
@@ -184,7 +185,8 @@ func TestOnlyAUsersOwnActChangesAPublishedOutput(t *testing.T) {
 		p.publish("/run/"+name, "a=1", "b=1")
 	}
 	p.requireRejected(connect.CodeFailedPrecondition, newTextUpdate("/run/kept/a", "2"))
-	p.requireRejected(connect.CodeFailedPrecondition, &pb.FileUpdate{Path: []byte("/run/kept"), Declaration: &pb.Declaration{Names: splitNames("c")}})
+	p.requireRejected(connect.CodeFailedPrecondition,
+		&pb.FileUpdate{Path: []byte("/run/kept"), Declaration: &pb.Declaration{Names: splitNames("c")}})
 	resent := newTextUpdate("/run/kept/a", "1")
 	resent.Commit.IsSameContent, resent.Commit.SameContentId = true, uint64(s.getEntry("/run/kept/a").Content)
 	p.mustSaveFile(resent)
@@ -219,7 +221,8 @@ func TestVersionInheritsAccessAndPolicyFromWhenItIsStaged(t *testing.T) {
 	closeEntry("/run/plt/early", 0o640)
 	p := s.startWatch("disk", "job", 0, 0)
 	pending := p.saveFile(&pb.FileUpdate{
-		Path: []byte(p.getStagedPath("/run/plt") + "/early"), Extents: []*pb.StoredExtent{catalogtest.NewExtent(0, 1, 2, 3)}, PendingMode: new(uint32(0o644)),
+		Path: []byte(p.getStagedPath("/run/plt") + "/early"), Extents: []*pb.StoredExtent{catalogtest.NewExtent(0, 1, 2, 3)},
+		PendingMode: new(uint32(0o644)),
 	})
 	p.mustSaveFile(newDirectoryUpdate(p.getStagedPath("/run/plt"), 0o755))
 	_, err = s.GetView().NewAccess(&pb.Caller{Name: "bob"}).RequireFile(exnode.ContentID(pending.GetContentId()))
@@ -358,7 +361,8 @@ func TestStagedOutputsAreListedInPages(t *testing.T) {
 	var commits, seals, ownCommits []*pb.FileUpdate
 	for index := range 1500 {
 		path := fmt.Sprintf("/run/%d/file%d", index%2, index)
-		commits, seals = append(commits, catalogtest.NewFile(first.getStagedPath(path), 0)), append(seals, &pb.FileUpdate{Path: []byte(path), Seal: &pb.Seal{EntryCount: 1}})
+		commits = append(commits, catalogtest.NewFile(first.getStagedPath(path), 0))
+		seals = append(seals, &pb.FileUpdate{Path: []byte(path), Seal: &pb.Seal{EntryCount: 1}})
 		if index < 1100 {
 			ownCommits = append(ownCommits, catalogtest.NewFile(second.getStagedPath(path), 0))
 		}

@@ -47,7 +47,8 @@ func (s session) startWatch(source, attempt string, part, partCount uint32) publ
 }
 
 func newDirectoryUpdate(path string, mode uint32) *pb.FileUpdate {
-	return &pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: mode}}}
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: mode}
+	return &pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{Attributes: attributes}}
 }
 
 // newTextUpdate returns the commit of a file that stands for one of a few texts.
@@ -151,7 +152,8 @@ func (s session) getEntry(path string) catalog.Entry {
 }
 
 func (s session) requestReceipt(path string) *pb.FileResult {
-	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, SourceFingerprint: fingerprint.MarkForRemoval([]byte{fingerprint.FormatVersion, 1, 2, 3, 4, 5})}
+	marked := fingerprint.MarkForRemoval([]byte{fingerprint.FormatVersion, 1, 2, 3, 4, 5})
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, SourceFingerprint: marked}
 	commit := &pb.FileCommit{IsReceipt: true, KeepContentId: uint64(s.getEntry(path).Content), Attributes: attributes}
 	return s.saveFile(&pb.FileUpdate{Path: []byte(path), Commit: commit})
 }

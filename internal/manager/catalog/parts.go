@@ -240,7 +240,8 @@ func (s *fileSaver) mergeChildren(source, sealed Entry, seal *pb.Seal) error {
 // compareEntries compares the types and bytes of two entries, without their descendants.
 // Digests prove nothing about files whose extents have different boundaries.
 func (t *transaction) compareEntries(a, b Entry) (isSame, isKnown bool, _ error) {
-	if a.Attributes.GetType() != b.Attributes.GetType() || a.Size != b.Size || !bytes.Equal(a.Attributes.GetLinkTarget(), b.Attributes.GetLinkTarget()) {
+	if a.Attributes.GetType() != b.Attributes.GetType() || a.Size != b.Size ||
+		!bytes.Equal(a.Attributes.GetLinkTarget(), b.Attributes.GetLinkTarget()) {
 		return false, true, nil
 	} else if a.Size == 0 {
 		return true, true, nil
@@ -276,7 +277,9 @@ func (t *transaction) publishIfSealed(run uploadRun, whole Entry) (*pb.SealResul
 	for part := range run.upload.Run.GetPartCount() {
 		if partSet(whole.output.GetSealedParts()).has(part) {
 			continue
-		} else if _, isStaged, err := t.getDescendant(*whole.above.above, run.upload.formatStagingName(int(part))+"/"+whole.name); isStaged || err != nil {
+		}
+		partPath := run.upload.formatStagingName(int(part)) + "/" + whole.name
+		if _, isStaged, err := t.getDescendant(*whole.above.above, partPath); isStaged || err != nil {
 			return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALED}, err
 		}
 	}

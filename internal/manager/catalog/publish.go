@@ -18,7 +18,8 @@ import (
 // Publishing moves a staged output to its path, and its predecessor away, in one command that visits no descendant.
 // The output stays published until a name below it changes.
 
-// maxStepEntries bounds the entries that one command merges, compares or settles for seals and closing runs. It is part of the command format.
+// maxStepEntries bounds the entries that one command merges, compares or settles for seals and closing runs.
+// It is part of the command format.
 var maxStepEntries = 2048
 
 const (
@@ -183,7 +184,8 @@ func (t *transaction) confirmOutput(published Entry) (err error) {
 
 // checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.
 func (t *transaction) checkDetachable(entry Entry) error {
-	if err := cmp.Or(t.propagateChanges(), t.access.Check(RightUnlink, entry), t.access.checkNotShared(entry, "move")); err != nil || !entry.IsDirectory() {
+	err := cmp.Or(t.propagateChanges(), t.access.Check(RightUnlink, entry), t.access.checkNotShared(entry, "move"))
+	if err != nil || !entry.IsDirectory() {
 		return err
 	}
 	marks, err := t.access.ListMarksAt(entry.Path)
@@ -275,7 +277,8 @@ func (t *transaction) displaceVersion(replaced Entry) (keptPath []byte, err erro
 	return []byte(kept.path), t.attachEntry(replaced, kept)
 }
 
-// keepPrivatePaths treats a replaced tree with private subdirectories like a removed one. Its successor may lack them, and the next have them again.
+// keepPrivatePaths treats a replaced tree with private subdirectories like a removed one.
+// Its successor may lack them, and the next have them again.
 func (t *transaction) keepPrivatePaths(replaced Entry) error {
 	if !replaced.IsDirectory() {
 		return nil
@@ -314,7 +317,8 @@ func (t *transaction) mayHaveLostSource(root Entry) (bool, error) {
 	return false, nil
 }
 
-// abortUploadsWithMarksIn ends the uploads that would save the rest of a replaced tree into its successor. It spares those of the caller's run.
+// abortUploadsWithMarksIn ends the uploads that would save the rest of a replaced tree into its successor.
+// It spares those of the caller's run.
 func (t *transaction) abortUploadsWithMarksIn(replaced Entry) error {
 	if !replaced.IsDirectory() {
 		return nil

@@ -170,7 +170,9 @@ func (r *reader) DescribeAttempt(upload Upload) (*pb.RunRequest, error) {
 		return nil, err
 	}
 	link := upload.Run
-	return &pb.RunRequest{AttemptId: run.attempt.GetId(), Part: link.GetPart(), PartCount: link.GetPartCount(), IsWatch: link.GetIsWatch()}, nil
+	return &pb.RunRequest{
+		AttemptId: run.attempt.GetId(), Part: link.GetPart(), PartCount: link.GetPartCount(), IsWatch: link.GetIsWatch(),
+	}, nil
 }
 
 func validateRunRequest(request *pb.OpenUploadRequest) error {
@@ -178,11 +180,13 @@ func validateRunRequest(request *pb.OpenUploadRequest) error {
 	case run == nil:
 		return nil
 	case request.GetKind() != pb.UploadKind_UPLOAD_KIND_TREE || !request.GetSendsDeclarations():
-		return reject(connect.CodeInvalidArgument, "the upload of %q has a run, but is not that of a tree with sends_declarations", request.GetRoot())
+		return reject(connect.CodeInvalidArgument, "the upload of %q has a run, but is not that of a tree with sends_declarations",
+			request.GetRoot())
 	case len(run.GetAttemptId()) > maxAttemptIDLength:
 		return reject(connect.CodeInvalidArgument, "the attempt ID has %d bytes, the limit is %d", len(run.GetAttemptId()), maxAttemptIDLength)
 	case run.GetPartCount() > MaxPartCount || run.GetPart() >= max(1, run.GetPartCount()):
-		return reject(connect.CodeInvalidArgument, "invalid part %d/%d: parts count from 0, and there can be at most %d", run.GetPart(), run.GetPartCount(), MaxPartCount)
+		return reject(connect.CodeInvalidArgument, "invalid part %d/%d: parts count from 0, and there can be at most %d",
+			run.GetPart(), run.GetPartCount(), MaxPartCount)
 	case run.GetPartCount() > 0 && len(run.GetAttemptId()) == 0:
 		return reject(connect.CodeInvalidArgument, "part %d/%d has no attempt ID", run.GetPart(), run.GetPartCount())
 	default:
@@ -260,7 +264,8 @@ func (r uploadRun) findRequestedAttempt(request *pb.RunRequest) (*pb.AttemptReco
 	attempt := r.findAttempt(func(other *pb.AttemptRecord) bool { return other.GetRevision() <= revision })
 	if later := r.findAttempt(func(other *pb.AttemptRecord) bool { return other.GetRevision() >= revision }); revision != 0 && later != nil {
 		if attempt.GetRevision() != revision || !r.isCurrent(attempt) && countUnfinishedParts(attempt) > 0 {
-			return nil, reject(connect.CodeAborted, "the run %q was aborted or continued by a later attempt while this one was silent", r.upload.Root)
+			return nil, reject(connect.CodeAborted, "the run %q was aborted or continued by a later attempt while this one was silent",
+				r.upload.Root)
 		}
 	} else if attempt = r.findAttemptWithID(request.GetAttemptId()); attempt == nil || request.GetPartCount() == 0 {
 		return nil, nil // nothing else tells a client without a part from a second host
@@ -278,7 +283,8 @@ func (r uploadRun) findAttemptWithID(id []byte) *pb.AttemptRecord {
 	return r.findAttempt(func(attempt *pb.AttemptRecord) bool { return bytes.Equal(attempt.GetId(), id) })
 }
 
-// beginAttempt appends an attempt to the run's record. One without several parts takes over what its predecessor has staged, unless that may be live.
+// beginAttempt appends an attempt to the run's record.
+// One without several parts takes over what its predecessor has staged, unless that may be live.
 func (t *transaction) beginAttempt(run uploadRun, request *pb.RunRequest) (*pb.AttemptRecord, error) {
 	previous, attempt := run.getLastAttempt(), &pb.AttemptRecord{
 		Id: request.GetAttemptId(), Revision: uint64(t.revision), StartTimeUnixNanos: request.GetStartTimeUnixNanos(),
@@ -319,7 +325,8 @@ func (t *transaction) continueAttempt(run uploadRun, request *pb.RunRequest) err
 // contestLastAttempt takes the run of a live upload, and reports whether it has changed the record.
 func (r uploadRun) contestLastAttempt() bool {
 	last := r.getLastAttempt()
-	if last == nil || last == r.attempt || countUnfinishedParts(last) == 0 || last.GetIsContested() || !areRivals(last.GetPartCount(), r.upload.Run.GetPartCount()) {
+	if last == nil || last == r.attempt || countUnfinishedParts(last) == 0 || last.GetIsContested() ||
+		!areRivals(last.GetPartCount(), r.upload.Run.GetPartCount()) {
 		return false
 	}
 	last.IsContested = true

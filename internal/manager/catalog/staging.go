@@ -58,7 +58,8 @@ func (s *state) isStagedPath(path string) bool {
 func (e Entry) IsStagingDirectory() bool { return len(e.output.GetStagingScope()) > 0 }
 
 func encodeStagingKey(directory Entry) key {
-	return newKey(tableStaging).withBytes(directory.output.GetStagingScope()).withString(string(directory.output.GetStagingName()) + "/").withUint64(uint64(directory.Directory))
+	scope, name := directory.output.GetStagingScope(), directory.output.GetStagingName()
+	return newKey(tableStaging).withBytes(scope).withBytes(name).withString("/").withUint64(uint64(directory.Directory))
 }
 
 // stagingDirectory is a row of the index of staging directories.
@@ -106,13 +107,16 @@ func (t *transaction) planStagedParent(parent, above Entry, staged exnode.Staged
 }
 
 // findStagedPredecessor returns the entry whose group, mode and policy a new entry at path inherits, or nil.
-// Other users' entries count too, so it checks no permission.
-func (r *reader) findStagedPredecessor(path string, fileType pb.FileType) (*Entry, error) {
-	staged, _ := r.parseStagedPath(path)
+// An entry that the caller may not reach counts too.
+func (t *transaction) findStagedPredecessor(path string, fileType pb.FileType) (*Entry, error) {
+	staged, _ := t.parseStagedPath(path)
 	if staged.FinalPath == "" {
 		return nil, nil
 	}
-	predecessor, found, err := r.GetEntry(staged.FinalPath)
+	predecessor, found, err := t.access.GetEntry(staged.FinalPath) // which caches the directories
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		predecessor, found, err = t.GetEntry(staged.FinalPath)
+	}
 	if !found || predecessor.Attributes.GetType() != fileType || predecessor.modePendingFrom != 0 {
 		return nil, err
 	}
@@ -139,7 +143,8 @@ func (t *transaction) resolveStagedSave(entry *Entry, path string, parent Entry,
 }
 
 func newReservedPathError(path string) error {
-	return reject(connect.CodeInvalidArgument, "%q has a name of the form %sID, which is reserved for unpublished outputs", path, exnode.StagingNamePrefix)
+	return reject(connect.CodeInvalidArgument, "%q has a name of the form %sID, which is reserved for unpublished outputs",
+		path, exnode.StagingNamePrefix)
 }
 
 // checkOutputPath rejects a path at which the upload cannot publish.
@@ -159,7 +164,8 @@ func (s *fileSaver) checkOutputPath(path string) error {
 // saveStagedEntry is saveFile for a staged path.
 func (s *fileSaver) saveStagedEntry(staged exnode.StagedPath, update *pb.FileUpdate, extents []Extent, result *pb.FileResult) error {
 	path, commit := string(update.GetPath()), update.GetCommit()
-	if _, name := splitPath(staged.Directory); name != s.upload.getStagingName() || staged.FinalPath == "" || s.isStagedPath(staged.FinalPath) {
+	_, name := splitPath(staged.Directory)
+	if name != s.upload.getStagingName() || staged.FinalPath == "" || s.isStagedPath(staged.FinalPath) {
 		return newReservedPathError(path)
 	} else if commit.GetIsReceipt() {
 		return reject(connect.CodeFailedPrecondition, "%q is not published, so its source must stay", staged.FinalPath)
@@ -258,7 +264,9 @@ func (r *reader) ListStagedOutputs(upload Upload, cursor []byte) (*pb.ListStaged
 	return response, nil
 }
 
-func (r *reader) addStagedOutputs(response *pb.ListStagedOutputsResponse, run uploadRun, directory stagingDirectory, firstSortName string) error {
+func (r *reader) addStagedOutputs(
+	response *pb.ListStagedOutputsResponse, run uploadRun, directory stagingDirectory, firstSortName string,
+) error {
 	for child, err := range r.scanChildren(directory.Entry, firstSortName) {
 		if err != nil {
 			return err

@@ -51,7 +51,8 @@ func (u *treeImport) recordRemote(entry exportedEntry) {
 	}
 }
 
-// planOutputs follows the comparison with the final paths. It sets u.outputs, and compares those with what an interrupted import has staged.
+// planOutputs follows the comparison with the final paths.
+// It sets u.outputs, and compares those with what an interrupted import has staged.
 func (u *treeImport) planOutputs() error {
 	outputs, outputPath := map[string]*importedOutput{}, ""
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
