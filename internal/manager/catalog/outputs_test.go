@@ -408,3 +408,20 @@ func TestMoveMergesNoPublishedOutputs(t *testing.T) {
 	requireErrorCode(t, connect.CodeFailedPrecondition, p.moveTree("/second", "/first"))
 	require.Equal(t, []string{"plt/a=1"}, p.listTexts("/first"))
 }
+
+func TestFileThatIsSentAgainAfterTheClosingReopensNothing(t *testing.T) {
+	t.Parallel()
+	p := startSession(t).startWatch("disk", "job", 0, 0)
+	p.mustSaveFile(newTextUpdate("/run/log", "1"))
+	p.publish("/run/plt", "a=1")
+	p.requireFinish(runClosed)
+	for _, path := range []string{"/run/log", "/run/plt/a"} {
+		p.requireRejected(connect.CodeFailedPrecondition, newTextUpdate(path, "2"))
+		resent := newTextUpdate(path, "1")
+		resent.Commit.IsSameContent, resent.Commit.SameContentId = true, uint64(p.getEntry(path).Content)
+		p.mustSaveFile(resent)
+		require.Empty(t, p.listMarks(path))
+	}
+	p.completeUpload()
+	require.Empty(t, p.listUnfinished())
+}
