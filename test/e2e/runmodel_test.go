@@ -100,6 +100,9 @@ func (h *runHistory) findVersion(output, actualName string, files map[string]obs
 
 var keptNamePattern = regexp.MustCompile(`^\.(.+)\.~(\d+|incomplete(?:-\d+)?)~$`)
 
+// restoredSuffixPattern ends the local name under which a watch puts back a source that it was removing, if a job has used its name since.
+var restoredSuffixPattern = regexp.MustCompile(`\.~\d+~$`)
+
 // checkOutputsAreWhole requires that each output's path, and each kept version, is exactly one signalled version.
 func (h *runHistory) checkOutputsAreWhole(outputs observedOutputs) error {
 	for name, files := range outputs {
@@ -129,7 +132,7 @@ func (h *runHistory) describeFiles(output string, files map[string]observedFile)
 func (h *runHistory) checkNames(saved observedOutputs) error {
 	for name := range saved {
 		match := keptNamePattern.FindStringSubmatch(name)
-		if match == nil && h.versions[name] == nil && !isLogName(name) ||
+		if match == nil && h.versions[restoredSuffixPattern.ReplaceAllString(name, "")] == nil && !isLogName(name) ||
 			match != nil && strings.HasPrefix(match[2], "incomplete") && !h.isClosing {
 			return fmt.Errorf("the run lists %s", name)
 		}

@@ -232,8 +232,10 @@ func (m *runModel) sealOutput(client *modelClient, output string, needsEveryPart
 		return pb.OutputState_OUTPUT_STATE_FAILED, 0
 	case attempt.stage.isSealed[output]:
 		return pb.OutputState_OUTPUT_STATE_PUBLISHED, 0
-	case own == nil && whole == nil:
+	case attempt.partCount <= 1:
 		return 0, connect.CodeNotFound
+	case own == nil && whole == nil:
+		return pb.OutputState_OUTPUT_STATE_FAILED, 0
 	case whole == nil:
 		whole = newModelVersion()
 		attempt.stage.wholes[output] = whole

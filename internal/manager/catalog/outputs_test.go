@@ -425,3 +425,21 @@ func TestFileThatIsSentAgainAfterTheClosingReopensNothing(t *testing.T) {
 	p.completeUpload()
 	require.Empty(t, p.listUnfinished())
 }
+
+func TestTwoPartsSendASharedFileAgain(t *testing.T) {
+	t.Parallel()
+	p := startSession(t).startWatch("disk", "job", 0, 0)
+	p.publish("/run/plt", "Header=1")
+	compared := p.getEntry("/run/plt/Header").Content
+	newResend := func() *pb.FileUpdate {
+		update := newTextUpdate("/run/plt/Header", "1")
+		update.Commit.IsSameContent, update.Commit.SameContentId = true, uint64(compared)
+		return update
+	}
+	for range 3 {
+		p.mustSaveFile(newResend())
+		require.Equal(t, "/run/plt", p.getEntry("/run/plt/Header").GetOutputPath())
+	}
+	p.publish("/run/plt", "Header=2")
+	p.requireRejected(connect.CodeFailedPrecondition, newResend())
+}

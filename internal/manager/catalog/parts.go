@@ -129,7 +129,8 @@ func (s *fileSaver) sealPart(path string, own *Entry, seal *pb.Seal) (*pb.SealRe
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_PUBLISHED}, nil
 	case whole.output.GetFailure() != "" || partSet(whole.output.GetSealedParts()).has(part):
 	case !hasWhole && own == nil:
-		err = reject(connect.CodeNotFound, "no part has sealed %q, and part %d has not staged it", path, part)
+		failure := fmt.Sprintf("no part has %q any longer", path) // another may have just closed the run
+		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_FAILED, Failure: failure}, s.checkSealedTotals(path, nil, seal)
 	default:
 		whole, err = s.addPart(whole, own, path, seal)
 	}

@@ -111,6 +111,8 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	}
 	if err := s.checkWithinRoot(path); err != nil {
 		return err
+	} else if update, err = s.followResentContent(update); err != nil {
+		return err
 	} else if err := s.checkUpdateAllowed(path, update); err != nil {
 		return err
 	}
@@ -134,6 +136,25 @@ func (s *fileSaver) checkWithinRoot(path string) error {
 		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
 	}
 	return nil
+}
+
+// followResentContent returns update with the present content of its path as same_content_id, if the one that it
+// names has only been sent again since. Several parts may do that at once for a file that they share.
+func (s *fileSaver) followResentContent(update *pb.FileUpdate) (*pb.FileUpdate, error) {
+	if s.predatesFormat(5) || !update.GetCommit().GetIsSameContent() {
+		return update, nil
+	}
+	existing, _, err := s.access.GetEntry(string(update.GetPath()))
+	compared, found, contentErr := s.GetContent(exnode.ContentID(update.GetCommit().GetSameContentId()))
+	if err := cmp.Or(err, contentErr); err != nil || !found || compared.directory != trashDirectory || existing.GetOutputPath() == "" {
+		return update, err
+	}
+	item, err := s.requireTrashItem(compared.name)
+	if err == nil && item.Entry.Path == existing.Path && item.SavedRevision == existing.LinkRevision { // other bytes get a later one
+		update = proto.CloneOf(update)
+		update.Commit.SameContentId = uint64(existing.Content)
+	}
+	return update, err
 }
 
 // checkUpdateAllowed rejects an update that a closed run or a published output does not accept.
