@@ -38,6 +38,8 @@ def run_program(statements: str, url: str) -> subprocess.CompletedProcess[str]:
         (lambda url: io.BufferedWriter(open_output(url)), bytes),
         (lambda url: fsspec.open(url, "w").open(), bytes),
         (lambda url: open_output(url, "w", compression="gzip"), gzip.decompress),
+        (lambda url: fsspec.open(url, "w", compression="gzip").open(), gzip.decompress),
+        (lambda url: fsspec.open(url, "wb", compression="gzip").open(), gzip.decompress),
     ],
 )
 def test_finalizer_keeps_the_previous_file(
@@ -137,6 +139,32 @@ def test_close_after_a_handler_saves_the_file(file_url: str) -> None:
         raise EOFError(output.write("new"))
     output.close()
     assert (DepotFileSystem().cat_file(file_url), read_unclosed_files(file_url)) == (b"new", [])
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize(("mode", "content"), [("wb", b"new"), ("w", "new")])
+def test_close_of_a_codec_from_fsspec_open_saves_the_file(
+    file_url: str, compression: str, mode: str, content: str | bytes
+) -> None:
+    output = fsspec.open(file_url, mode, compression=compression).open()
+    output.write(content)
+    output.close()
+    with fsspec.open(file_url, compression=compression) as saved:
+        assert (saved.read(), read_unclosed_files(file_url)) == (b"new", [])
+
+
+def test_exception_in_a_codec_from_fsspec_open_keeps_the_previous_file(file_url: str) -> None:
+    with pytest.raises(KeyError, match="its bytes are in"), fsspec.open(file_url, "w", compression="gzip") as output:
+        raise KeyError(output.write("part"))
+    assert DepotFileSystem().cat_file(file_url) == b"old"
+    assert [*map(gzip.decompress, read_unclosed_files(file_url))] == [b"part"]
+
+
+def test_codec_of_another_file_system_is_unchanged(file_url: str) -> None:
+    open_output(file_url).close()
+    with fsspec.open("memory:///codec", "wb", compression="gzip") as output:
+        assert isinstance(output, gzip.GzipFile)
 
 
 DAEMON_THREAD = "import threading, time; threading.Thread(target=lambda: time.sleep(600), daemon=True).start()"

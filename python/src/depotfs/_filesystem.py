@@ -37,10 +37,11 @@ from depotfs._cachedwrites import check_cached_files_complete
 from depotfs._cancellation import cancel_on_error, defer_cancellation, run_in_thread
 from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._local import download_file, get_default_permissions, upload_file
+from depotfs._mapper import LiteralMapper, LiteralPath
 from depotfs._reader import FileReader
 from depotfs._transaction import RestoringTransaction, check_no_enclosing_transaction
 from depotfs._trees import encode_jobs, make_batch_identity
-from depotfs._writer import CompressedWriter, FileWriter, TextWriter
+from depotfs._writer import FileWriter, TextWriter, register_closing_codecs
 
 Entry = dict[str, Any]
 
@@ -292,8 +293,10 @@ class DepotFileSystem(AsyncFileSystem):
     async def _match_paths(self, patterns: Any, maxdepth: int | None) -> list[str]:
         """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
         paths: list[str] = []
-        for pattern in self._strip_protocol(to_path_list(patterns)):
-            paths += await self._glob(pattern, maxdepth) if await is_pattern(self, pattern) else [pattern]
+        for argument in to_path_list(patterns):
+            pattern = self._strip_protocol(argument)
+            is_literal = isinstance(argument, LiteralPath) or not await is_pattern(self, pattern)
+            paths += [pattern] if is_literal else await self._glob(pattern, maxdepth)
         if patterns and not paths:
             raise FileNotFoundError(errno.ENOENT, "Nothing matches", patterns)
         return paths
@@ -350,7 +353,8 @@ class DepotFileSystem(AsyncFileSystem):
             return TextWriter(binary, **text_options)
         compression = get_compression(self._strip_protocol(path), compression)
         writer = super().open(path, mode, block_size, cache_options, **kwargs)
-        return writer if compression is None else CompressedWriter(compr[compression](writer, mode=mode[0]), writer)
+        register_closing_codecs()
+        return compr[compression](writer, mode=mode[0])
 
     def _open(
         self,
@@ -397,6 +401,9 @@ class DepotFileSystem(AsyncFileSystem):
         for content in contents.values() if isinstance(path, list) else ():
             check_not_unreadable(content)
         return contents
+
+    def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> LiteralMapper:
+        return LiteralMapper(root, self, *args, **kwargs)
 
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> Any:
         path = self._strip_protocol(path)

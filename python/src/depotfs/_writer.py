@@ -21,6 +21,7 @@ from contextvars import Context
 from typing import Any, BinaryIO, NoReturn
 
 from fsspec import AbstractFileSystem
+from fsspec.compression import compr, register_compression
 from fsspec.spec import AbstractBufferedFile
 
 from depotfs._client import Client, Request
@@ -230,6 +231,24 @@ class CompressedWriter(WrappedFile, io.BufferedIOBase):
         self.close()
 
     save_at_exit = __del__
+
+
+class ClosingCodec:
+    """A callback for ``register_compression`` that makes a ``CompressedWriter`` of ours, and changes no other file."""
+
+    def __init__(self, open_codec: Callable[..., BinaryIO]) -> None:
+        self._open_codec = open_codec
+
+    def __call__(self, file: Any, *args: Any, **kwargs: Any) -> Any:
+        codec = self._open_codec(file, *args, **kwargs)
+        return CompressedWriter(codec, file) if isinstance(file, FileWriter) else codec
+
+
+def register_closing_codecs() -> None:
+    """``fsspec.open`` adds the codec itself, after ``open`` has returned, so only its registry can supply ours."""
+    for name, open_codec in list(compr.items()):
+        if name is not None and not isinstance(open_codec, ClosingCodec):
+            register_compression(name, ClosingCodec(open_codec), [], force=True)
 
 
 class TextWriter(io.TextIOWrapper):
