@@ -35,4 +35,7 @@ no content IDs, so it recorded no originals. It now passes the records to the im
 ## Limits
 
 A restored catalog does not know the backup that it came from, only the one before. A copy of a range counts as a copy, which only keeps more.
-A `put` of the same bytes over a copy whose original still exists replaces the record by its own source's fingerprint.
+
+At first a `put` of the same bytes over a copy whose original still existed replaced the record by its source's fingerprint. Keeping only the record
+would make each later `put` read the file again, and marking the file as an only copy would keep a version although the original exists. The fingerprint
+now holds both: the record takes the place of its flags.

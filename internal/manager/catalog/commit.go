@@ -225,7 +225,8 @@ func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, de
 			return err
 		}
 	}
-	if isSameContent || len(commit.GetAttributes().GetSourceFingerprint()) == 0 { // the latter may be a conditional append, which has no source either
+	mayBeAppend := len(commit.GetAttributes().GetSourceFingerprint()) == 0 && (commit.IfVersion != nil || t.isOnlyCopy(destination.existing))
+	if isSameContent || mayBeAppend {
 		commit = t.inheritOnlyCopy(commit, destination.existing)
 	}
 	// A tree's upload declares which of its files are half written. Any other writer saves a whole one.

@@ -44,7 +44,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 		if err != nil {
 			return nil, err
 		}
-		commit = t.inheritCopyRecord(t.inheritOnlyCopy(commit, &sourceEntry), sourceEntry)
+		commit = t.inheritOnlyCopy(commit, &sourceEntry)
 		if first := source.getFirstContentID(0); !t.predatesFormat(5) {
 			content.tailOrigin.content = min(first, content.getFirstContentID(0))
 		}
@@ -83,7 +83,7 @@ func (t *transaction) updateSoleSource(command *pb.ConcatenateCommand, confirmed
 	if err != nil {
 		return err
 	}
-	commit := t.inheritCopyRecord(t.inheritOnlyCopy(command.GetRequest().GetCommit(), &entry), entry)
+	commit := t.inheritOnlyCopy(command.GetRequest().GetCommit(), &entry)
 	health := confirmed.newHealthCheck(content.Policy)
 	for extent, err := range t.ScanExtents(content.ID, 0) {
 		if err != nil {

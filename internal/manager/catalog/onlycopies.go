@@ -38,16 +38,6 @@ func (t *transaction) hasLostOriginals(file Entry) bool {
 	})
 }
 
-// inheritCopyRecord returns commit with the originals of predecessor, whose bytes the committed file contains, unless it has a fingerprint.
-func (t *transaction) inheritCopyRecord(commit *pb.FileCommit, predecessor Entry) *pb.FileCommit {
-	record := predecessor.Attributes.GetSourceFingerprint()
-	if !t.predatesFormat(5) && len(fingerprint.ListOriginals(record)) > 0 && len(commit.GetAttributes().GetSourceFingerprint()) == 0 {
-		commit = proto.CloneOf(commit)
-		commit.Attributes.SourceFingerprint = record
-	}
-	return commit
-}
-
 // mayBeOnlyCopy also holds for an entry with a local source from before the last restore or recovery, which may have lost its receipt.
 func (t *transaction) mayBeOnlyCopy(entry *Entry) bool {
 	if entry == nil || t.predatesFormat(4) || uint64(entry.Revision) >= consensus.GetEpochStart(uint64(t.revision)) {
@@ -107,13 +97,27 @@ func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommi
 	return err
 }
 
-// inheritOnlyCopy returns commit, as that of an only copy if predecessor is one. The committed file has the bytes of predecessor, which may be nil.
+// inheritOnlyCopy returns commit, as that of an only copy if predecessor is one, and otherwise with the originals of predecessor.
+// The committed file has the bytes of predecessor, which may be nil.
 func (t *transaction) inheritOnlyCopy(commit *pb.FileCommit, predecessor *Entry) *pb.FileCommit {
-	if t.predatesFormat(4) || !t.isOnlyCopy(predecessor) {
+	if t.predatesFormat(4) || predecessor == nil {
+		return commit
+	}
+	source, inherited := commit.GetAttributes().GetSourceFingerprint(), predecessor.Attributes.GetSourceFingerprint()
+	hasCopyRecord := !t.predatesFormat(5) && len(fingerprint.ListOriginals(inherited)) > 0
+	if hasCopyRecord {
+		inherited = fingerprint.GetCopyRecord(inherited) // the source before it does not describe the committed file
+	}
+	switch {
+	case t.isOnlyCopy(predecessor):
+		source = fingerprint.InheritRemovalMark(source, inherited)
+	case hasCopyRecord:
+		source = fingerprint.InheritCopyRecord(source, inherited)
+	default:
 		return commit
 	}
 	commit = proto.CloneOf(commit)
-	commit.Attributes.SourceFingerprint = fingerprint.InheritRemovalMark(commit.GetAttributes().GetSourceFingerprint(), predecessor.Attributes.GetSourceFingerprint())
+	commit.Attributes.SourceFingerprint = source
 	return commit
 }
 

@@ -158,3 +158,40 @@ func TestConcatenationOntoItselfChangesOnlyAttributesAndRetention(t *testing.T) 
 	require.NoError(t, err)
 	require.Zero(t, content.ExpiresAt)
 }
+
+func TestRecordedCopyStaysProtectedAfterAPutOfTheSameBytes(t *testing.T) {
+	for name, saveSameBytes := range map[string]func(session, catalog.Entry){
+		"new attributes": func(s session, copied catalog.Entry) {
+			commit := newResentLog(0).GetCommit()
+			commit.KeepContentId = uint64(copied.Content)
+			s.mustSaveFile(&pb.FileUpdate{Path: []byte("/log"), Commit: commit})
+		},
+		"new replicas": func(s session, copied catalog.Entry) { s.mustSaveFile(newResentLog(copied.Content)) },
+	} {
+		for _, isOriginalRemoved := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/removed=", isOriginalRemoved), func(t *testing.T) {
+				s := startSession(t)
+				s.saveOnlyCopy("/original")
+				original, err := s.GetView().RequireEntry("/original")
+				require.NoError(t, err)
+				update := catalogtest.NewFile("/log", 2)
+				update.Commit.Attributes.SourceFingerprint = fingerprint.RecordCopy(original.Attributes.GetSourceFingerprint(), uint64(original.Content))
+				s.mustSaveFile(update)
+
+				saveSameBytes(s, s.getLogEntry())
+				saveSameBytes(s, s.getLogEntry())
+				successor, source := s.getLogEntry(), newResentLog(0).GetCommit().GetAttributes().GetSourceFingerprint()
+				require.True(t, fingerprint.IsSame(source, successor.Attributes.GetSourceFingerprint()), "the next put must skip the file")
+				if isOriginalRemoved {
+					require.NoError(t, s.removeTree("/original"))
+				}
+				s.mustSaveFile(catalogtest.NewFile("/log", 1))
+				if isOriginalRemoved {
+					s.requireNumberedCopy(successor)
+				} else {
+					require.ElementsMatch(t, []string{"/log", "/original"}, s.listPaths())
+				}
+			})
+		}
+	}
+}
