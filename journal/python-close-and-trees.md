@@ -36,6 +36,30 @@ opened it, so any handled exception counts there. The cache's file name tells th
 would be exact more often, but is the kind of guess that this change removes. `fsspec.generic.rsync` ignores errors and modes again, as with every file system;
 `test_other_programs.py` shows each case on the local one too.
 
+### A codec that `fsspec.open` adds
+
+`fsspec.open(url, "wb", compression="gzip").open()` returns a `GzipFile`, whose `close` writes a trailer and leaves our file open. Its finalizer does exactly
+the same, so our file cannot tell them apart, and a clean close only warned. fsspec takes the codec from a registry with a public function,
+`register_compression`. The first open for writing now registers each codec again, behind a callback that returns a `CompressedWriter` for our
+files, and the unchanged codec for all others. That object gets `close` and `__del__` as different calls.
+
+### Executions that look the same
+
+A file system that recorded each call on its file, with its bytes and `sys.exc_info()`, gave these traces with pyarrow 25.0.0 and fsspec 2026.9.0.
+
+| Must not publish | Must publish | What the file sees |
+|---|---|---|
+| `write_table`, a handled `KeyError`, then `del writer` | The same, then `writer.close()` | The same nine calls with the same bytes. The last is `close`, with no exception being handled. `ParquetWriter.__del__` only calls `self.close()` |
+| `KeyError` ends `with fsspec.open("zip://member::URL", "wb")`, and is handled | A program writes a file, adds to it in an `except` clause, and closes it afterwards | Two writes, one during the exception, six more, and a clean `close`. The archive's finalizer makes that `close` after a successful block too |
+
+Only the stack shows that a finalizer is the caller: `gc.callbacks` does not run when a reference count reaches zero, and neither library has a registry.
+Refusing a file that was written during an exception would catch the archive, but would refuse every log that records one. So the caller has to say it,
+with `with fs.open(...)`.
+
+`mapper["dat?"]` calls `fs.cat("root/dat?")`, as a user does who means a pattern. `fs.get_mapper`, which zarr 2 uses, now returns a mapper that marks its paths as
+literal. `fsspec.get_mapper(url)` builds fsspec's own class without asking the file system, so its call stays the same as the user's. The result for such
+a key is a `dict` of the matches, never `bytes`. A literal `cat` would end that, and break every program that reads a pattern.
+
 ## Trees
 
 Python only pairs the arguments, and sends the pairs as jobs in one request. Ending its side of the socket cancels them, and the response ends once nothing more can change.
@@ -46,6 +70,7 @@ Python only pairs the arguments, and sends the pairs as jobs in one request. End
 - **Several jobs are one batch.** Each job marked only its own tree, and a copy of a file marks nothing, so a kill or a failure between jobs left a part that read as whole.
   One more upload now declares a name in each receiving directory, and confirms it at the end. It is identified by the pattern and not by the matches, which
   may differ at the repetition. Declaring the matches instead cannot cover a directory that is created before its job begins. A kill before the batch leaves only empty directories.
+  A killed copy also left the upload of each file in `uploads ls`, for the longer of two minutes and T. A repetition now replaces those, as it does a stream's.
 - **One file still passes through Python.** File objects and pipes need that path, and the engine would give a temporary file the remote mode and time.
 - **A directory in a list keeps its tree.** fsspec flattens it, which needed a second walk in Python, with its own check for unreadable directories.
 - **The agent opens local paths,** so its identity now includes the mount namespace and the groups.

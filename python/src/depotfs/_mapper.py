@@ -10,3 +10,6 @@ class LiteralPath(str):
 class LiteralMapper(FSMap):
     def _key_to_str(self, key: str) -> LiteralPath:
         return LiteralPath(super()._key_to_str(key))
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return LiteralMapper, *super().__reduce__()[1:]
