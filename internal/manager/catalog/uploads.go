@@ -83,6 +83,11 @@ func (u Upload) getDropTimeout(settings Settings) time.Duration {
 // isStream reports whether the upload is that of one file whose data cannot be read again, such as standard input.
 func (u Upload) isStream() bool { return u.isFile() && !u.IsResumable() }
 
+// isUnmarkedFile reports whether the upload is that of one file that marks no directory and cannot be resumed, such as a copy.
+func (u Upload) isUnmarkedFile() bool {
+	return u.Kind == pb.UploadKind_UPLOAD_KIND_UNSPECIFIED && u.Root != rootPath && !u.IsResumable()
+}
+
 func encodeUploadKey(id UploadID) key { return newKey(tableUpload).withUint64(uint64(id)) }
 
 func encodePendingKey(upload UploadID, path string) key {
@@ -227,7 +232,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		upload.ID, upload.OpenedAt, upload.ancestors, upload.Progress = previous.ID, previous.OpenedAt, previous.ancestors, previous.Progress
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
-	} else if err == nil && upload.isFile() {
+	} else if err == nil && (upload.isFile() || upload.isUnmarkedFile() && !t.predatesFormat(5)) {
 		err = t.abandonEarlierStreams(upload)
 	}
 	err = cmp.Or(err, t.recordSupersededAncestors(&upload))
@@ -280,7 +285,8 @@ func (t *transaction) findResumableUpload(upload Upload, run *pb.RunRequest) (Up
 // one at once, and that of an active one if its client, which may have just been killed, stays silent.
 func (t *transaction) abandonEarlierStreams(upload Upload) error {
 	for other, err := range t.scanUploadsWithin(upload.Root) {
-		if err == nil && other.isStream() && other.Owner == upload.Owner && other.Root == upload.Root {
+		isReplaced := upload.isFile() && other.isStream() || upload.isUnmarkedFile() && other.isUnmarkedFile()
+		if err == nil && isReplaced && other.Owner == upload.Owner && other.Root == upload.Root {
 			other.IsRepeated = true
 			if other.Interrupted {
 				err = t.abortUpload(other)

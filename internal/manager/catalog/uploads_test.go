@@ -137,6 +137,24 @@ func TestStreamThatIsRepeatedRightAfterItsKillIsDropped(t *testing.T) {
 	}
 }
 
+func TestRepeatedCopyDropsTheUploadOfAKilledOne(t *testing.T) {
+	for _, delay := range []time.Duration{0, 30 * time.Second} {
+		s := startSession(t)
+		s.closeUpload(false)
+		for _, path := range []string{"/run/repeated", "/run/other"} {
+			s.startUpload(pb.UploadKind_UPLOAD_KIND_UNSPECIFIED, path, "").saveFile(newRegistration(path, catalogtest.NewExtent(0, 1, 2, 3)))
+		}
+		s.AdvanceTime(delay)
+		repeat := s.startUpload(pb.UploadKind_UPLOAD_KIND_UNSPECIFIED, "/run/repeated", "")
+		repeat.mustSaveFile(catalogtest.NewFile("/run/repeated", 1))
+		repeat.completeUpload()
+		s.AdvanceTime(30*time.Second - delay)
+		uploads := collectAll(t, s.GetView().ScanUploads())
+		require.Len(t, uploads, 1)
+		require.Equal(t, "/run/other", uploads[0].Root)
+	}
+}
+
 func TestRestartAloneAbandonsAPendingFile(t *testing.T) {
 	s := startSession(t)
 	s.saveFile(newRegistration("/file", catalogtest.NewExtent(0, 1, 2, 3)))
