@@ -35,4 +35,16 @@ its caller. Checking the owner's quota instead would let one full quota block ev
 The tombstones and the rules for a taken path were meant to go. They stay, because log entries of format 4 need them, because paths that were
 vacated before the upgrade have no reservation, and because a release must not open a running job's data.
 
-No summary counts subdirectories with a group of their own, or empty private ones. In a tree of over 4,096 entries they may have only tombstones.
+## Finding every protected subdirectory
+
+The guarded totals miss an empty private directory, and a public one with a group of its own. So at first only a tree of up to 4,096 entries was
+searched whole, and in a larger one those two had only a tombstone, which can be evicted.
+
+| Option | Result |
+|---|---|
+| Search every tree whole | Not built: each removal would read up to 131,072 rows, and a larger public tree would come back private |
+| A flag that a protected directory sets on its ancestors | Not built: a `chmod` of a parent can make its children protected, so every `chmod -R` would set it for good |
+| Count the directories by owner, group and mode | Not built: the root's record would grow with the users |
+| Sum a 64-bit hash of each directory's protection | Chosen. A tree is uniform if the sum is its directory count times one hash, and only other trees are entered |
+
+The tick that fills in guards runs again after the upgrade. Until it reaches a directory, that one reads as different, and its ancestors are searched.

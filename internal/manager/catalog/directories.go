@@ -47,6 +47,8 @@ type Directory struct {
 	guarded          guardedTotals
 	hasTooManyGuards bool
 
+	protectionHash, protectionSum uint64 // as in [pb.DirectoryRecord]
+
 	parent DirectoryID
 	name   string
 	// firstSortName is a lower bound of the children of a hidden directory, which are deleted
@@ -65,6 +67,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		nameChangeTime:    record.GetNameChangeTimeUnixNanos(),
 		isPublishedOutput: record.GetIsPublishedOutput(), hasNoOnlyCopy: record.GetHasNoOnlyCopy(),
 		guard: record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
+		protectionHash: record.GetProtectionHash(), protectionSum: record.GetProtectionSum(),
 	}
 	for _, upload := range record.GetDirectMarks() {
 		directory.directMarks = append(directory.directMarks, UploadID(upload))
@@ -79,6 +82,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName), NameChangeTimeUnixNanos: d.nameChangeTime,
 		Guard: d.guard, GuardedTotals: d.guarded.encode(), HasTooManyGuards: d.hasTooManyGuards,
 		IsPublishedOutput: d.isPublishedOutput, HasNoOnlyCopy: d.hasNoOnlyCopy,
+		ProtectionHash: d.protectionHash, ProtectionSum: d.protectionSum,
 	}
 	for _, upload := range d.directMarks {
 		record.DirectMarks = append(record.DirectMarks, uint64(upload))
@@ -169,6 +173,7 @@ func (r *reader) getDirectoryPath(id DirectoryID) (top DirectoryID, path string,
 type treeChange struct {
 	summary       summary
 	guarded       guardedTotals // add leaves it out; see countGuardedTotals
+	protectionSum uint64
 	maxPathLength int
 	isVisible     bool // it raises the version; a change of policy alone does not
 	hasRemoval    bool
@@ -181,6 +186,7 @@ type treeChange struct {
 
 func (c *treeChange) add(other *treeChange, pathLength int) {
 	c.summary.add(other.summary, 1)
+	c.protectionSum += other.protectionSum
 	c.maxPathLength = max(c.maxPathLength, pathLength)
 	c.isVisible, c.hasRemoval, c.hasMove = c.isVisible || other.isVisible, c.hasRemoval || other.hasRemoval, c.hasMove || other.hasMove
 	c.hasNameChange, c.hasOnlyCopy = c.hasNameChange || other.hasNameChange, c.hasOnlyCopy || other.hasOnlyCopy
@@ -266,6 +272,7 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 
 func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	d.summary.add(change.summary, 1)
+	d.protectionSum += change.protectionSum
 	d.maxPathLength = max(d.maxPathLength, change.maxPathLength)
 	if change.isVisible {
 		d.version = revision

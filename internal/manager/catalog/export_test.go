@@ -128,6 +128,7 @@ func (r *reader) checkGuards(entry Entry, directory *Directory) error {
 		return nil
 	}
 	var expected guardedTotals
+	var expectedSum uint64
 	for child, err := range r.scanChildren(entry, "") {
 		if err != nil {
 			return err
@@ -139,6 +140,14 @@ func (r *reader) checkGuards(entry Entry, directory *Directory) error {
 			return err
 		}
 		below.visitGuardedTotals(child.Directory, func(guards string, totals Totals) { expected.add(guards, totals, 1) })
+		expectedSum += below.protectionHash + below.protectionSum
+		isHashKnown := below.protectionHash != 0 || !r.predatesFormat(5) && child.Directory <= r.lastGuarded
+		if isHashKnown && below.protectionHash != hashProtection(child.getProtection()) {
+			return fmt.Errorf("%q has the hash of another protection than %v", child.Path, child.getProtection())
+		}
+	}
+	if directory.protectionSum != expectedSum {
+		return fmt.Errorf("%q has protection sum %x, expected %x", entry.Path, directory.protectionSum, expectedSum)
 	}
 	guarded, err := r.readGuardedTotals(entry.Directory, directory)
 	if err == nil && !maps.Equal(expected, guarded) {

@@ -4,5 +4,6 @@ package catalog
 // From here on, a release that reads only format 4 refuses the catalog.
 func (t *transaction) beginFormat5() error {
 	t.format, t.commandFormat, t.firstFormat5Revision = 5, 5, t.revision
+	t.lastGuarded = 0 // no directory has a protection hash yet
 	return t.propagateChanges()
 }

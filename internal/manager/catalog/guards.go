@@ -158,10 +158,10 @@ func (t *transaction) updateGuard(entry Entry) error {
 		directory.guard, t.changedDirectories[entry.Directory] = guard, directory
 		t.countGuardedTotals(entry.Directory, directory, 1)
 	}
-	return err
+	return cmp.Or(err, t.setProtectionHash(entry.Directory, hashProtection(entry.getProtection())))
 }
 
-// backfillGuards calls updateGuard for the next batch of the directories that were created before format 4.
+// backfillGuards calls updateGuard for the next batch of the directories that were created before the catalog's format.
 func (t *transaction) backfillGuards() error {
 	if t.predatesFormat(4) || t.lastGuarded == math.MaxUint64 {
 		return nil

@@ -96,6 +96,8 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 		}
 		t.getTreeChange(entry.parent).summary.add(whole, -1)
 		t.getTreeChange(moved.parent).add(&treeChange{summary: whole, hasOnlyCopy: !directory.hasNoOnlyCopy}, 1+len(name)+directory.maxPathLength)
+		t.getTreeChange(entry.parent).protectionSum -= directory.protectionHash + directory.protectionSum
+		t.getTreeChange(moved.parent).protectionSum += directory.protectionHash + directory.protectionSum
 		t.countGuardedTotals(entry.Directory, directory, -1)
 		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
 		t.countGuardedTotals(entry.Directory, directory, 1)
@@ -142,6 +144,9 @@ func (t *transaction) deleteEntry(entry Entry) error {
 		}
 		// The mark counts then sum to zero, so spilling them deletes any rows.
 		if err := cmp.Or(t.passChangeToParent(entry.Directory), t.spillMarkCounts(entry.Directory)); err != nil {
+			return err
+		}
+		if err := t.setProtectionHash(entry.Directory, 0); err != nil {
 			return err
 		}
 		t.changedDirectories[entry.Directory] = nil

@@ -284,7 +284,7 @@ func (t *transaction) keepPrivatePaths(replaced Entry) error {
 		return nil
 	}
 	directory, err := t.readDirectory(replaced.Directory)
-	if err == nil && directory.hasOtherGuard() {
+	if err == nil && directory.mayHaveProtectedSubdirectory(replaced) {
 		t.writeTombstone(replaced, t.caller.GetName())
 		t.stepEntryCount += maxStepEntries // it has searched the tree
 	}

@@ -18,9 +18,6 @@ import (
 // A tree with more entries on the way to its protected subdirectories, or more of those, is reserved as a private one.
 var maxReservationEntries, maxReservationsPerTree = 1 << 17, 1 << 15
 
-// maxFullySearchedEntries is the size up to which a tree is also searched where it has no private entries, as for a subdirectory's group.
-const maxFullySearchedEntries = 1 << 12
-
 func encodeReservedPathKey(path string) key { return newKey(tableReservedPath).withString(path) }
 
 // encodeHeldPathKey is the key of the reservation that an S3 deletion makes. It expires, and is free of charge.
@@ -84,17 +81,9 @@ func (t *transaction) reservePaths(root Entry, chargedUser string) (Entry, error
 	return root, err
 }
 
-// hasOtherGuard reports whether some descendants are behind another guard than the directory's own.
-func (d *Directory) hasOtherGuard() bool {
-	_, hasOwnGuard := d.guarded[d.guard]
-	return d.hasTooManyGuards || len(d.guarded) > 1 || len(d.guarded) == 1 && !hasOwnGuard
-}
-
-// listProtectedSubdirectories returns the descendants that need a reservation. In a large tree it
-// reads only the directories whose summary shows entries behind another guard than their own.
+// listProtectedSubdirectories returns the descendants that need a reservation. It reads only the directories that may lead to one.
 func (t *transaction) listProtectedSubdirectories(root Entry) (protected []Entry, isComplete bool, _ error) {
-	rootTree, err := t.GetTree(root)
-	if err != nil {
+	if err := t.propagateChanges(); err != nil {
 		return nil, false, err
 	}
 	mayHaveProtected := func(directory Entry) (bool, error) {
@@ -102,7 +91,7 @@ func (t *transaction) listProtectedSubdirectories(root Entry) (protected []Entry
 		if err != nil || tree.Directories == 0 || directory.Attributes.GetMode()&0o077 == 0 && directory.modePendingFrom != anyUpload {
 			return false, err // nobody else can save below a directory that is closed to all
 		}
-		return tree.directory.hasOtherGuard() || rootTree.CountEntries() <= maxFullySearchedEntries, nil
+		return tree.directory.mayHaveProtectedSubdirectory(directory), nil
 	}
 	entryCount := 0
 	for entry, err := range t.ScanDescendants(root, Walk{Descend: mayHaveProtected}) {

@@ -161,3 +161,25 @@ func TestPrunedDirectoryIsReservedForTheRetentionOfTheTrash(t *testing.T) {
 	s.AdvanceTime(2 * catalog.DefaultSettings.RepairWindow)
 	s.switchUser("bob").saveFileWithMode("/bucket/run/file", 0o644)
 }
+
+func TestEveryProtectedSubdirectoryOfALargeTreeIsReserved(t *testing.T) {
+	catalog.SetMaxReservationEntries(t, 16)
+	s := startSession(t)
+	s.addGroup("team", "alice")
+	s.saveEmptyFiles("/run/public/data/%d", 5000)
+	s.saveDirectoryWithMode("/run/public/data/uniform", 0o755, "")
+	s.saveDirectoryWithMode("/run/deep/empty", 0o700, "")
+	require.NoError(t, s.removeTree("/run/deep/empty/first"))
+	s.saveDirectoryWithMode("/elsewhere/team", 0o775, "team")
+	require.NoError(t, s.moveTree("/elsewhere", "/run/moved"))
+	require.EqualValues(t, 1, s.mustReleasePaths("/elsewhere"))
+	require.NoError(t, s.purgeTree("/run"))
+	collectAllGarbage(t, s.Fixture)
+
+	bob := s.switchUser("bob")
+	bob.requireReserved("/run/deep/empty/notes")
+	bob.requireReserved("/run/moved/team/notes")
+	bob.saveFileWithMode("/run/other", 0o644)
+	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/deep/empty/later", 0o644)))
+	require.EqualValues(t, 2, s.mustReleasePaths("/"))
+}

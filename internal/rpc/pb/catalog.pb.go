@@ -2749,6 +2749,8 @@ type DirectoryRecord struct {
 	HasTooManyGuards        bool                   `protobuf:"varint,52,opt,name=has_too_many_guards,json=hasTooManyGuards,proto3" json:"has_too_many_guards,omitempty"`   // guarded_totals is empty, and its elements are rows instead
 	IsPublishedOutput       bool                   `protobuf:"varint,100,opt,name=is_published_output,json=isPublishedOutput,proto3" json:"is_published_output,omitempty"` // as in its entry, which loses that state when a name below it changes
 	HasNoOnlyCopy           bool                   `protobuf:"varint,101,opt,name=has_no_only_copy,json=hasNoOnlyCopy,proto3" json:"has_no_only_copy,omitempty"`           // no entry below it has ever had a receipt; unset before format 5
+	ProtectionHash          uint64                 `protobuf:"fixed64,180,opt,name=protection_hash,json=protectionHash,proto3" json:"protection_hash,omitempty"`           // see protectionsums.go; unset before format 5
+	ProtectionSum           uint64                 `protobuf:"fixed64,181,opt,name=protection_sum,json=protectionSum,proto3" json:"protection_sum,omitempty"`              // of the descendants' protection_hash
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2893,6 +2895,20 @@ func (x *DirectoryRecord) GetHasNoOnlyCopy() bool {
 		return x.HasNoOnlyCopy
 	}
 	return false
+}
+
+func (x *DirectoryRecord) GetProtectionHash() uint64 {
+	if x != nil {
+		return x.ProtectionHash
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetProtectionSum() uint64 {
+	if x != nil {
+		return x.ProtectionSum
+	}
+	return 0
 }
 
 // GuardedTotals counts the descendants that only a user who passes all of guards can list.
@@ -4767,7 +4783,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x1daccess_change_time_unix_nanos\x18\x15 \x01(\x10R\x19accessChangeTimeUnixNanos\x122\n" +
 	"\x15has_provisional_group\x182 \x01(\bR\x13hasProvisionalGroup\x120\n" +
 	"\x06output\x18d \x01(\v2\x18.depotfs.v1.OutputRecordR\x06output\x12\"\n" +
-	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\x88\x05\n" +
+	"\rrun_upload_id\x18e \x01(\x04R\vrunUploadId\"\xda\x05\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -4785,7 +4801,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eguarded_totals\x183 \x03(\v2\x19.depotfs.v1.GuardedTotalsR\rguardedTotals\x12-\n" +
 	"\x13has_too_many_guards\x184 \x01(\bR\x10hasTooManyGuards\x12.\n" +
 	"\x13is_published_output\x18d \x01(\bR\x11isPublishedOutput\x12'\n" +
-	"\x10has_no_only_copy\x18e \x01(\bR\rhasNoOnlyCopy\"\x91\x01\n" +
+	"\x10has_no_only_copy\x18e \x01(\bR\rhasNoOnlyCopy\x12(\n" +
+	"\x0fprotection_hash\x18\xb4\x01 \x01(\x06R\x0eprotectionHash\x12&\n" +
+	"\x0eprotection_sum\x18\xb5\x01 \x01(\x06R\rprotectionSum\"\x91\x01\n" +
 	"\rGuardedTotals\x12\x16\n" +
 	"\x06guards\x18\x01 \x01(\tR\x06guards\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
