@@ -36,3 +36,19 @@ func TestVanishedDepotsNeitherSlowHeartbeatsNorStayInMemory(t *testing.T) {
 		require.True(t, directory.Get(vanished[0].ID).IsOffline())
 	})
 }
+
+func TestRestartOfADepotKeepsWhenItFirstHeardOfTheEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newService()
+		restartInEpoch := func(epoch uint64) (heardAt time.Time) {
+			time.Sleep(time.Second)
+			request := newRequest()
+			request.Epoch, request.Incarnation = epoch, uint64(time.Now().UnixNano())
+			sendHeartbeat(t, service, request)
+			return service.Directory.Get(testID).EpochHeardAt
+		}
+		firstHeardAt := restartInEpoch(1)
+		require.Equal(t, firstHeardAt, restartInEpoch(1))
+		require.Equal(t, firstHeardAt.Add(2*time.Second), restartInEpoch(2))
+	})
+}

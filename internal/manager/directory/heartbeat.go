@@ -57,6 +57,9 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 		record.InboundRate = int64(float64(beat.status.InboundBytes-record.InboundBytes) / seconds)
 		record.OutboundRate = int64(float64(beat.status.OutboundBytes-record.OutboundBytes) / seconds)
 	}
+	if record.Epoch == beat.status.Epoch && record.EpochHeardAt.Before(beat.status.EpochHeardAt) {
+		beat.status.EpochHeardAt = record.EpochHeardAt // a restart of the depot must not prolong repair's wait for adoption
+	}
 	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.listeningTime
 	record.HeartbeatCount++
 	result.number, record.isRelayed = record.HeartbeatCount, beat.direct == nil
