@@ -38,17 +38,19 @@ const (
 
 type record struct {
 	Entry
-	incarnation       uint64
-	uptime            time.Duration // in the last heartbeat
-	heardAt           time.Duration // in Directory.listeningTime
-	renewalFailing    bool
-	isPortClosed      bool
-	isPortFiltered    bool
-	isUnreadable      bool
-	reportedFreeBytes int64 // before shareDiskSpace
-	outages           outageHistory
-	heartbeatAt       time.Duration // in Directory.listeningTime
-	firstLateGrantAt  time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
+	incarnation    uint64
+	uptime         time.Duration // in the last heartbeat
+	heardAt        time.Duration // in Directory.listeningTime
+	renewalFailing bool
+	isPortClosed   bool
+	isPortFiltered bool
+	isUnreadable   bool
+	// isReportedUnreadable is the isUnreadable of another manager.
+	isReportedUnreadable bool
+	reportedFreeBytes    int64 // before shareDiskSpace
+	outages              outageHistory
+	heartbeatAt          time.Duration // in Directory.listeningTime
+	firstLateGrantAt     time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
 	// receivedAt is heartbeatAt in real time.
 	receivedAt time.Time
 	// repliedAt is when the last direct heartbeat was or will be answered. The depot then sends the next.
@@ -150,7 +152,9 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if age < 0 || age > d.getSilenceTimeout() {
 		return
 	}
-	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) && !record.HasStalledRead && !record.isUnreadable && !record.isPortFiltered {
+	record := d.ensureRecord(id)
+	isBlocked := record.HasStalledRead || record.isUnreadable || record.isReportedUnreadable || record.isPortFiltered
+	if grantedAt.After(record.LastGrantAt) && !isBlocked {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
 			return

@@ -26,7 +26,7 @@ func (r *record) getBlocker() string {
 		return fmt.Sprintf("no manager can open a new connection to %s; open the port in the firewall", r.Address)
 	case r.HasStalledRead:
 		return reasonStalledRead
-	case r.isUnreadable:
+	case r.isUnreadable || r.isReportedUnreadable:
 		return "the leading manager receives no data from it; check the firewall and the path MTU"
 	case r.renewalFailing:
 		return reasonRenewalFailing
@@ -48,6 +48,23 @@ func (d *Directory) SetPortFiltered(id exnode.DepotID, isFiltered bool) {
 // SetUnreadable keeps a depot offline, despite its heartbeats and grants, while this manager can load no block from it.
 func (d *Directory) SetUnreadable(id exnode.DepotID, isUnreadable bool) {
 	d.updateBlocker(id, isUnreadable, func(record *record) { record.isUnreadable = isUnreadable })
+}
+
+// ListUnreadable returns the depots that [Directory.SetUnreadable] keeps offline.
+func (d *Directory) ListUnreadable() (ids []exnode.DepotID) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for id, record := range d.records {
+		if record.isUnreadable {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// SetReportedUnreadable keeps a depot offline while another manager's [Directory.ListUnreadable] has it.
+func (d *Directory) SetReportedUnreadable(id exnode.DepotID, isUnreadable bool) {
+	d.updateBlocker(id, isUnreadable, func(record *record) { record.isReportedUnreadable = isUnreadable })
 }
 
 func (d *Directory) updateBlocker(id exnode.DepotID, isBlocked bool, update func(*record)) {

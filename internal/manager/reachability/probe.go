@@ -121,6 +121,9 @@ func isConnected(member consensus.MemberStatus) bool { return member.Connected }
 // RelayHeartbeats returns the recent heartbeats that the depots sent to this manager.
 func (s Service) RelayHeartbeats(_ context.Context, request *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error) {
 	response := &pb.RelayHeartbeatsResponse{}
+	for _, id := range s.Directory.ListUnreadable() {
+		response.UnreadableDepotIds = append(response.UnreadableDepotIds, id[:])
+	}
 	for _, encodedID := range request.GetDepotIds() {
 		id, err := exnode.ParseBytes[exnode.DepotID](encodedID)
 		if err != nil {

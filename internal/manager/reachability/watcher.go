@@ -30,6 +30,8 @@ const (
 	closedPortFailureCount = 3
 	// A depot counts as running for relayValidity after another manager has relayed its heartbeat.
 	relayValidity = 15 * time.Second
+	// unreadableFetchInterval is how soon a follower learns that the leader can load no block from a depot.
+	unreadableFetchInterval = 5 * time.Second
 )
 
 // Watcher corrects a manager's directory for connections that work in only one direction.
@@ -66,6 +68,12 @@ func (w *Watcher) Run(ctx context.Context) {
 	loops.Go(func() {
 		for wait.Sleep(ctx, watchInterval) == nil {
 			w.fetchHeartbeats(ctx, &loops)
+		}
+	})
+	loops.Go(func() {
+		var unreadable []exnode.DepotID
+		for wait.Sleep(ctx, unreadableFetchInterval) == nil {
+			unreadable = w.fetchUnreadable(ctx, unreadable)
 		}
 	})
 	for wait.Sleep(ctx, max(watchInterval, intervalDelayFactor*w.GetGroupStatus().Delay)) == nil {
@@ -129,6 +137,22 @@ func (w *Watcher) fetchHeartbeats(ctx context.Context, workers *sync.WaitGroup) 
 			})
 		}
 	}
+}
+
+// fetchUnreadable keeps the depots offline that a peer finds unreadable, and returns them. previous is its last result.
+func (w *Watcher) fetchUnreadable(ctx context.Context, previous []exnode.DepotID) (unreadable []exnode.DepotID) {
+	timeout := computePeerTimeout(w.GetGroupStatus().Delay)
+	for _, response := range askPeers(ctx, w.ListPeers(), timeout, Peer.RelayHeartbeats, &pb.RelayHeartbeatsRequest{}) {
+		for _, encodedID := range response.GetUnreadableDepotIds() {
+			if id, err := exnode.ParseBytes[exnode.DepotID](encodedID); err == nil {
+				unreadable = append(unreadable, id)
+			}
+		}
+	}
+	for _, id := range slices.Concat(previous, unreadable) {
+		w.Directory.SetReportedUnreadable(id, slices.Contains(unreadable, id))
+	}
+	return unreadable
 }
 
 // recordRelays records those of relays, by depot number, whose depots answer this manager.

@@ -99,3 +99,25 @@ func TestDepotThatAnswersOnlyOnEstablishedConnectionsIsUnusable(t *testing.T) {
 	checkPortsNow(t, c, watcher, closedPortFailureCount+1)
 	require.True(t, watcher.Directory.Get(filtered.ID).Online, "one manager connects to it")
 }
+
+func TestFollowerLearnsThatTheLeaderCannotReadADepot(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	watcher, id := newWatcher(c, directory.New(c.Logger, &c.Revocations)), c.Depots[1].ID
+	isOnlineAfterHeartbeat := func() bool {
+		c.SendHeartbeat(1)
+		require.NoError(t, watcher.Directory.RecordRelay(c.Resolver.Directory.EncodeRelay(id)))
+		watcher.Directory.ReportGrant(id, time.Now())
+		return watcher.Directory.Get(id).Online
+	}
+	require.True(t, isOnlineAfterHeartbeat())
+
+	c.Resolver.Directory.SetUnreadable(id, true)
+	unreadable := watcher.fetchUnreadable(t.Context(), nil)
+	require.False(t, isOnlineAfterHeartbeat())
+	require.Empty(t, watcher.Directory.ListUnreadable(), "two managers must not keep each other's report alive")
+
+	c.Resolver.Directory.SetUnreadable(id, false)
+	require.Empty(t, watcher.fetchUnreadable(t.Context(), unreadable))
+	require.True(t, isOnlineAfterHeartbeat())
+}

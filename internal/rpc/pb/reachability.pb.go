@@ -194,10 +194,11 @@ func (x *RelayHeartbeatsRequest) GetDepotIds() [][]byte {
 }
 
 type RelayHeartbeatsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heartbeats    []*RelayedHeartbeat    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeats         []*RelayedHeartbeat    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	UnreadableDepotIds [][]byte               `protobuf:"bytes,180,rep,name=unreadable_depot_ids,json=unreadableDepotIds,proto3" json:"unreadable_depot_ids,omitempty"` // all from which this manager can load no block; only the leader checks that
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RelayHeartbeatsResponse) Reset() {
@@ -233,6 +234,13 @@ func (*RelayHeartbeatsResponse) Descriptor() ([]byte, []int) {
 func (x *RelayHeartbeatsResponse) GetHeartbeats() []*RelayedHeartbeat {
 	if x != nil {
 		return x.Heartbeats
+	}
+	return nil
+}
+
+func (x *RelayHeartbeatsResponse) GetUnreadableDepotIds() [][]byte {
+	if x != nil {
+		return x.UnreadableDepotIds
 	}
 	return nil
 }
@@ -315,11 +323,12 @@ const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\x12manager_site_count\x18\x04 \x01(\rR\x10managerSiteCount\x124\n" +
 	"\x16filtered_depot_numbers\x18\x05 \x03(\rR\x14filteredDepotNumbers\"5\n" +
 	"\x16RelayHeartbeatsRequest\x12\x1b\n" +
-	"\tdepot_ids\x18\x01 \x03(\fR\bdepotIds\"W\n" +
+	"\tdepot_ids\x18\x01 \x03(\fR\bdepotIds\"\x8a\x01\n" +
 	"\x17RelayHeartbeatsResponse\x12<\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1c.depotfs.v1.RelayedHeartbeatR\n" +
-	"heartbeats\"{\n" +
+	"heartbeats\x121\n" +
+	"\x14unreadable_depot_ids\x18\xb4\x01 \x03(\fR\x12unreadableDepotIds\"{\n" +
 	"\x10RelayedHeartbeat\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.depotfs.v1.HeartbeatRequestR\arequest\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x12\n" +
