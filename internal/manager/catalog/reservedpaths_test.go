@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -182,4 +183,21 @@ func TestEveryProtectedSubdirectoryOfALargeTreeIsReserved(t *testing.T) {
 	bob.saveFileWithMode("/run/other", 0o644)
 	require.False(t, s.mayRead("bob", s.saveFileWithMode("/run/deep/empty/later", 0o644)))
 	require.EqualValues(t, 2, s.mustReleasePaths("/"))
+}
+
+func TestTreesOfFormat4AreSearchedOnlyIfTheyHaveAProtectedSubdirectory(t *testing.T) {
+	catalog.SetMaxReservationEntries(t, 8)
+	s := startFormat4Session(t)
+	s.addGroup("team", "alice")
+	s.saveEmptyFiles("/public/%d/file", 10)
+	s.saveDirectoryWithMode("/project/runs/team", 0o775, "team")
+	s.AdvanceTime(time.Second)
+	s.Log.CommandFormat = 0
+	s.AdvanceTime(time.Second)
+	checkInvariants(t, s.GetView())
+
+	require.NoError(t, s.moveTree("/public", "/old-public"))
+	require.NoError(t, s.moveTree("/project", "/old-project"))
+	s.switchUser("bob").requireReserved("/project/runs/team/notes")
+	require.EqualValues(t, 1, s.mustReleasePaths("/"))
 }
