@@ -1,4 +1,6 @@
-# An empty until-file with a writer counts as a success after 30 s (open)
+# An empty until-file with a writer counts as a success after 30 s
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestOnlyAZeroOrADirectoryIsASuccess`.
 
 - **Found by:** a developer (a model), as the limit of [the wait for a writer](slow-status-command-counts-as-success.md).
 - **Symptom:** If `sacct > FILE` takes longer than 30 s, the watch can finish the run as a success before the failure is written.

@@ -1,4 +1,6 @@
-# An exchange of directories left replaced files behind, or failed the watch (partly open)
+# An exchange of directories left replaced files behind, or failed the watch
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model), and random exchanges by a developer (a model).
 - **Symptom:** A job exchanged `a` and `b`, and within the same scan replaced a file by a rename, or changed every file. The old version stayed in the other remote directory, and `get` exited 0. If one name was a file in `a` and a directory in `b`, the watch exited 1.

@@ -1,4 +1,6 @@
-# Executions that no upload can tell apart (open)
+# Executions that no upload can tell apart
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 **Found by:** independent testers (models). **Test:** `TestKnownUploadBugs`, expected to fail.
 

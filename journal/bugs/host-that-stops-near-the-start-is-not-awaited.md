@@ -1,4 +1,6 @@
-# A host that stopped within a heartbeat of another's start was not awaited (partly open)
+# A host that stopped within a heartbeat of another's start was not awaited
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** Two watches started 0.7 s apart, and the first was killed or suspended 0.7 s later. Outputs and the run read as whole without its parts.

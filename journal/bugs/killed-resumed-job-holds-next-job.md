@@ -1,4 +1,6 @@
-# A resumed job that is killed early leaves the next job's run unfinished (open)
+# A resumed job that is killed early leaves the next job's run unfinished
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A job resumed an upload, and was killed within `--min-age`. The next one started at once from another directory, and succeeded. Its watch exited 0, but `get` exited 6 until a later `put`.

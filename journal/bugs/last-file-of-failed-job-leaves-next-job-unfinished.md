@@ -1,4 +1,6 @@
-# The last file of a failed job leaves the next job's run unfinished (open)
+# The last file of a failed job leaves the next job's run unfinished
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** a developer (a model), with `TestGuideDeliversARunUnderFaults`.
 - **Symptom:** A job crashed after it had saved `plt_0004.h5`. The next one had another scratch disk, and never wrote that file again. Its watch exited 6.

@@ -1,4 +1,6 @@
-# A late first part among three hosts kept an output unfinished (partly open)
+# A late first part among three hosts kept an output unfinished
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model). A developer (a model) found the second symptom with the test.
 - **Symptom:** One host added its first part to a whole output, and `get` exited 6 until the other watches ended. If it did so within a second, the output was whole at once, without a wait for the third host.

@@ -1,4 +1,6 @@
-# A moved directory read as whole without its removed files, if its name was used again (partly open)
+# A moved directory read as whole without its removed files, if its name was used again
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** `--remove-source` had emptied `plt1`. The job moved it to `plt1.old.77` and wrote `plt1` again. The remote `plt1.old.77` was empty and whole.

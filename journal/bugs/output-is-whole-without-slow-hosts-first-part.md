@@ -1,4 +1,6 @@
-# An output read as whole without a slow host's first part (partly open)
+# An output read as whole without a slow host's first part
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** `get` of the first checkpoint exited 0 with one host's part, if the slow host had written only `rank1.log`, or only parts of another series.

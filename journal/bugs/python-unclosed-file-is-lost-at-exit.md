@@ -1,4 +1,6 @@
-# A Python file that is still referenced at exit is lost (open)
+# A Python file that is still referenced at exit is lost
+
+**Fixed** since this was written: [such a file is saved aside, with a warning](../python-close-and-trees.md#closing). Its test is an ordinary one.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A program exited 0 with no message and no file, if it left that open in a module-level `ParquetWriter`, in a `logging` handler, or beside a daemon thread.

@@ -1,4 +1,6 @@
-# `s5cmd sync --delete` erases the local copy if the gateway's listing fails (open)
+# `s5cmd sync --delete` erases the local copy if the gateway's listing fails (another program's)
+
+**Not fixed:** it does the same without depotfs, and is now listed with [the other programs](../../docs/analysis.md#other-programs).
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** With the managers down, s5cmd deleted all 1,506 local files and exited 0. After a slow 403 for a private directory, it deleted them and exited 1. The cluster keeps its data. The AWS CLI and rclone delete nothing.

@@ -1,4 +1,6 @@
-# Some columns of `sacct` count as a success (partly open)
+# Some columns of `sacct` count as a success
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestOnlyAZeroOrADirectoryIsASuccess`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A failed run read as whole, and its sources were deleted. The texts were written by hand, without Slurm.

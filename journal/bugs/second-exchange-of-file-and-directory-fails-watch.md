@@ -1,4 +1,6 @@
-# A second exchange of a file and a directory fails the watch (open)
+# A second exchange of a file and a directory fails the watch
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A file and a directory exchanged names twice within `--min-age`, and were then recreated. The watch exited 1 without saving the file, and `get` exited 6.

@@ -1,4 +1,6 @@
-# A header that hosts share leaves the run of a restarted watch unfinished (open)
+# A header that hosts share leaves the run of a restarted watch unfinished
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** Two hosts wrote an identical `Header` into each output, under `--remove-source`. One watch was killed, and restarted after the other had ended. All parts were saved, but it and `get` exited 6. feb0db8 finishes this run.

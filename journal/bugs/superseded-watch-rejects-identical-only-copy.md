@@ -1,4 +1,6 @@
-# A superseded watch with `--remove-source` exits 6 at identical bytes (open)
+# A superseded watch with `--remove-source` exits 6 at identical bytes
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** Two hosts wrote the same `Header`. One's watch was suspended while the other's `put --remove-source` completed the root. It then exited 6, and saved no later output.

@@ -1,4 +1,6 @@
-# A superseded watch saved no later output, or replaced those of a later job (partly open)
+# A superseded watch saved no later output, or replaced those of a later job
+
+**Fixed** since this was written, by [declared outputs](../staged-outputs.md); see `TestDeclaredOutputsResolveAmbiguousExecutions`.
 
 - **Found by:** independent testers (models).
 - **Symptom:** If the `put` that had completed its root had other bytes under one of its names, such as `hostname`, a watch exited 6 and saved nothing more. If it had none yet, the watch replaced that job's outputs with those that it wrote or renamed afterwards.

@@ -1,4 +1,6 @@
-# An open zarr 2 array reads zeros through s3fs after a `chmod` (open)
+# An open zarr 2 array reads zeros through s3fs after a `chmod` (another program's)
+
+**Not fixed:** it does the same without depotfs, and is now listed with [the other programs](../../docs/analysis.md#other-programs).
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** After `chmod 700` of the whole store, a reader that had opened an array got zeros with no error. feb0db8 does the same.
