@@ -46,7 +46,7 @@ A follower kept a version that only a concurrent `get` had seen as the user's fi
 |---|---|
 | A shared log in LOCAL | Not built: every `get` would leave a file, and appends are unsafe without locks |
 | Comparing with the trash | Not built: a follower is usually another user, who cannot see it |
-| **An extended attribute with a digest of the extents** | Chosen. A first `get` into a new directory sets none. Without extended attributes the file is kept, as before |
+| **An extended attribute with a digest of the extents** | Chosen. A plain `get` sets it only below a directory that a follower has marked. Without extended attributes the file is kept, as before |
 
 ## Cost
 

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -18,13 +19,15 @@ import (
 )
 
 // A delivery log knows only the files of its own download. So that a follower does not keep another download's file as the user's,
-// a file that may be shared has a label in an extended attribute: a digest of its name, modification time and extents, followed by
+// a file in a followed directory has a label in an extended attribute: a digest of its name, modification time and extents, followed by
 // the length and count of each run of equal extents, as uvarints. A file without a valid label is only kept.
 
 const (
-	labelAttribute  = "user.depotfs.content"
-	labelDigestSize = 12
-	maxLabelSize    = 256
+	labelAttribute = "user.depotfs.content"
+	// followedAttribute is on the root of each tree that has had a delivery log.
+	followedAttribute = "user.depotfs.followed"
+	labelDigestSize   = 12
+	maxLabelSize      = 256
 )
 
 func newLabelHash(name string, size, modTimeSeconds int64) hash.Hash {
@@ -33,14 +36,31 @@ func newLabelHash(name string, size, modTimeSeconds int64) hash.Hash {
 	return hasher
 }
 
-// setLabel does nothing in a root that a plain download has created, which no follower can have used before, so a first copy costs no more.
+// prepareLabels turns labels on for a follower, and for any other download at or below a follower's root. The others do not pay for them.
+func (t *Tree) prepareLabels() {
+	if t.options.DeliveryLog != nil {
+		_ = unix.Setxattr(t.root.Name(), followedAttribute, []byte("1"), 0) // without it, the files of other downloads are only kept
+		t.setsLabels.Store(true)
+		return
+	}
+	directory, err := filepath.EvalSymlinks(t.root.Name())
+	if err == nil {
+		directory, err = filepath.Abs(directory)
+	}
+	for ; err == nil && directory != "/"; directory = filepath.Dir(directory) {
+		if _, err := unix.Getxattr(directory, followedAttribute, nil); err == nil {
+			t.setsLabels.Store(true)
+		}
+	}
+}
+
 func (p *Partial) setLabel(size int64, attributes exnode.Attributes) {
-	if p.Extents == nil || p.tree.skipsLabels.Load() {
+	if p.Extents == nil || !p.tree.setsLabels.Load() {
 		return
 	}
 	label, isValid := encodeLabel(newLabelHash(p.name, size, attributes.ModTime.Unix()), p.Extents)
 	if isValid && errors.Is(unix.Fsetxattr(int(p.file.Fd()), labelAttribute, label, 0), unix.ENOTSUP) {
-		p.tree.skipsLabels.Store(true)
+		p.tree.setsLabels.Store(false)
 	}
 }
 

@@ -45,9 +45,7 @@ func (t *Tree) RecordContent(name string, extents iter.Seq2[exnode.Extent, error
 			return
 		}
 	}
-	log.addRecord(newDetailRecord(stat, "shift", shift))
-	log.addRecord(newDetailRecord(stat, "content", digest))
-	log.addRecord(newChangeTimeRecord(stat))
+	log.addRecords(newDetailRecord(stat, "shift", shift), newDetailRecord(stat, "content", digest), newChangeTimeRecord(stat))
 }
 
 // hasOtherContent takes a file whose size and modification time are in the log. It is false if RecordContent never saw that.
@@ -61,7 +59,7 @@ func (t *Tree) hasOtherContent(name string, stat unix.Stat_t) (isOther bool) {
 			continue
 		}
 		if digest, err := t.summarizeFile(name, stat.Size, shift); err == nil && log.hasRecord(newDetailRecord(stat, "content", digest)) {
-			log.addRecord(newChangeTimeRecord(stat))
+			log.addRecords(newChangeTimeRecord(stat))
 			return false
 		}
 		isOther = true

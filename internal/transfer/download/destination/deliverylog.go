@@ -68,18 +68,25 @@ func OpenDeliveryLog(localPath string) *DeliveryLog {
 // Close releases the files.
 func (l *DeliveryLog) Close() { _, _ = l.file.Close(), l.rootNames.file.Close() }
 
-func (l *DeliveryLog) addRecord(record deliveryRecord) {
-	length := int64(len(record))
-	_, err := l.file.WriteAt(record[:], (l.endOffset.Add(length)-length)%maxDeliveryLogBytes)
+// addRecords makes one write, which may end a little beyond maxDeliveryLogBytes.
+func (l *DeliveryLog) addRecords(records ...deliveryRecord) {
+	var data []byte
+	for _, record := range records {
+		data = append(data, record[:]...)
+	}
+	length := int64(len(data))
+	_, err := l.file.WriteAt(data, (l.endOffset.Add(length)-length)%maxDeliveryLogBytes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch {
-	case err != nil:
-		l.unwritten[record] = true
-	case int64(len(l.index))*length > 2*maxDeliveryLogBytes:
-		l.index = nil // the file has lost at least half of these records
-	case l.index != nil:
-		l.index[record] = true
+	for _, record := range records {
+		switch {
+		case err != nil:
+			l.unwritten[record] = true
+		case len(l.index)*len(record) > 2*maxDeliveryLogBytes:
+			l.index = nil // the file has lost at least half of these records
+		case l.index != nil:
+			l.index[record] = true
+		}
 	}
 }
 
@@ -87,7 +94,7 @@ func (l *DeliveryLog) hasRecord(record deliveryRecord) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.index == nil {
-		l.index = readRecords(io.NewSectionReader(l.file, 0, maxDeliveryLogBytes))
+		l.index = readRecords(io.NewSectionReader(l.file, 0, 2*maxDeliveryLogBytes))
 	}
 	return l.index[record] || l.unwritten[record]
 }
@@ -177,7 +184,7 @@ func (t *Tree) adjustLogStart(written entry) {
 func (t *Tree) recordFile(target entry) {
 	if t.options.DeliveryLog != nil {
 		if stat, err := target.stat(); err == nil && !hasType(stat, unix.S_IFDIR) {
-			t.options.DeliveryLog.addRecord(newFileRecord(stat))
+			t.options.DeliveryLog.addRecords(newFileRecord(stat))
 		}
 	}
 }

@@ -43,6 +43,7 @@ func (t *Tree) OpenStaging(name string) (staging *Tree, err error) {
 		staging = newTree(root, isNew && !hasAdopted, t.options)
 		staging.isStaging, staging.threadSlots = true, t.threadSlots
 		staging.mayUnlockRoot.Store(true)
+		staging.setsLabels.Store(t.setsLabels.Load())
 		return nil
 	})
 	return staging, err

@@ -75,7 +75,7 @@ type Tree struct {
 	// mayUnlockRoot means that the root has its mode from a download. unlockedModes has the former mode of each directory that changeParent made writable.
 	mayUnlockRoot atomic.Bool
 	unlockedModes sync.Map
-	skipsLabels   atomic.Bool
+	setsLabels    atomic.Bool
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -157,7 +157,9 @@ func openTree(localPath string, flags int, options Options) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTree(root, isNew, options), nil
+	tree := newTree(root, isNew, options)
+	tree.prepareLabels()
+	return tree, nil
 }
 
 func newTree(root *os.File, isNew bool, options Options) *Tree {
@@ -166,7 +168,6 @@ func newTree(root *os.File, isNew bool, options Options) *Tree {
 	rootState := tree.getDirectory(RootName)
 	rootState.exists, rootState.isNew = true, isNew
 	tree.mayUnlockRoot.Store(isNew)
-	tree.skipsLabels.Store(isNew && options.DeliveryLog == nil)
 	tree.directorySyncs.SetLimit(GetSyncLimit())
 	return tree
 }
