@@ -33,7 +33,7 @@ records instead. That delays the first delivery in a large tree. The listing map
 | REMOTE is the output | Single files, of which only 256 can be prefetched | A staging directory inside LOCAL, whose children are then renamed |
 | The cluster keeps a replaced version | A new entry: each rolling checkpoint would be downloaded and processed twice | Its record follows the rename. A follower renames its copy too |
 | An output loses a file before its delivery | Withholding it gives up the last copy of the rest; its own name is a wrong answer | `NAME.~incomplete~`, unless data was saved there after the removal |
-| A plain `get` finds an older version | Always moving extra entries would take the user's files at each repetition. A marker file adds state | Before its first change to that copy, it lists the output and moves the extra entries. LOCAL itself may be a home directory, so there it refuses |
+| A plain `get` finds an older version | Always moving extra entries would take the user's files at each repetition. A marker file adds state | Before its first change to that copy, it reads the rest of the output and moves the extra entries. A second listing, built first, could show a later version, which a tester (a model) hit in 12 of 57 runs. LOCAL itself may be a home directory, so there it refuses |
 
 Two followers may share LOCAL without locks, so each has staging directories of its own. One that resumes moves the files out of an abandoned directory instead of renaming
 that, because its download may still be running and would write into the published output. Staging directories no longer follow a rename, which only served the watch's replay of local renames.
@@ -50,18 +50,18 @@ A follower kept a version that only a concurrent `get` had seen as the user's fi
 
 ## Cost
 
-One machine at a load average of 60 to 110 from other programs, three sites on tmpfs, and five alternating runs of each client. Seconds, median (worst):
+One machine at a load average of 60 to 130 from other programs, three sites on tmpfs, and the two clients in random order. Seconds, median (worst):
 
-| `get` | baed4339 | Now |
-|---|---|---|
-| 20,000 files of 1 KiB, to tmpfs | 0.54 (0.82) | 0.62 (0.90) |
-| The same, into an existing directory, so with labels | 0.57 (0.81) | 0.67 (0.85) |
-| The same files to ext4 | 3.63 (4.45) | 4.29 (4.55) |
-| The same, into an existing directory | 3.67 (4.17) | 3.82 (6.47) |
-| 4 files of 256 MiB, to tmpfs | 0.37 (0.41) | 0.39 (0.50) |
-| The same, to ext4 | 0.82 (1.59) | 0.94 (1.00) |
-| `--follow` of the small files, to tmpfs | 1.73 (2.20) | 2.02 (2.39) |
-| `--follow` of the same as 100 published outputs | 1.20 (1.60) | 0.73 (1.18) |
+| `get` | Runs | baed4339 | Now | CPU, baed4339 and now |
+|---|---|---|---|---|
+| 20,000 files of 1 KiB, to tmpfs | 25 | 2.10 (2.93) | 2.09 (2.88) | 2.97, 3.00 |
+| The same, into an existing directory | 15 | 0.42 (0.68) | 0.45 (0.86) | 3.51, 3.71 |
+| The same files to ext4 | 9 | 5.80 (12.45) | 4.77 (8.73) | 26.1, 25.3 |
+| 4 files of 256 MiB, to tmpfs | 25 | 0.59 (1.12) | 0.61 (1.12) | 1.97, 1.97 |
+| The same, to ext4 | 9 | 0.62 (0.94) | 0.65 (1.63) | 1.74, 2.23 |
+| `--follow` of the small files, to tmpfs | 15 | 1.20 (1.58) | 1.25 (1.48) | 5.77, 6.29 |
+| `--follow` of the same as 100 published outputs, baed4339 first | 5 | 1.20 (1.60) | 0.73 (1.18) | |
 
-The ranges overlap in all rows but the last, yet most medians are 4 to 18% higher. A download of 200 files makes 5,550 file system calls, against 5,503.
+The load differed between rows. Labelling every file in an existing directory, built first, cost 13% more CPU, so a plain `get` now looks for a follower's mark.
+A download of 200 files makes 5,550 file system calls, against 5,503.
 Outputs of 100 MB reached a subscriber 0.62, 0.40 and 0.47 s after their rename at the source.

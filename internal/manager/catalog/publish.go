@@ -266,10 +266,12 @@ func (t *transaction) displaceVersion(replaced Entry) (keptPath []byte, err erro
 		return nil, err
 	}
 	if isKept || replaced.IsDirectory() { // followers must not merge its successor into their copy
+		hadRemoval := t.getTreeChange(replaced.parent).hasRemoval
 		if err := t.recordRemoval(replaced, kept.path); err != nil {
 			return nil, err
 		}
 		t.changes[len(t.changes)-1].Removal.IsReplacement = true
+		t.getTreeChange(replaced.parent).hasRemoval = hadRemoval // a follower that misses a replaced version has lost nothing
 	}
 	if !isKept {
 		return nil, t.moveToTrash(replaced, true)

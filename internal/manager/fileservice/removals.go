@@ -16,8 +16,10 @@ func (f *changeFeed) addUnknownRemovals(after catalog.Revision) error {
 	if found && entry.IsDirectory() {
 		tree, err = f.view.GetTree(entry)
 	}
-	if after != 0 && (!found || tree.LastRemoval > after) {
-		f.response.Removals = []*pb.Removal{{Path: []byte(f.root), IsDirectory: true, IsIncomplete: true, IsApproximate: true}}
+	// The publication of an output counts as a move, not as a removal: it loses nothing, but a copy may be its predecessor's.
+	isIncomplete := !found || tree.LastRemoval > after && entry.GetOutputPath() == ""
+	if after != 0 && (isIncomplete || tree.LastMove > after) {
+		f.response.Removals = []*pb.Removal{{Path: []byte(f.root), IsDirectory: true, IsIncomplete: isIncomplete, IsApproximate: true}}
 	}
 	return err
 }

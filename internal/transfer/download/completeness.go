@@ -13,11 +13,9 @@ import (
 // addTree downloads the entries of a listing or of a portable exNode. It delivers all that it can, and then
 // fails if something that the filter selects is unreadable, or is unfinished without Options.Partial.
 func (e *Engine) addTree(ctx context.Context, t *treeDownload, nodes iter.Seq2[exnode.ExNode, error]) error {
-	for node, err := range nodes {
+	for node, err := range t.separateFormerVersions(nodes) {
 		if err = errors.Join(err, ctx.Err()); err == nil && !node.Unreadable {
-			if err = t.openDestination(node.File); err == nil {
-				err = t.separateFormerVersion(ctx, node.File)
-			}
+			err = t.openDestination(node.File)
 		}
 		t.recordMarks(node.File)
 		switch {

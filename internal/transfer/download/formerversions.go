@@ -1,78 +1,127 @@
 package download
 
 import (
-	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"path"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
-	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// outputCopy is the published directory that the listing of a plain download has reached.
+// outputCopy is an existing local copy of the published directory that the listing of a plain download has reached.
 type outputCopy struct {
 	output exnode.File
-	// isSettled means that no former version can be left in the copy: it is new, or separateFormerVersion has cleared it.
-	isSettled bool
+	// isDirectory has the output's entries so far, and isUnreadable those whose children are unknown, by local name.
+	isDirectory, isUnreadable map[string]bool
+	// deferred has the entries from the first one that the copy lacks or has in another state. differingName is one of the latter.
+	deferred      []exnode.ExNode
+	differingName string
 }
 
-// separateFormerVersion must precede the download of each entry, in the order of the listing. Before the first change to an existing copy
-// of a published output, it moves aside what that version lacks. It refuses to do so in the root, which may hold anything.
-func (t *treeDownload) separateFormerVersion(ctx context.Context, file exnode.File) error {
-	if file.OutputPath == "" || t.options.OnDryRun != nil {
+// separateFormerVersions passes nodes on. Before the first change to an existing copy of a published output, it reads the rest of
+// that output and moves aside what it lacks. The consumer must open the destination when it gets the first node.
+func (t *treeDownload) separateFormerVersions(nodes iter.Seq2[exnode.ExNode, error]) iter.Seq2[exnode.ExNode, error] {
+	return func(yield func(exnode.ExNode, error) bool) {
+		var current *outputCopy
+		outputPath := ""
+		for node, err := range nodes {
+			if err == nil && outputPath != "" && !exnode.IsWithin(node.Path, outputPath) {
+				if !t.finishOutputCopy(current, yield) {
+					return
+				}
+				current, outputPath = nil, ""
+			}
+			if err == nil && current != nil && t.deferEntry(current, node) {
+				continue
+			} else if !yield(node, err) || err != nil {
+				return
+			}
+			if outputPath == "" && node.OutputPath != "" && node.Type == exnode.TypeDirectory && t.options.OnDryRun == nil && t.tree != nil {
+				if outputPath = node.Path; t.tree.HasChildren(t.getLocalName(outputPath)) {
+					current = &outputCopy{output: node.File, isDirectory: map[string]bool{}, isUnreadable: map[string]bool{}}
+				}
+			}
+		}
+		t.finishOutputCopy(current, yield)
+	}
+}
+
+// deferEntry records an entry of the output, and reports whether its download must wait for finishOutputCopy.
+func (t *treeDownload) deferEntry(current *outputCopy, node exnode.ExNode) bool {
+	name := t.getLocalName(node.Path)
+	if current.isDirectory[name] = node.Type == exnode.TypeDirectory; node.Unreadable {
+		current.isUnreadable[name] = true
+	}
+	exists, isEqual := true, true
+	if current.differingName == "" && t.isSelected(node.File) && !node.Unreadable {
+		exists, isEqual = t.tree.CompareState(name, node.File)
+	}
+	if exists && !isEqual {
+		current.differingName = name
+	}
+	if !isEqual || len(current.deferred) > 0 {
+		current.deferred = append(current.deferred, node)
+	}
+	return len(current.deferred) > 0
+}
+
+// finishOutputCopy reports whether the listing may continue. current may be nil.
+func (t *treeDownload) finishOutputCopy(current *outputCopy, yield func(exnode.ExNode, error) bool) bool {
+	if current == nil || len(current.deferred) == 0 {
+		return true
+	}
+	if err := t.moveExtraEntries(current); err != nil {
+		yield(exnode.ExNode{}, err)
+		return false
+	}
+	for _, node := range current.deferred {
+		if !yield(node, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// moveExtraEntries moves nothing out of a directory that the user has named, which may hold anything.
+func (t *treeDownload) moveExtraEntries(current *outputCopy) (err error) {
+	tree, name := t.tree, t.getLocalName(current.output.Path)
+	isUsersDirectory := name == destination.RootName && t.parentDirectory == ""
+	if isUsersDirectory && current.differingName == "" {
 		return nil
 	}
-	current := &t.outputCopy
-	if current.output.Path == "" || !exnode.IsWithin(file.Path, current.output.Path) {
-		exists, isEqual := t.tree.CompareState(t.getLocalName(file.Path), file)
-		*current = outputCopy{output: file, isSettled: file.Type != exnode.TypeDirectory || !exists || !isEqual}
-	}
-	if current.isSettled || !t.isSelected(file) {
-		return nil
-	}
-	name := t.getLocalName(current.output.Path)
-	if exists, isEqual := t.tree.CompareState(t.getLocalName(file.Path), file); isEqual || !exists && name == destination.RootName {
-		return nil
-	}
-	current.isSettled = true
-	extras, err := t.listExtraEntries(ctx, current.output.Path)
+	extras := tree.ListExtraEntries(name, func(entryName string, isDirectory bool) bool {
+		for parent := path.Dir(entryName); len(current.isUnreadable) > 0 && parent != destination.RootName; parent = path.Dir(parent) {
+			if current.isUnreadable[parent] {
+				return false
+			}
+		}
+		isRemoteDirectory, exists := current.isDirectory[entryName]
+		return (!exists || isRemoteDirectory != isDirectory) && t.IsSelected(path.Join(t.remoteRoot, entryName), isDirectory)
+	})
 	switch {
-	case err != nil || len(extras) == 0:
-		return err
-	case name == destination.RootName:
+	case len(extras) == 0:
+		return nil
+	case isUsersDirectory:
 		return connect.NewError(connect.CodeAborted, fmt.Errorf(
 			"%s has another version of %q, and entries that the published output %q lacks, such as %q; "+
-				"move those away, or use a new directory",
-			t.directory, t.getLocalName(file.Path), t.remoteRoot, extras[0]))
+				"move those away, or use a new directory", t.directory, current.differingName, t.remoteRoot, extras[0]))
+	case name == destination.RootName:
+		if tree, err = destination.OpenTree(t.parentDirectory, destination.Options{Syncer: t.syncer, OnWarning: func(string) {}}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, tree.Finish()) }()
+		name = path.Base(t.remoteRoot)
+		for index := range extras {
+			extras[index] = path.Join(name, extras[index])
+		}
 	}
-	numberedName, err := t.tree.MoveExtraEntries(name, extras, current.output.Tree.Version)
+	numberedName, err := tree.MoveExtraEntries(name, extras, current.output.Tree.Version)
 	if err == nil {
 		t.results.reportNotice(fmt.Sprintf("The entries of %q that the published output lacks are now in %q", name, numberedName))
 	}
 	return err
-}
-
-// listExtraEntries returns the selected local entries in the copy of an output that the output lacks, or has with another type.
-func (t *treeDownload) listExtraEntries(ctx context.Context, outputPath string) ([]string, error) {
-	isDirectoryByName, hiddenNames := map[string]bool{}, map[string]bool{}
-	for node, err := range t.catalog.listTree(ctx, outputPath, listing.Options{}, false) {
-		if err != nil {
-			return nil, err
-		}
-		if isDirectoryByName[t.getLocalName(node.Path)] = node.Type == exnode.TypeDirectory; node.Unreadable {
-			hiddenNames[t.getLocalName(node.Path)] = true
-		}
-	}
-	return t.tree.ListExtraEntries(t.getLocalName(outputPath), func(name string, isDirectory bool) bool {
-		for parent := path.Dir(name); len(hiddenNames) > 0 && parent != destination.RootName; parent = path.Dir(parent) {
-			if hiddenNames[parent] {
-				return false
-			}
-		}
-		isRemoteDirectory, exists := isDirectoryByName[name]
-		return (!exists || isRemoteDirectory != isDirectory) && t.IsSelected(path.Join(t.remoteRoot, name), isDirectory)
-	}), nil
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +22,9 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
+
+// incompleteOutputPattern matches a name up to a component that the catalog gives to what is left of an output that was never completed.
+var incompleteOutputPattern = regexp.MustCompile(`(?s)^(.*?/)?\.[^/]+\.~incomplete(-\d+)?~(/|$)`)
 
 // outputFollower is the consumer of a subscription.
 type outputFollower struct {
@@ -34,6 +39,8 @@ type outputFollower struct {
 	isMarkReported       map[string]bool // by remote path
 	// isRootModeFinal means that restrictRootMode has nothing left to do.
 	isRootModeFinal bool
+	// lastIncompleteName keeps the files of one such output from repeating its notice.
+	lastIncompleteName atomic.Value
 }
 
 // OutputReceiver is told where the outputs of [Engine.FollowOutputs] are.
@@ -254,8 +261,13 @@ func (f *outputFollower) listNewNames(delivery changefeed.Delivery, result deliv
 		result.matches = []string{delivery.Path}
 	}
 	for _, match := range result.matches {
-		if name := f.getLocalName(match); !result.isRepeated || f.tree.HasEntry(name) {
+		name := f.getLocalName(match)
+		switch incompleteName := incompleteOutputPattern.FindString(name); {
+		case result.isRepeated && !f.tree.HasEntry(name):
+		case incompleteName == "":
 			names = append(names, name)
+		case f.lastIncompleteName.Swap(incompleteName) != incompleteName:
+			f.results.reportNotice(fmt.Sprintf("%q was never completed, so it is delivered but not announced", path.Clean(incompleteName)))
 		}
 	}
 	return names

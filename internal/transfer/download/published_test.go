@@ -1,6 +1,7 @@
 package download
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -369,6 +370,76 @@ func TestPublicationDuringAListingFailsItOnlyIfThatReplacesAnOutput(t *testing.T
 			_, err := f.engine.Get(t.Context(), "/run", f.localRoot, Options{Partial: true})
 			require.Equal(t, isAborted, connect.CodeOf(err) == connect.CodeAborted, err)
 			require.Equal(t, isAborted, err != nil, err)
+		})
+	}
+}
+
+func TestGetSeparatesVersionsByTheListingThatItDownloads(t *testing.T) {
+	for _, remotePath := range []string{"/run/", "/run/chk"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			getOutput := func() {
+				localPath := map[string]string{"/run/": f.localRoot, "/run/chk": f.localRoot + "/"}[remotePath]
+				_, err := f.engine.Get(t.Context(), path.Clean(remotePath), localPath, Options{Partial: true})
+				require.NoError(t, err)
+			}
+			f.runScript("publish /run/chk/a=1 /run/chk/old=1")
+			getOutput()
+			f.runScript("publish /run/chk/a=2 /run/chk/new=2")
+			var publication sync.Once
+			f.files.OnMessage = func(message proto.Message) error {
+				if _, isPage := message.(*pb.ListResponse); isPage {
+					publication.Do(func() { f.runOutputCommand(strings.Fields("publish /run/chk/a=3 /run/chk/old=3")) })
+				}
+				return nil
+			}
+			getOutput()
+			f.requireEntries("chk/a=2 chk/new=2 chk.~N~/old=1")
+		})
+	}
+}
+
+func TestGetOfAnExportNeverMixesTwoVersionsOfAnOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		for _, script := range []string{"publish /run/chk/old=1", "publish /run/chk/new=2"} {
+			f.runScript(script)
+			var exported bytes.Buffer
+			_, err := f.engine.Export(t.Context(), &exported, exnode.PortableHeader{Root: "/run", Authority: []byte("authority")})
+			require.ErrorAs(t, err, new(*exnode.UnfinishedError))
+			portable, err := exnode.OpenPortable(bytes.NewReader(exported.Bytes()))
+			require.NoError(t, err)
+			_, err = f.engine.GetPortable(t.Context(), portable, f.localRoot, Options{Partial: true})
+			require.NoError(t, err)
+		}
+		f.requireEntries("chk/new=2 chk.~N~/old=1")
+	})
+}
+
+func TestSubscriberAnnouncesNothingOfAnOutputThatWasNeverCompleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newScriptFixture(t)
+		position := f.subscribeDuring("publish /run/whole=1; stage /run/half=2 /run/plt/a=3 /run/plt/b=4", changefeed.Position{})
+		finish := &pb.Command_FinishRun{FinishRun: &pb.FinishRunRequest{Token: f.run.GetToken()}}
+		f.MustPropose(catalogtest.WithUser(t.Context(), "alice"), &pb.Command{Operation: finish})
+		f.subscribeDuring("wait", position)
+		require.FileExists(t, f.localRoot+"/.half.~incomplete~")
+		require.FileExists(t, f.localRoot+"/.plt.~incomplete~/b")
+		require.Equal(t, []string{"whole"}, f.announced)
+		require.Contains(t, strings.Join(f.notices, "\n"), `".plt.~incomplete~" was never completed`)
+	})
+}
+
+func TestReplacementIsNoLossBehindTheChangeLog(t *testing.T) {
+	for script, isLoss := range map[string]bool{"publish /run/chk/a=2": false, "rm /run/log; publish /run/chk/a=2": true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newScriptFixture(t)
+			position := f.subscribeDuring("publish /run/chk/a=1 /run/chk/b=1 /run/log=1", changefeed.Position{})
+			f.runScript(script)
+			f.backUpCatalog()() // this discards the log, and undoes nothing
+			f.subscribeDuring("wait", position)
+			f.requireEntries("chk/a=2 chk.~N~/b=1 log=1")
+			require.Equal(t, isLoss, len(f.notices) > 0, f.notices)
 		})
 	}
 }

@@ -51,6 +51,8 @@ type treeDownload struct {
 	deliveryLog *destination.DeliveryLog
 	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
 	directory string
+	// parentDirectory is set if directory is its child with the name of remoteRoot.
+	parentDirectory string
 	// tree stays nil in a dry run whose destination does not exist.
 	tree *destination.Tree
 	// rootName is the name of remoteRoot in tree.
@@ -61,7 +63,6 @@ type treeDownload struct {
 	// listedRoot is remoteRoot at the start of its listing, under its resolved path.
 	listedRoot listing.Entry
 	unfinished exnode.UnfinishedError
-	outputCopy outputCopy
 
 	jobs    sync.WaitGroup          // counts unfinished files
 	pending map[string]*pendingFile // by remote path
@@ -176,6 +177,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 		return err
 	}
 	if t.childPrefix == "" && strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
+		t.parentDirectory = directory
 		directory, openTree, isChild = directory+path.Base(t.remoteRoot), destination.OpenChildTree, true
 	}
 	if first.Path == t.remoteRoot && first.Type == exnode.TypeDirectory {

@@ -24,6 +24,11 @@ func (t *Tree) CompareState(name string, file exnode.File) (exists, isEqual bool
 	return true, hasTime && (file.Type == exnode.TypeSymlink || stat.Size == file.Size)
 }
 
+// HasChildren reports whether name is a directory with an entry that belongs to no running download.
+func (t *Tree) HasChildren(name string) bool {
+	return len(t.ListExtraEntries(name, func(string, bool) bool { return true })) > 0
+}
+
 // ListExtraEntries returns the outermost entries below the directory name that isExtra selects, except those of running downloads.
 func (t *Tree) ListExtraEntries(name string, isExtra func(name string, isDirectory bool) bool) (extras []string) {
 	children, _ := t.readChildren(name) // what cannot be listed cannot be moved either
