@@ -94,11 +94,15 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 	flags.minAge = units.Duration(defaultMinAge)
 	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
 	command.Flags().Var(&flags.minAge, "min-age", "with --watch, how long a file must stay unchanged")
-	command.Flags().StringVar(&flags.untilFile, "until-file", "", "with --watch, save the rest and end once `path` holds the job's exit status")
+	command.Flags().StringVar(&flags.untilFile, "until-file", "",
+		"with --watch, save the rest and end once `path` holds the job's exit status")
 	flags.registerOutputs(command.Flags())
-	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved and its output is published")
-	command.Flags().IntVar(&flags.keepLast, "keep-last", 1, "with --watch --remove-source, leave the newest `n` published outputs of each --output until the run succeeds")
-	command.Flags().BoolVar(&flags.isByAge, "by-age", false, "with --watch, publish each file that no --output matches once it is unchanged for --min-age")
+	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false,
+		"delete each local file once exactly that version is saved and its output is published")
+	command.Flags().IntVar(&flags.keepLast, "keep-last", 1,
+		"with --watch --remove-source, leave the newest `n` published outputs of each --output until the run succeeds")
+	command.Flags().BoolVar(&flags.isByAge, "by-age", false,
+		"with --watch, publish each file that no --output matches once it is unchanged for --min-age")
 	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
 	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots always re-read a file before it is skipped")
@@ -154,7 +158,8 @@ func (f *uploadFlags) register(command *cobra.Command) {
 }
 
 func (f *uploadFlags) registerOutputs(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&f.options.Outputs, "output", nil, "publish each match of `signal:pattern` as a whole, on rename, marker or next (repeatable)")
+	flags.StringArrayVar(&f.options.Outputs, "output", nil,
+		"publish each match of `signal:pattern` as a whole, on rename, marker or next (repeatable)")
 	flags.BoolVar(&f.options.Atomic, "atomic", false, "publish LOCAL as one output, which replaces REMOTE only once all of it is saved")
 	flags.StringVar(&f.part, "part", "", "LOCAL is part `i/n`, from 0, of a tree that several hosts write; needs --attempt")
 	flags.StringVar(&f.options.Attempt, "attempt", "", "an `id` that all parts of this job share, and no other job has")
@@ -193,7 +198,8 @@ func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 	case f.isWatch:
 		// A script starts its job just after the fork, long before this line runs.
 		options.Watch = &client.WatchOptions{
-			MinAge: time.Duration(f.minAge), UntilFile: f.untilFile, ByAge: f.isByAge, KeepLast: &f.keepLast, StartTime: platform.ReadProcessStartTime(),
+			MinAge: time.Duration(f.minAge), UntilFile: f.untilFile, ByAge: f.isByAge, KeepLast: &f.keepLast,
+			StartTime: platform.ReadProcessStartTime(),
 		}
 	}
 	options.Sites = pbconv.ConvertStrings[exnode.Site](f.sites)

@@ -164,7 +164,8 @@ func newDeliveryScenario(t *testing.T, seed uint64) *deliveryScenario {
 		for _, names := range [][]string{s.layout.plotFiles, s.layout.checkpointFiles}[:2-step%2] {
 			for _, name := range names {
 				name = fmt.Sprintf(name, step)
-				watchedRun{t: t, source: s.getStepDirectory(step)}.writeFile(name, string(sampledata.GenerateBytes(name, deliveryOutputSize/len(names))))
+				watchedRun{t: t, source: s.getStepDirectory(step)}.writeFile(name,
+					string(sampledata.GenerateBytes(name, deliveryOutputSize/len(names))))
 			}
 		}
 	}

@@ -28,7 +28,8 @@ type layout struct {
 var simulationLayouts = []layout{
 	{
 		code: "AMReX", isRenamed: true, plotPattern: "plt*", checkpointPattern: "chk[0-9]*",
-		plotFiles:       []string{"plt%05d/Header", "plt%05d/Level_0/Cell_D_00000", "plt%05d/Level_0/Cell_D_00001", "plt%05d/Level_1/Cell_D_00000"},
+		plotFiles: []string{"plt%05d/Header", "plt%05d/Level_0/Cell_D_00000", "plt%05d/Level_0/Cell_D_00001",
+			"plt%05d/Level_1/Cell_D_00000"},
 		checkpointFiles: []string{"chk%05d/Header", "chk%05d/Level_0/SD_0_New_MF_D_00000"},
 	},
 	{
@@ -37,7 +38,8 @@ var simulationLayouts = []layout{
 	},
 	{
 		code: "Athena++", plotPattern: "*.vtk", checkpointPattern: "Blast.[0-9]*.rst", checkpointFiles: []string{"Blast.%05d.rst"},
-		plotFiles: []string{"Blast.block0.out1.%05d.vtk", "Blast.block1.out1.%05d.vtk", "Blast.block2.out1.%05d.vtk", "Blast.block3.out1.%05d.vtk"},
+		plotFiles: []string{"Blast.block0.out1.%05d.vtk", "Blast.block1.out1.%05d.vtk", "Blast.block2.out1.%05d.vtk",
+			"Blast.block3.out1.%05d.vtk"},
 	},
 	{
 		code: "openPMD", plotPattern: "data_*", checkpointPattern: "checkpoint_[0-9]*.h5", checkpointFiles: []string{"checkpoint_%06d.h5"},

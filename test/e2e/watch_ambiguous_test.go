@@ -131,7 +131,7 @@ var renameCases = map[string]ambiguousCase{
 		run.writeAndWait("a/first", "b/second", "c/third")
 		run.changeWithinOneScan(watch, func() {
 			run.exchangeEntries("a", "b")
-			run.exchangeEntries("a", "c")
+			run.exchangeEntries("c", "a")
 			run.writeVersion(".", "b/first c/second a/third", "next step")
 		})
 		run.endWatch(watch)

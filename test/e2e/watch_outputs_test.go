@@ -89,7 +89,8 @@ func testNewestSourceStaysUntilSuccess(t *testing.T, user harness.User) {
 	run.renameIntoPlace("chk2", "state", "new")
 	run.waitUntilRemoved("chk1")
 	require.EqualValues(t, 5, run.endWatch(watch).Files)
-	run.requireWhole("", map[string]string{"chk1/state": "fetched", "chk2/state": "new", "energy.dat": "energy.dat", "plt1": "plt1", "plt2": "plt2"})
+	run.requireWhole("", map[string]string{"chk1/state": "fetched", "chk2/state": "new", "energy.dat": "energy.dat", "plt1": "plt1",
+		"plt2": "plt2"})
 	run.requireLocalNames()
 }
 
@@ -201,9 +202,9 @@ func testTemporaryNameIsCreatedAgain(t *testing.T, user harness.User) {
 func testRemovedOutputDoesNotReturn(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/not-returning")
 	watch := run.startWatch(removalFlags...)
-	run.publishAndRemove("plt1", "level/data", "plot")
+	run.publishAndRemove("plt7", "level/data", "plot")
 	run.crashJob(watch)
-	user.MustRun("rm", "-r", run.remotePath+"/plt1")
+	user.MustRun("rm", "-r", run.remotePath+"/plt7")
 	run.endWatch(run.startWatch(removalFlags...))
 	require.Empty(t, listRemoteNames(user, run.remotePath))
 }
@@ -294,7 +295,8 @@ func testAtomicPut(t *testing.T, admin harness.User) {
 	require.Zero(t, runPut(user, "--atomic", run.source, run.remotePath).TransferredBytes)
 
 	run.writeFile("a", "second")
-	require.Contains(t, user.Run("put", run.source, run.remotePath, "--include", "a").RequireExitCode(6).Stderr, "leave out /atomic/chk/level/b")
+	require.Contains(t, user.Run("put", run.source, run.remotePath, "--include", "a").RequireExitCode(6).Stderr,
+		"leave out /atomic/chk/level/b")
 	run.deleteEntries("level")
 	harness.WriteRandomFile(t, run.source+"/large", 2<<20)
 	admin.MustRun("user", "quota", "atomic", "1MiB")
@@ -415,7 +417,8 @@ func testLeftoverPartsMixWithNothing(t *testing.T, user harness.User) {
 func testPartsOfPlainPuts(t *testing.T, user harness.User) {
 	hosts := []watchedRun{newWatchedRun(t, user, "/plain-parts"), newWatchedRun(t, user, "/plain-parts")}
 	putPart := func(index int, attempt string, flags ...string) {
-		arguments := []string{hosts[index].source, "/plain-parts", "--output", "rename:chk", "--part", fmt.Sprint(index, "/2"), "--attempt", attempt}
+		arguments := []string{hosts[index].source, "/plain-parts", "--output", "rename:chk", "--part", fmt.Sprint(index, "/2"), "--attempt",
+			attempt}
 		runPut(user, append(arguments, flags...)...)
 	}
 	hosts[0].writeVersion("chk", "rank0", "constant")

@@ -164,7 +164,8 @@ func testFileOverQuotaHoldsUpNoOther(t *testing.T, admin harness.User) {
 func testWatchKeepsItsResolvedRoot(t *testing.T, user harness.User) {
 	run, links := newWatchedRun(t, user, "/retargeted/current"), t.TempDir()
 	setLink := func(target string) {
-		require.NoError(t, errors.Join(os.RemoveAll(links+"/current"), os.Symlink(target, links+"/current"), os.MkdirAll(links+"/"+target, 0o755)))
+		require.NoError(t,
+			errors.Join(os.RemoveAll(links+"/current"), os.Symlink(target, links+"/current"), os.MkdirAll(links+"/"+target, 0o755)))
 		runPut(user, links+"/", "/retargeted")
 	}
 	setLink("old")
@@ -242,10 +243,11 @@ func testResendingLeavesOutputFinished(t *testing.T, user harness.User) {
 
 func (r watchedRun) waitUntilSending() {
 	harness.WaitUntil(r.t, "a large file is being sent", func() bool {
-		return slices.ContainsFunc(harness.DecodeLines[map[string]any](r.user.MustRun("uploads", "ls", "--json", r.remotePath)), func(upload map[string]any) bool {
-			remainingBytes, _ := upload["remaining_bytes"].(float64)
-			return remainingBytes > 1<<20
-		})
+		return slices.ContainsFunc(harness.DecodeLines[map[string]any](r.user.MustRun("uploads", "ls", "--json", r.remotePath)),
+			func(upload map[string]any) bool {
+				remainingBytes, _ := upload["remaining_bytes"].(float64)
+				return remainingBytes > 1<<20
+			})
 	})
 }
 

@@ -142,7 +142,8 @@ func (p *pipeline) trustsTimes(entry *localsource.Entry) bool {
 
 func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.Entry) (c comparison, err error) {
 	entry := t.Entry
-	if c = newMismatch(&remote.File); t.output == nil && p.isSuccessorOfRemoved(entry, remote) { // an output that repeats itself is no new version
+	// An output that repeats itself is no new version.
+	if c = newMismatch(&remote.File); t.output == nil && p.isSuccessorOfRemoved(entry, remote) {
 		return c, nil
 	} else if c.prefix, err = p.findPrefix(ctx, entry, entry, remote); c.prefix == nil || remote.Size < entry.Size() {
 		return c, err

@@ -114,7 +114,8 @@ func (d *declarations) addStaged(outputPath string, source *sourceFile) {
 	}
 }
 
-// confirmReleasedNames confirms what the watch of an earlier release may have declared for a file whose source is whole; see [pb.Declaration].
+// confirmReleasedNames confirms what the watch of an earlier release may have declared for a file whose source is
+// whole; see [pb.Declaration].
 func (d *declarations) confirmReleasedNames(relativePath string) {
 	if parentPath, name := localsource.GetParent(relativePath), path.Base(relativePath); d.marked[parentPath] {
 		finalName := cmp.Or(strings.TrimLeft(name, "."), name)
@@ -174,7 +175,8 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 // since its comparison. The files that the comparison has found to be saved have left with it.
 func (o *operation) checkComparedDirectories(d *declarations) error {
 	compared := slices.DeleteFunc(slices.Clone(d.ordered), func(directory *declaredDirectory) bool {
-		return !directory.hasWork || d.comparedVersions[directory.relativePath] == 0 || directory.relativePath == "" // the loss of the root ends the upload
+		// The loss of the root ends the upload.
+		return !directory.hasWork || d.comparedVersions[directory.relativePath] == 0 || directory.relativePath == ""
 	})
 	for page := range slices.Chunk(compared, maxPageEntries) {
 		var paths []string

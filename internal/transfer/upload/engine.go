@@ -127,9 +127,10 @@ func (o Options) validate() error {
 	case o.Watch != nil && o.Watch.KeepLast != nil && *o.Watch.KeepLast < 0:
 		return newInvalidArgumentError("the number of outputs to keep is %d, expected at least 0", *o.Watch.KeepLast)
 	case o.Atomic && (o.Watch != nil || o.Partial || len(o.Outputs) > 0 || o.PartCount > 0):
-		return newInvalidArgumentError("an atomic upload is one complete output, so it takes no watch, outputs, parts or partial run; save its parent with those")
+		return newInvalidArgumentError("an atomic upload is one complete output, and takes no watch, outputs, parts or partial run")
 	case o.PartCount < 0 || o.PartCount > maxPartCount || o.Part < 0 || o.Part >= max(o.PartCount, 1):
-		return newInvalidArgumentError("part %d/%d is out of range, expected I/N with I from 0 to N-1 and N up to %d", o.Part, o.PartCount, maxPartCount)
+		return newInvalidArgumentError("part %d/%d is out of range, expected I/N with I from 0 to N-1 and N up to %d", o.Part, o.PartCount,
+			maxPartCount)
 	case o.PartCount > 0 && o.Attempt == "":
 		return newInvalidArgumentError("a part needs an attempt ID, which all parts of one job share and no other job has")
 	case o.Attempt != "" && o.PartCount == 0 && o.Watch == nil || len(o.Attempt) > maxAttemptIDLength:

@@ -93,11 +93,12 @@ func (h *outputHints) takeNotice(hasFlags bool) string {
 	if hasFlags {
 		text = "no --output matches anything so far; "
 	}
-	if len(flags) > 0 {
+	switch {
+	case len(flags) > 0:
 		text += "if that is how the job completes its outputs, pass " + strings.Join(flags, " ")
-	} else if hasFlags {
+	case hasFlags:
 		return ""
-	} else {
+	default:
 		text += "pass --output rename:PATTERN, marker:PATTERN or next:PATTERN, or --by-age"
 	}
 	if text == h.lastText {

@@ -100,26 +100,7 @@ func (p *pass) planOutputs() error {
 		}
 		c.isNew, c.isSuperseded, c.compared = c.compared[0].remote.entryCount == 0, p.isSuperseded(c), nil
 	}
-	// NAME and NAME.tmp are staged at one path, so the latter waits for the next pass.
-	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
-	isStaged := map[string]bool{}
-	for _, c := range changed {
-		if p.hasSucceeded() && (!c.isComplete || c.isInherited) {
-			continue // the pass before the success has staged it
-		} else if err := p.checkSelection(c); err != nil {
-			p.recordError(err)
-		} else if c.isSuperseded {
-			p.sendNotice(fmt.Sprintf("skipped %s: an earlier attempt has left it, and the other parts have a new version", c.entries[0].Path))
-		} else if c.isTemporary && p.session.GetRunStatus() == nil {
-			p.sendNotice(fmt.Sprintf("skipped %s: an output with a temporary name is never published", c.entries[0].Path))
-		} else if !isStaged[c.name] {
-			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
-				p.declarations.addFile(c.name, false) // so that only its publication finishes the tree
-			}
-		} else if p.needsRepeat.Store(true); !p.mayRepeat {
-			p.sendNotice(fmt.Sprintf("skipped %s: another incomplete version of it is staged", c.entries[0].Path))
-		}
-	}
+	p.selectStaged(changed)
 	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadAllBytes)
 	for _, t := range slices.Concat(compared...) {
 		if err == nil {
@@ -128,6 +109,32 @@ func (p *pass) planOutputs() error {
 		}
 	}
 	return err
+}
+
+// selectStaged sets p.staged. NAME and NAME.tmp are staged at one path, so the latter waits for the next pass.
+func (p *pass) selectStaged(changed []*candidate) {
+	slices.SortStableFunc(changed, func(a, b *candidate) int { return (len(a.source) - len(a.name)) - (len(b.source) - len(b.name)) })
+	isStaged := map[string]bool{}
+	for _, c := range changed {
+		reportSkipped := func(reason string) { p.sendNotice(fmt.Sprintf("skipped %s: %s", c.entries[0].Path, reason)) }
+		switch err := p.checkSelection(c); {
+		case p.hasSucceeded() && (!c.isComplete || c.isInherited): // the pass before the success has staged it
+		case err != nil:
+			p.recordError(err)
+		case c.isSuperseded:
+			reportSkipped("an earlier attempt has left it, and the other parts have a new version")
+		case c.isTemporary && p.session.GetRunStatus() == nil:
+			reportSkipped("an output with a temporary name is never published")
+		case isStaged[c.name] && p.mayRepeat:
+			p.needsRepeat.Store(true)
+		case isStaged[c.name]:
+			reportSkipped("another incomplete version of it is staged")
+		default:
+			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
+				p.declarations.addFile(c.name, false) // so that only its publication finishes the tree
+			}
+		}
+	}
 }
 
 // checkSelection fails if the patterns of a plain Put leave out a part of the published output that c would replace.
@@ -223,7 +230,8 @@ func (p *pipeline) reportPlan() (result Result, _ error) {
 			result.Files, result.Bytes = result.Files+1, result.Bytes+t.Size()
 			p.reportAction(Action{Kind: ActionSave, LocalPath: t.Path, RemotePath: p.getTaskPath(t), Size: t.Size()})
 		}
-		if p.options.RemoveSource && isRemoved && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) && p.passesRemovalRules(t.Entry, isSignaled) {
+		if p.options.RemoveSource && isRemoved && !t.IsDir() && (!t.Mode().IsRegular() || !t.HasWriter()) &&
+			p.passesRemovalRules(t.Entry, isSignaled) {
 			removed = append(removed, t.Entry)
 		}
 	}

@@ -189,7 +189,8 @@ func (p *pipeline) isPublished(c *candidate) bool {
 	case p.watch != nil || p.isPartial || len(p.options.Include)+len(p.options.Exclude) > 0 || remote.entryCount == int64(len(c.entries)):
 		return true
 	default: // fewer entries are a new version, unless they are what a removal of the sources has left
-		return p.options.RemoveSource && !slices.ContainsFunc(c.compared, func(t task) bool { return !t.IsDir() && (!t.hasOnlyCopy || !t.isUnchanged()) })
+		return p.options.RemoveSource &&
+			!slices.ContainsFunc(c.compared, func(t task) bool { return !t.IsDir() && (!t.hasOnlyCopy || !t.isUnchanged()) })
 	}
 }
 
@@ -259,7 +260,8 @@ func (p *pipeline) reportPublication(c *candidate, result *pb.SealResult, byteCo
 		p.reportAction(Action{Kind: ActionPublish, LocalPath: c.entries[0].Path, RemotePath: p.getPublishedPath(c.output), Size: byteCount})
 	}
 	if len(result.GetKeptPath()) > 0 {
-		p.sendNotice(fmt.Sprintf("the replaced version of %s has no source left, and stays as %s", p.getPublishedPath(c.output), result.GetKeptPath()))
+		p.sendNotice(fmt.Sprintf("the replaced version of %s has no source left, and stays as %s", p.getPublishedPath(c.output),
+			result.GetKeptPath()))
 	}
 }
 
@@ -303,7 +305,8 @@ func (p *pipeline) isIdenticalToSource(_ context.Context, finalPath, sealedPath 
 	return err == nil && compared[0].hasContent(), err
 }
 
-// findPublishedSource returns the relative path of the published output that the remote entry of t is or lies in. No run replaces its own root.
+// findPublishedSource returns the relative path of the published output that the remote entry of t is or lies in. No
+// run replaces its own root.
 func (p *pipeline) findPublishedSource(t task) (source string, isPublished bool) {
 	outputPath := t.remote.outputPath
 	isRoot := outputPath == p.root && p.upload.Run == nil && p.tree.IsDirectory() && p.tree.HasRootEntry()

@@ -115,7 +115,8 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 
 // hasEndedBelowRoot reports whether err is the end of the upload by a removal, move or abort that has left its root, with its mark.
 func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
-	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted || errors.Is(err, errStillUnfinished) || errors.Is(err, session.ErrContested) {
+	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted || errors.Is(err, errStillUnfinished) ||
+		errors.Is(err, session.ErrContested) {
 		return false
 	} else if errors.Is(err, errDisplaced) {
 		return true
@@ -149,7 +150,8 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if state.tree, err = openTree(localPaths, options.Include, options.Exclude); err != nil {
 		return nil, err
 	} else if needsDirectory && !state.tree.IsDirectory() {
-		return nil, newInvalidArgumentError("a part or a partial upload leaves a directory unfinished, but %s is a file and %q does not end in a slash", localPaths[0], destination.Path)
+		return nil, newInvalidArgumentError("a part or a partial upload needs a directory, but %s is a file and %q does not end in a slash",
+			localPaths[0], destination.Path)
 	} else if options.Atomic && len(localPaths) > 1 {
 		return nil, newInvalidArgumentError("an atomic upload has %d sources, expected 1", len(localPaths))
 	} else if err := state.declareOutputs(options); err != nil {
@@ -247,7 +249,8 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return p.tree.GetClosedBits(p.getRelativePath(getFinalPath(remotePath)))
 	}
 	mayBeNew := func() bool {
-		return p.watch == nil && p.upload.Run == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
+		return p.watch == nil && p.upload.Run == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil &&
+			!isKnownToBeUsed.Load() && p.ctx.Err() == nil
 	}
 	if p.watch != nil {
 		p.cluster.Timeout = watchTimeout

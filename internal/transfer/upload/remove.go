@@ -110,8 +110,10 @@ type surveyedRemoval struct {
 	entryCount int
 }
 
-// listRemovalTasks yields the current entries of each removal that may go, after it has sent that to surveyed. The compare stage hashes them.
-func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, surveyed chan<- surveyedRemoval, onKept keepHandler) iter.Seq[task] {
+// listRemovalTasks yields the current entries of each removal that may go, after it has sent that to surveyed. The
+// compare stage hashes them.
+func (p *pipeline) listRemovalTasks(removals []removal, hasRunSucceeded bool, surveyed chan<- surveyedRemoval,
+	onKept keepHandler) iter.Seq[task] {
 	return func(yield func(task) bool) {
 		for _, r := range removals {
 			tasks := p.surveyRemoval(r, onKept)
@@ -146,15 +148,16 @@ func (p *pipeline) surveyRemoval(r removal, onKept keepHandler) (tasks []task) {
 		return nil
 	}
 	for entry, err := range p.tree.EntriesAt(r.output.source) {
-		if err == nil && !entry.IsDir() && !r.newestWrite.IsZero() && entry.WriteTime().After(r.newestWrite) {
-			onKept(r, entry, localsource.ErrChanged)
-			return nil
-		} else if err != nil {
+		switch {
+		case err != nil:
 			if len(tasks) > 0 {
 				onKept(r, tasks[0].Entry, err)
 			}
 			return nil
-		} else if entry.IsSavable() {
+		case !entry.IsDir() && !r.newestWrite.IsZero() && entry.WriteTime().After(r.newestWrite):
+			onKept(r, entry, localsource.ErrChanged)
+			return nil
+		case entry.IsSavable():
 			tasks = append(tasks, r.output.newTask(entry, p.getPublishedPath(r.output)))
 		}
 	}

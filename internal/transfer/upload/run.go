@@ -49,7 +49,9 @@ func (p *pipeline) updateAttempt() {
 	convertTime := func(unixNanos int64) time.Time { return p.tree.ConvertTime(time.Unix(0, unixNanos).Add(p.clockOffset)) }
 	if p.watch == nil || status == nil {
 		return
-	} else if p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos()); p.options.PartCount > 1 && status.GetPreviousStartTimeUnixNanos() != 0 {
+	}
+	p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos())
+	if p.options.PartCount > 1 && status.GetPreviousStartTimeUnixNanos() != 0 {
 		p.outputs.previousStart = convertTime(status.GetPreviousStartTimeUnixNanos())
 	}
 }
@@ -86,7 +88,8 @@ func (p *pipeline) updateParts() error {
 		if state != pb.OutputState_OUTPUT_STATE_STAGED {
 			p.sealedPaths[name] = string(listed.GetSealedPath())
 		}
-		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() && p.hasPassed(name) {
+		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() &&
+			p.hasPassed(name) {
 			seals.Go(func() error {
 				_, err := p.session.Seal(p.ctx, string(listed.GetPath()), session.Part{IsIdentical: p.isIdenticalToSource})
 				if connect.CodeOf(err) == connect.CodeNotFound { // it was discarded after the listing
@@ -115,7 +118,8 @@ func (p *pipeline) hasPassed(name string) bool {
 	rule, counter := p.outputs.matchName(name, true)
 	last, hasSealed := p.lastSealed[seriesKey{rule, localsource.GetParent(name)}]
 	source, err := p.lookupStagedSource(name, "")
-	isLacking := localsource.IsAbsent(err) || err == nil && p.hasNewVersion[name] && p.outputs.isLeftover(p.outputs.bySource[source.RelativePath]) &&
+	isLacking := localsource.IsAbsent(err) || err == nil && p.hasNewVersion[name] &&
+		p.outputs.isLeftover(p.outputs.bySource[source.RelativePath]) &&
 		(source.RelativePath != name || !p.hasTemporarySource(name))
 	if !hasSealed || !isLacking {
 		return false
@@ -160,10 +164,12 @@ func (p *pipeline) finishRun() error {
 	closure, err := p.session.FinishRun(p.ctx)
 	p.hasFinishedRun = err == nil
 	if closure.GetIncompleteCount() > 0 {
-		p.sendNotice(fmt.Sprintf("%d of the outputs were never completed, and stay as %q", closure.GetIncompleteCount(), closure.GetIncompletePaths()))
+		p.sendNotice(fmt.Sprintf("%d of the outputs were never completed, and stay as %q", closure.GetIncompleteCount(),
+			closure.GetIncompletePaths()))
 	}
 	if closure.GetDroppedCount() > 0 {
-		p.sendNotice(fmt.Sprintf("%d of the entries that an earlier job declared were never saved: %q", closure.GetDroppedCount(), closure.GetDroppedPaths()))
+		p.sendNotice(fmt.Sprintf("%d of the entries that an earlier job declared were never saved: %q", closure.GetDroppedCount(),
+			closure.GetDroppedPaths()))
 	}
 	return p.explainContest(err)
 }

@@ -121,7 +121,8 @@ func (t *outputTable) addOutput(source, name string, rule *outputRule, counter s
 		t.groups[key] = &outputGroup{key: key}
 	}
 	t.groups[key].memberCount++
-	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key], isTemporary: temporaryPattern.MatchString(source)}
+	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key],
+		isTemporary: temporaryPattern.MatchString(source)}
 	return t.bySource[source]
 }
 

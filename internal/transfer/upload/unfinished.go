@@ -20,7 +20,8 @@ func (o *operation) isOtherActiveUpload(upload *pb.UploadInfo) bool {
 // reportUnfinished follows the completion of the upload. A watch answers for its whole run, and so fails if that is still unfinished.
 func (o *operation) reportUnfinished() error {
 	if status := o.session.GetRunStatus(); status.GetState() == pb.RunState_RUN_STATE_OPEN {
-		o.sendNotice(fmt.Sprintf("this part is saved, and %s stays unfinished until %d more have succeeded", o.root, status.GetUnfinishedPartCount()))
+		o.sendNotice(fmt.Sprintf("this part is saved, and %s stays unfinished until %d more have succeeded", o.root,
+			status.GetUnfinishedPartCount()))
 		return nil
 	} else if o.options.Watch != nil {
 		return o.checkFinished()

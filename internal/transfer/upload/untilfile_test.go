@@ -17,7 +17,8 @@ func TestOnlyAZeroOrADirectoryIsASuccess(t *testing.T) {
 	for expected, contents := range map[runEnd][]string{
 		runSucceeded: {"0", "0\n", " \t0\r\n\n"},
 		runGoesOn:    {"", "\n"},
-		runFailed:    {"1", "00", "-0", "0 0", "0:0", "done", "COMPLETED", "REQUEUED", "job 123 FAILED", "0" + strings.Repeat(" ", maxStatusLength) + "1"},
+		runFailed: {"1", "00", "-0", "0 0", "0:0", "done", "COMPLETED", "REQUEUED", "job 123 FAILED",
+			"0" + strings.Repeat(" ", maxStatusLength) + "1"},
 	} {
 		for _, content := range contents {
 			require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
@@ -27,7 +28,8 @@ func TestOnlyAZeroOrADirectoryIsASuccess(t *testing.T) {
 		}
 	}
 	require.NoError(t, errors.Join(os.Symlink("absent", path+"-link"), syscall.Mkfifo(path+"-fifo", 0o644)))
-	for path, expected := range map[string]runEnd{".": runIsComplete, "": runGoesOn, path + "-absent": runGoesOn, path + "-link": runFailed, path + "-fifo": runFailed} {
+	for path, expected := range map[string]runEnd{".": runIsComplete, "": runGoesOn, path + "-absent": runGoesOn,
+		path + "-link": runFailed, path + "-fifo": runFailed} {
 		end, _ := (&untilFile{path: path}).readEnd()
 		require.Equal(t, expected, end, path)
 	}

@@ -76,14 +76,16 @@ type watch struct {
 }
 
 func newWatch(tree *localsource.Tree, options WatchOptions) *watch {
-	w := &watch{untilFile: untilFile{path: options.UntilFile}, isSending: map[string]bool{}, sendCounts: map[string]int{}, isSealing: map[string]bool{}}
+	w := &watch{untilFile: untilFile{path: options.UntilFile}, isSending: map[string]bool{}, sendCounts: map[string]int{},
+		isSealing: map[string]bool{}}
 	for state := range w.byState {
 		w.byState[state] = map[*output]bool{}
 	}
 	if !options.ByAge && tree.IsDirectory() {
 		w.hints = &outputHints{series: map[string]*hintSeries{}, hasChanged: true}
 	}
-	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
+	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.MinAge, OnChange: w.recordChange, OnGone: w.recordGone,
+		OnError: w.reportOnce})
 	w.sender = stage[queuedFile]{processBatch: w.sendQueued, maxBatchSize: 1}
 	w.publisher = stage[queuedOutput]{processBatch: w.sealQueued, maxBatchSize: maxConcurrentSeals}
 	return w

@@ -102,7 +102,8 @@ func (w *watch) isBlocked(o *output) bool {
 		return false
 	}
 	final := w.outputs.bySource[o.name]
-	return w.isSealing[o.name] || final != o && w.byState[outputUnsealed][final] && (!final.isCompared || w.outputs.isComplete(final, runGoesOn))
+	return w.isSealing[o.name] || final != o && w.byState[outputUnsealed][final] &&
+		(!final.isCompared || w.outputs.isComplete(final, runGoesOn))
 }
 
 // compareAndDeclare omits the files of outputs that equal the published ones, since those may need no new version.
@@ -138,7 +139,7 @@ func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
 	if staged, err = w.compareAll(slices.DeleteFunc(staged, func(t task) bool { return !hasNewFile[t.output] }), nil); err != nil {
 		return nil, err
 	}
-	d, tasks := newDeclarations(w.marked), append(ordinary, staged...)
+	d, tasks := newDeclarations(w.marked), slices.Concat(ordinary, staged)
 	for _, t := range tasks {
 		if w.addTask(d, t, false); t.output != nil {
 			err = cmp.Or(err, w.discardOtherType(t))
@@ -203,7 +204,8 @@ func (w *watch) sendQueued(files []queuedFile) {
 		if !w.isDraining.Load() && (file.Size() < w.refusedSize || time.Since(w.refusedAt) > refusalDelay) {
 			err := w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
 			if err == nil {
-				w.sendTask(sendRequest{task: file.task, requiresStableSource: true}, func(version sentVersion, err error) { w.recordSent(file, version, err) })
+				w.sendTask(sendRequest{task: file.task, requiresStableSource: true},
+					func(version sentVersion, err error) { w.recordSent(file, version, err) })
 				continue
 			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
 				w.cancel(err)

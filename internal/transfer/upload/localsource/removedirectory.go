@@ -94,8 +94,8 @@ func RemoveDirectory(entries []*Entry, checkContent func(index int, data io.Read
 	} else if err != nil {
 		return err
 	}
-	for index := len(entries) - 1; index >= 0; index-- {
-		if entries[index].IsDir() {
+	for index, entry := range slices.Backward(entries) {
+		if entry.IsDir() {
 			err = unlinkEntry(parent, r.getPath(index))
 		}
 	}

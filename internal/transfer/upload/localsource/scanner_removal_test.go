@@ -12,7 +12,8 @@ func TestHiddenEntryIsGoneOnlyOnceItIsDeleted(t *testing.T) {
 		t.Chdir(t.TempDir())
 		createFiles(t, file)
 		goneCount := 0
-		scanner := openRoot(t, "run").source.tree.NewScanner(ScanOptions{OnChange: func(*Entry) bool { return false }, OnGone: func(string, bool) { goneCount++ }})
+		scanner := openRoot(t, "run").source.tree.NewScanner(ScanOptions{OnChange: func(*Entry) bool { return false },
+			OnGone: func(string, bool) { goneCount++ }})
 		scanner.Scan()
 		require.NoError(t, os.Rename("run/plt1", "run/"+hiddenPrefix+"plt1"))
 		scanner.Scan()
