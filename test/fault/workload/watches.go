@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -153,8 +153,8 @@ func (j *job) checkRemovedSources(ctx context.Context, isFinal bool) {
 		if local, _ := os.ReadFile(filepath.Join(j.localRoot, path)); bytes.Equal(local, expected) || j.isChecked[path] && !isFinal {
 			continue
 		}
-		saved, err := fs.ReadFile(j.Client.FS(ctx, j.remoteRoot), path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isFinal {
+		saved, err := j.readSavedFile(ctx, path)
+		if err != nil && !errors.Is(err, client.ErrNotFound) && !isFinal {
 			return
 		}
 		if err == nil && !bytes.Equal(saved, expected) {
@@ -166,4 +166,14 @@ func (j *job) checkRemovedSources(ctx context.Context, isFinal bool) {
 		j.isChecked[path] = true
 		j.history.Assert(history.RemovedSourcesAreSaved, err)
 	}
+}
+
+// readSavedFile accepts an open run, as a watch leaves it that is interrupted after it has removed the log.
+func (j *job) readSavedFile(ctx context.Context, path string) ([]byte, error) {
+	file, err := j.Client.OpenPartial(ctx, j.remoteRoot+"/"+path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
