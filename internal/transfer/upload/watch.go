@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,9 @@ type watch struct {
 	untilFile untilFile
 	scanner   *localsource.Scanner
 	scanCount int
-	hints     *outputHints // nil once there is an output
+	// signaled has the outputs whose marker or temporary name has changed in this scan, which may have missed their own change.
+	signaled []string
+	hints    *outputHints // nil once there is an output
 
 	// byState has the outputs for which something remains to be done. A published one leaves it for the remove stage, if any.
 	byState                        [outputPublished + 1]map[*output]bool
@@ -126,6 +129,9 @@ func (w *watch) followUntilEnd() error {
 		w.applyResults()
 		w.scanCount++
 		w.scanner.Scan()
+		for ; len(w.signaled) > 0; w.signaled = w.signaled[1:] {
+			w.scanner.Recheck(w.signaled[0])
+		}
 		if end == runGoesOn {
 			deadline = time.Now().Add(w.outputs.minAge + 2*localsource.ScanInterval)
 			w.reportHints()
@@ -155,7 +161,10 @@ func (w *watch) reportHints() {
 
 // recordChange reports whether entry is in an output.
 func (w *watch) recordChange(entry *localsource.Entry) bool {
-	o, _ := w.outputs.findOutput(entry.RelativePath, entry.IsDir())
+	o, isMarker := w.outputs.findOutput(entry.RelativePath, entry.IsDir())
+	if isMarker {
+		w.signaled = append(w.signaled, strings.TrimSuffix(entry.RelativePath, markerSuffix))
+	}
 	if o != nil {
 		if entry.WriteTime().After(o.newestWrite) && !entry.IsDir() {
 			o.lastScan = w.scanCount
@@ -171,7 +180,9 @@ func (w *watch) recordChange(entry *localsource.Entry) bool {
 
 func (w *watch) recordGone(relativePath string, isDirectory bool) {
 	if o, _ := w.outputs.findOutput(relativePath, isDirectory); o != nil && o.source == relativePath {
-		o.changeCount++
+		if o.changeCount++; o.source != o.name {
+			w.signaled = append(w.signaled, o.name)
+		}
 		w.forgetOutput(o)
 		w.outputs.removeOutput(o)
 	} else if o != nil {
