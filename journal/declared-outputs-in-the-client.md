@@ -27,7 +27,9 @@ no request (`signals.go`), and a publish stage that walks the output again, comp
   staged copy ended as `.NAME.~incomplete~`. All 8 seeds of the guide's job chain showed it. Such a copy is now discarded.
 - The rule that a new file with a removed file's bytes is another file, meant for logs, made a host restage a `Header` that another host had already removed. The output then failed as changed.
 - A part that an earlier attempt left was sealed at success, on condition that no part was empty. It could still merge with another host's new part, or with a leftover of a third attempt.
-  Now all parts must be leftovers of the attempt just before. A leftover is also not staged before the end, because that blocked the new version.
+  Now all parts must be leftovers of the attempt just before. A leftover is also not staged before the end, because it then blocked a new version even after the job had deleted it.
+- Counting a leftover that still exists as an empty part published half an output, if one host wrote just before the watches began, or kept old mtimes. It now blocks the output,
+  and a rename or marker during the attempt makes a part new.
 - After its success a part could send nothing, so one dead depot failed its last check. Waiting for repair did not help: repair first waits W/8 for the depot. It may now send the same content again.
 - A plain `put --include Header` replaced a published output by that one file. It is now refused.
 

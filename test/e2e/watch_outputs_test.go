@@ -395,23 +395,22 @@ func testLeftoverPartsMixWithNothing(t *testing.T, user harness.User) {
 	watch := first.startPart("0/2", flags...)
 	first.waitForScan()
 	killCommand(t, watch)
-	first.writeVersion(".", "plt1/rank0 plt2/rank0 plt3/rank0 plt4/rank0 chk1 chk2", "first job")
+	first.writeVersion(".", "plt1/rank0 plt2/rank0 plt3/rank0 plt4/rank0 plt5.temp/rank0 chk1 chk2", "first job")
 	second.writeFile("plt4/rank1", "first job")
 	flags = append(flags, "--attempt", "job-2")
 	firstWatch, secondWatch := first.startPart("0/2", flags...), second.startPart("1/2", flags...)
 	first.waitForScan()
 	first.deleteEntries("chk1")
+	first.renameEntry("plt5.temp", "plt5") // this part may be of a job that began just before its watches
 	first.renameIntoPlace("plt2", "rank0", "second job")
-	second.writeVersion(".", "plt2/rank1 plt3/rank1 chk1 chk2", "second job")
+	second.writeVersion(".", "plt2/rank1 plt3/rank1 plt5/rank1 chk1 chk2", "second job")
 	first.waitUntilPublished("plt2", map[string]string{"rank0": "second job", "rank1": "second job"})
 	second.endWatch(secondWatch)
 	first.endWatch(firstWatch)
-	first.requireWhole("plt3", map[string]string{"rank1": "second job"})
+	first.requireWhole("plt5", map[string]string{"rank0": "first job", "rank1": "second job"})
 	first.requireWhole("plt4", map[string]string{"rank0": "first job", "rank1": "first job"})
-	for _, name := range []string{"chk1", "chk2"} {
-		requireRemoteContent(t, user, first.remotePath+"/"+name, []byte("second job"))
-	}
-	first.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
+	requireRemoteContent(t, user, first.remotePath+"/chk1", []byte("second job"))
+	first.requireExitCodes(map[string]int{"": 0, "plt1": 3, "plt3": 3, "chk2": 3, ".plt1.~incomplete~": 0, ".plt3.~incomplete~": 0})
 }
 
 func testPartsOfPlainPuts(t *testing.T, user harness.User) {

@@ -94,7 +94,7 @@ func (r *reader) describeStagedOutput(run uploadRun, path string) (*pb.StagedOut
 	_, hasOwnEntry, ownErr := r.getStagedEntry(run.upload, int(part), path)
 	whole, _, err := r.getStagedEntry(run.upload, wholeVersion, path)
 	output.HasOwnEntry, output.SealedPath, output.Failure = hasOwnEntry, []byte(whole.Path), whole.output.GetFailure()
-	output.UnsealedPartCount, output.NeedsEveryPart = run.countUnsealedParts(whole), whole.output.GetNeedsEveryPart()
+	output.UnsealedPartCount = run.countUnsealedParts(whole)
 	switch {
 	case output.GetFailure() != "":
 		output.State = pb.OutputState_OUTPUT_STATE_FAILED

@@ -494,7 +494,6 @@ type StagedOutput struct {
 	SealedPath        []byte                 `protobuf:"bytes,4,opt,name=sealed_path,json=sealedPath,proto3" json:"sealed_path,omitempty"`                         // where the sealed parts are merged; empty if none is sealed
 	UnsealedPartCount uint32                 `protobuf:"varint,5,opt,name=unsealed_part_count,json=unsealedPartCount,proto3" json:"unsealed_part_count,omitempty"` // of those that have not succeeded
 	Failure           string                 `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	NeedsEveryPart    bool                   `protobuf:"varint,120,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"` // as in any Seal so far
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -569,13 +568,6 @@ func (x *StagedOutput) GetFailure() string {
 		return x.Failure
 	}
 	return ""
-}
-
-func (x *StagedOutput) GetNeedsEveryPart() bool {
-	if x != nil {
-		return x.NeedsEveryPart
-	}
-	return false
 }
 
 // RunClosure describes what the closing of a run has left. Each list has only its first elements.
@@ -1067,7 +1059,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\tkept_path\x18\x03 \x01(\fR\bkeptPath\x12#\n" +
 	"\rcompared_path\x18\x04 \x01(\fR\fcomparedPath\x12.\n" +
 	"\x13compared_content_id\x18\x05 \x01(\x04R\x11comparedContentId\x121\n" +
-	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\x8a\x02\n" +
+	"\trun_state\x18\x06 \x01(\x0e2\x14.depotfs.v1.RunStateR\brunState\"\xe0\x01\n" +
 	"\fStagedOutput\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\"\n" +
@@ -1075,8 +1067,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\vsealed_path\x18\x04 \x01(\fR\n" +
 	"sealedPath\x12.\n" +
 	"\x13unsealed_part_count\x18\x05 \x01(\rR\x11unsealedPartCount\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\x12(\n" +
-	"\x10needs_every_part\x18x \x01(\bR\x0eneedsEveryPart\"\xac\x01\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"\xac\x01\n" +
 	"\n" +
 	"RunClosure\x12)\n" +
 	"\x10incomplete_paths\x18\x01 \x03(\fR\x0fincompletePaths\x12)\n" +

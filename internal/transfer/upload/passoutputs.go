@@ -98,7 +98,7 @@ func (p *pass) planOutputs() error {
 				p.recordUnchanged(t)
 			}
 		}
-		c.isNew, c.isSuperseded, c.compared = c.compared[0].remote.entryCount == 0, p.isSuperseded(c), nil
+		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
 	}
 	p.selectStaged(changed)
 	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadAllBytes)
@@ -121,8 +121,6 @@ func (p *pass) selectStaged(changed []*candidate) {
 		case p.hasSucceeded() && (!c.isComplete || c.isInherited): // the pass before the success has staged it
 		case err != nil:
 			p.recordError(err)
-		case c.isSuperseded:
-			reportSkipped("an earlier attempt has left it, and the other parts have a new version")
 		case c.isTemporary && p.session.GetRunStatus() == nil:
 			reportSkipped("an output with a temporary name is never published")
 		case isStaged[c.name] && p.mayRepeat:

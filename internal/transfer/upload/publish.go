@@ -39,10 +39,9 @@ type candidate struct {
 	compared []task
 	// sealedPath is set if this part has sealed the output, which then waits there for the others.
 	sealedPath string
-	// isInherited means that no file is of this attempt, and that the caller has not declared the output complete.
+	// isInherited means that this attempt has not changed the output, and that the caller has not declared the output complete.
 	isComplete, isFromAttempt, isInherited, needsEveryPart bool
 	isNew                                                  bool // its path is unused
-	isSuperseded                                           bool
 
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState
@@ -87,9 +86,9 @@ func (p *put) readMarker(o *output) (marker *localsource.Entry) {
 // readSignal follows recordSurvey for c and for the rest of its group.
 func (p *pipeline) readSignal(c *candidate, end runEnd) {
 	c.isComplete, c.sealedPath = p.outputs.isComplete(c.output, end), p.sealedPaths[c.name]
-	c.isInherited = end != runIsComplete && c.newestWrite.Before(p.outputs.attemptStart)
+	c.isInherited = end != runIsComplete && p.outputs.isInherited(c.output)
 	c.isFromAttempt = p.outputs.isFromAttempt(c.output)
-	c.needsEveryPart = end != runIsComplete && p.outputs.hasEarlierParts() && !c.isFromAttempt
+	c.needsEveryPart = c.isInherited && p.outputs.isLeftover(c.output)
 }
 
 // newTask returns the task that compares entry, of o, with the version of o at remotePath.

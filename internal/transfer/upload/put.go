@@ -50,9 +50,8 @@ type put struct {
 	// remainders has the relative paths of the directories that a killed Put was deleting.
 	remainders []string
 
-	// These are for a source that is one of several parts. The keys of the first three are the names of outputs.
+	// These are for a source that is one of several parts. The keys of the first two are the names of outputs.
 	sealedPaths, failedOutputs map[string]string
-	hasNewVersion              map[string]bool // that another part has sealed
 	lastSealed                 map[seriesKey]groupKey
 }
 
@@ -139,8 +138,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	}
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,
-		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, hasNewVersion: map[string]bool{},
-		lastSealed: map[seriesKey]groupKey{},
+		sealedPaths: map[string]string{}, failedOutputs: map[string]string{}, lastSealed: map[seriesKey]groupKey{},
 	}
 	startTime, needsDirectory := time.Now(), options.Partial || options.PartCount > 0
 	openTree := localsource.OpenTree

@@ -59,12 +59,6 @@ func (p *pipeline) updateAttempt() {
 // hasSucceeded reports whether the catalog knows of the success of this part.
 func (p *pipeline) hasSucceeded() bool { return p.session.GetRunStatus().GetHasSucceeded() }
 
-// isSuperseded reports whether c is a leftover of which other parts have sealed a version of this attempt, so that this part lacks that.
-func (p *pipeline) isSuperseded(c *candidate) bool {
-	isPublished := uint64(c.compared[0].remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
-	return c.isInherited && p.outputs.isLeftover(c.output) && (isPublished || p.hasNewVersion[c.name])
-}
-
 // updateParts sets p.sealedPaths, and seals as empty each output that this part lacks and has passed.
 func (p *pipeline) updateParts() error {
 	if p.options.PartCount < 2 {
@@ -79,9 +73,6 @@ func (p *pipeline) updateParts() error {
 	seals.SetLimit(maxConcurrentSeals)
 	for _, listed := range staged {
 		name, state := p.getRelativePath(string(listed.GetPath())), listed.GetState()
-		if len(listed.GetSealedPath()) > 0 && !listed.GetNeedsEveryPart() && p.outputs.hasEarlierParts() {
-			p.hasNewVersion[name] = true
-		}
 		if state == pb.OutputState_OUTPUT_STATE_FAILED {
 			p.failedOutputs[name] = listed.GetFailure()
 		}
@@ -117,11 +108,7 @@ func (p *pipeline) recordSealed(o *output) {
 func (p *pipeline) hasPassed(name string) bool {
 	rule, counter := p.outputs.matchName(name, true)
 	last, hasSealed := p.lastSealed[seriesKey{rule, localsource.GetParent(name)}]
-	source, err := p.lookupStagedSource(name, "")
-	isLacking := localsource.IsAbsent(err) || err == nil && p.hasNewVersion[name] &&
-		p.outputs.isLeftover(p.outputs.bySource[source.RelativePath]) &&
-		(source.RelativePath != name || !p.hasTemporarySource(name))
-	if !hasSealed || !isLacking {
+	if _, err := p.lookupStagedSource(name, ""); !hasSealed || !localsource.IsAbsent(err) {
 		return false
 	} else if counter != "" {
 		order := compareNumbers(last.counter, counter)

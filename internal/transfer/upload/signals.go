@@ -167,11 +167,14 @@ func (t *outputTable) recordSurvey(o *output, entries []*localsource.Entry, getC
 // isFromAttempt reports whether every file of o was written since the attempt began.
 func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Before(t.attemptStart) }
 
-func (t *outputTable) hasEarlierParts() bool { return !t.previousStart.IsZero() }
+// isInherited reports whether o has not been written, renamed or marked since the attempt began.
+func (t *outputTable) isInherited(o *output) bool {
+	return o.newestChange.Before(t.attemptStart) && o.markerWrite.Before(t.attemptStart)
+}
 
-// isLeftover reports whether o is a part that an earlier attempt has left, and that this one has not written to.
+// isLeftover reports whether o is a part that an earlier attempt may have left.
 func (t *outputTable) isLeftover(o *output) bool {
-	return o != nil && t.hasEarlierParts() && !o.newestWrite.IsZero() && o.newestWrite.Before(t.attemptStart)
+	return !t.previousStart.IsZero() && t.isInherited(o)
 }
 
 // isUntouched reports whether no file of o was written since the attempt began, or since o equalled the published output.
@@ -194,7 +197,7 @@ func (t *outputTable) isComplete(o *output, end runEnd) bool {
 		return true
 	case end == runSucceeded && (t.isFromAttempt(o) || o.rule.signal == signalAge):
 		return isQuiet || !o.hasLostFile
-	case t.hasEarlierParts() && !t.isFromAttempt(o) && (end != runSucceeded || !t.isLeftover(o) || o.oldestWrite.Before(t.previousStart)):
+	case t.isLeftover(o) && (end != runSucceeded || o.oldestWrite.Before(t.previousStart)):
 		return false // the job may still write it again, or the other parts may be of another attempt
 	}
 	switch o.rule.signal {
