@@ -15,16 +15,17 @@ symptom. Two fixes were reverted because many depots behind one slow link, which
 ## Figures
 
 The tests of `slowdepots_test.go` run real depots, heartbeats and the reconciler on the in-memory links of `simnet`, in simulated time. The
-same tests were run on baed4339, once each. They show the seconds from the loss until every extent is at k. Target choices are random.
+same tests were run on baed4339, once each. They show the seconds from the loss until every extent is at k. Target choices are random, so the ranges
+cover the last few revisions, and the tests now have more headroom in the third and fifth cases.
 
 | Case | W | baed4339 | Now |
 |---|---|---|---|
-| Two depots of 0.4 MB/s and one of 6 MB/s at the only site | 60 | 133 | 53 |
+| Two depots of 0.4 MB/s and one of 6 MB/s at the only site | 60 | 133 | 53 to 56 |
 | One extent at a depot of 0.1 MB/s, and a fast one joins its site | 60 | 173 | 17 |
-| 4 fast hosts among 12 slow ones | 120 | Over 480 | 57, 69 |
-| 15 hosts of 0.3 MB/s | 120 | 136 | 82, 83 |
-| 20 depots behind 2 MB/s, which needs 55.7 s | 60 | 61 | 56, 57 |
-| Sources that need 92 s, and 12 idle sites | 60 | Over 240 | 165, 166 |
+| 4 fast hosts among 12 slow ones | 120 | Over 480 | 53 to 116, and 130 in 1 of 32 runs |
+| 15 hosts of 0.3 MB/s | 120 | 136 | 81 |
+| 20 depots behind 2 MB/s, which needs 55.7 s | 60 | 61 | 56 to 59, and 63 in 1 of 38 runs |
+| Sources that need 92 s, and 12 idle sites | 60 | Over 240 | 101 |
 
 ## What failed
 
@@ -34,10 +35,17 @@ same tests were run on baed4339, once each. They show the seconds from the loss 
 - **Each depot with a window of 16 MiB.** A slow depot got its second batch while the first had 30 s to go. That batch got no block within 5 s,
   and its failure gave the whole site a penalty. On the shared link, the site's window went out as batches of 5 MiB to six depots at a time: 63 to 68 s.
   A new batch now needs a queue of under about 2 s, at the depot and at the site, or a slot.
-- **As many streams as the link layer allows.** On a slow link every stream looked late, and a late one made room for another. Repair now uses the
-  limit of uploads, two streams for a batch while the path has a queue, and late streams that still deliver count toward it.
-- **Open:** below about 100 kB/s for each stream, the fetch engine still replaces streams needlessly, as the last row shows.
+- **As many streams as the link layer allows.** On a slow link every stream looked late, and a late one made room for another.
+- **Two streams for a batch,** as for uploads, left the last case at 165 s. It also took 32 to 36 s on idle links, against 30 to 32 s (see below).
+- **One stream for each 128 kB/s, from two.** A batch that started beside faster ones never got more: 36 to 38 s, and 1.07 times the bytes.
+  It is now one for each 64 kB/s, from three.
+- **Slots that rise whenever a site's window is full,** or as soon as it is far behind. They took the gain from a limit on users for their own.
+- **Open:** an unknown fast depot is found by random trials, so three slow hosts for each fast one can use up a short W.
 
 ## Cost
+
+On idle links, repair is slower. `go run ./bench/repair -sites 10 -mbit 50 -size 900MB -repair-window 40s` took 31.8, 32.2, 34.5, 35.0 and 35.1 s in the last
+revisions, against 29.5, 30.6, 31.5, 33.6 and 32.7 s for baed4339 in the same minutes. The machine was shared, at load averages above 100. Without the limit
+on streams it took 31.8 and 35.1 s, and on `simnet` both builds take 22 s. The cause was not traced; hedges near the end of so short a W add 1% to 2% of the bytes.
 
 Extents of an overdue copy may cross the network twice. If every depot with space at a site is overdue, trash elsewhere is purged for the hedge.

@@ -29,3 +29,16 @@ repair is late, and doubles while it is on time. It needs no capacity.
 - **Single samples for the suspension.** At 50 kB/s, whole blocks made one interval differ from the next by a third, so the limit never ended.
 
 ## Figures
+
+`TestRepairMeetsItsWindowOnALinkThatUsersSaturate` runs real depots and transfer engines on `simnet`, with W = 100 s, a link of 2 MB/s and 24 users who get or put.
+With 80 MiB lost, repair ended after 71 to 80 s in the last revision, and no command failed. baed4339 needed 93 to 320 s for 48 MiB on 1 MB/s, and missed W in 9 of 10 cases.
+
+With the kernel's TCP, each pair ran at the same time, once. The machine was shared, at load averages of 120 to 175. No command of a user failed.
+
+| `go run ./bench/repair -users` | W | baed4339: at k after; users kept | Now |
+|---|---|---|---|
+| `-sites 5 -mbit 25 -size 550MB` | 100 s | 114.6 s; 26% | 91.2 s; 20% |
+| `-sites 6 -mbit 25 -size 650MB` | 100 s | 93.2 s; 27% | 82.3 s; 22% |
+| `-sites 12 -size 600MB` | 120 s | 89.4 s; 80% | 93.9 s; 81% |
+
+These runs preceded the last change to the number of a copy's streams. The link with jumbo frames and BBR of the original report was not run again.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	minSharedAttempts, maxSharedStreams = 2, 16
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
+	// minStreamRate is the bytes per second that a job with Range.LimitsStreamsByRate needs for each attempt.
+	minStreamRate = 64 << 10
 )
 
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
@@ -28,11 +32,13 @@ type job struct {
 	// streamFreed tells the first job in the queue that it may have room.
 	streamFreed chan struct{}
 	number      uint64
+	startedAt   time.Time
 
 	// mutex is held by the event loop except while it waits, and by attempts while they deliver a block.
-	mutex    sync.Mutex
-	tasks    []*task // unfinished
-	attempts []*attempt
+	mutex         sync.Mutex
+	tasks         []*task // unfinished
+	attempts      []*attempt
+	receivedBytes int64
 	// idleTime is the time since the last new byte. It counts ticks, so that
 	// suspending this process does not use up the timeout.
 	idleTime time.Duration
@@ -48,7 +54,7 @@ type job struct {
 func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
 	j.streamFreed, j.number = make(chan struct{}, 1), fetcher.queue.jobCount.Add(1)
-	j.startedAfterTimeout = operation.hasTimedOut.Load()
+	j.startedAt, j.startedAfterTimeout = time.Now(), operation.hasTimedOut.Load()
 	for _, requested := range ranges {
 		added := &task{Range: *requested, origin: requested}
 		added.Length, added.Timeout = requested.getLength(), cmp.Or(requested.Timeout, fetcher.config.Timeout)
@@ -193,13 +199,12 @@ func (j *job) chooseUnit() int64 {
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
 // Idle streams go to the oldest job that can use them.
 func (j *job) hasRoomForAttempt(next *task) bool {
-	if j.flow.IsPaced() {
+	if j.flow.IsPaced() || next.LimitsStreamsByRate && !next.isStarted && !j.hasRateForAttempt() {
 		return false
 	}
 	count, byteCount := 0, int64(0)
 	for _, attempt := range j.attempts {
-		// On a slow link all attempts look late. They may be replaced, but further tasks would only make each of them slower.
-		if !attempt.isLate || !next.isStarted && j.isSharingSources() && time.Since(attempt.lastBlockAt) < maxSilenceAfterTimeout {
+		if !attempt.isLate {
 			count, byteCount = count+1, byteCount+attempt.expectedBytes
 		}
 	}
@@ -207,6 +212,17 @@ func (j *job) hasRoomForAttempt(next *task) bool {
 		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
+}
+
+// hasRateForAttempt counts late attempts too while they deliver. On a slow link all look late, and another would make each slower.
+func (j *job) hasRateForAttempt() bool {
+	count := 0
+	for _, attempt := range j.attempts {
+		if time.Since(attempt.lastBlockAt) < maxSilenceAfterTimeout {
+			count++
+		}
+	}
+	return count < max(minSharedAttempts+1, int(statistics.ComputeRate(j.receivedBytes, time.Since(j.startedAt))/minStreamRate))
 }
 
 // startAttempt picks a depot for the first choice, adds other choices that the

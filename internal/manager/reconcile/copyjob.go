@@ -102,7 +102,7 @@ func (d *dispatcher) finishTransfer(batch *copyBatch, outcome copyOutcome) {
 	batch.isTrial = false
 	d.recordPenalties(batch.target.Depot, outcome, time.Now())
 	if outcome.copiedBytes > 0 {
-		d.peers.get(batch.target.ID).lastCopy = copySample{outcome.copiedBytes, time.Since(batch.startedAt), time.Now()}
+		batch.queue.lastCopy = copySample{outcome.copiedBytes, time.Since(batch.startedAt), time.Now()}
 	}
 }
 

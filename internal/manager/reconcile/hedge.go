@@ -22,6 +22,8 @@ const (
 	minSpeedup = 2
 	// A hedge that receives bytes is judged sooner, because one that gains nothing may delay the other copies.
 	hedgeObservationDivisor = 4
+	// A depot that receives less than this part of its site's bytes may be slowed by the others.
+	maxLoneShare = 0.75
 	// A batch is compared with the catalog this many times in each observation time.
 	reviewsPerObservation = 8
 
@@ -135,7 +137,7 @@ func (r *round) projectBatch(batch *copyBatch, observation, allowedTime time.Dur
 		return false
 	}
 	if batch.remainingTime > 0 {
-		r.peers.get(batch.target.ID).lastCopy = copySample{batch.byteCount, min(age+batch.remainingTime, never), time.Now()}
+		batch.queue.lastCopy = copySample{batch.byteCount, min(age+batch.remainingTime, never), time.Now()}
 	}
 	return batch.remainingTime == never || batch.isRepair && batch.remainingTime > allowedTime
 }
@@ -179,10 +181,13 @@ func (d *dispatcher) isCopying(next task) bool {
 func (r *round) newTargetTests(extent *extentState, pace urgency) (isTimely, isAllowed func(exnode.Depot) bool) {
 	repairWindow, rivalTime := r.snapshot.view.Settings().RepairWindow, never
 	allowedTime := pace.computeAllowedTime(repairWindow)
-	var rivalSites []exnode.Site
+	var sharedSites []exnode.Site
 	for _, rival := range r.batchesByExtent[extent.ExtentID] {
 		if rival.isOverdue() {
-			rivalTime, rivalSites = min(rivalTime, rival.remainingTime), append(rivalSites, rival.target.Site)
+			rivalTime = min(rivalTime, rival.remainingTime)
+		}
+		if rival.queue.recentCost < maxLoneShare*rival.link.recentCost {
+			sharedSites = append(sharedSites, rival.target.Site)
 		}
 	}
 	estimate := func(depot exnode.Depot) (_ time.Duration, isKnown bool) {
@@ -190,22 +195,23 @@ func (r *round) newTargetTests(extent *extentState, pace urgency) (isTimely, isA
 		if queue.overdueLength > 0 {
 			return never, true
 		}
-		return r.peers.get(depot.ID).estimateCopyTime(extent.Length+queue.queuedCost.Load(), max(repairWindow, penaltyDuration))
+		return queue.lastCopy.estimateCopyTime(extent.Length+queue.queuedCost.Load(), max(repairWindow, penaltyDuration))
+	}
+	// A copy that is a little late beside others at its site probably shares a link with them, which a hedge would share too.
+	sharesLink := func(depot exnode.Depot) bool {
+		return rivalTime < minSpeedup*allowedTime && slices.Contains(sharedSites, depot.Site) && !r.pacer.outrunsSite(depot)
 	}
 	isTimely = func(depot exnode.Depot) bool {
 		copyTime, isKnown := estimate(depot)
-		return copyTime <= min(allowedTime, rivalTime/minSpeedup) && (isKnown || !pace.isHedge)
+		return copyTime <= min(allowedTime, rivalTime/minSpeedup) && (!pace.isHedge || isKnown && !sharesLink(depot))
 	}
 	return isTimely, func(depot exnode.Depot) bool {
-		if !pace.isHedge {
-			return true
+		if !pace.isHedge || sharesLink(depot) {
+			return !pace.isHedge
 		} else if copyTime, isKnown := estimate(depot); isKnown {
 			return copyTime <= rivalTime/minSpeedup
 		}
 		isOpen := slices.ContainsFunc(r.copies, func(batch *copyBatch) bool { return batch.target.ID == depot.ID })
-		// A copy that is a little late beside others at its site probably shares a link with them.
-		isShared := rivalTime < minSpeedup*allowedTime && slices.Contains(rivalSites, depot.Site) &&
-			r.pacer.getLink(depot.Site).countUsedSlots(nil) > 1
-		return !isShared && !r.pacer.now.Before(r.nextProbeAt) && (isOpen || r.pacer.getDepotQueue(depot).batchCount == 0)
+		return !r.pacer.now.Before(r.nextProbeAt) && (isOpen || r.pacer.getDepotQueue(depot).batchCount == 0)
 	}
 }

@@ -24,7 +24,8 @@ const (
 	// The limit is suspended if repair is not minLimitGain times faster after trialIntervals at minTransfers.
 	minLimitGain, trialIntervals = 1.25, 8
 	suspensionDivisor            = 4
-	farBehindFactor              = 2 // see depotSlots
+	// A site is far behind if its repairs need this many times the time that is left, or than half of the window.
+	farBehindFactor = 2
 )
 
 // linkDirection is one direction of a site's wide-area link.
@@ -36,7 +37,7 @@ type linkDirection struct {
 // linkDemand is what the repairs that use a link need from it.
 type linkDemand struct {
 	isLate      bool    // otherwise they are behind their deadline, but will end within the window
-	isFarBehind bool    // see depotSlots
+	isFarBehind bool    // see farBehindFactor
 	rate        float64 // the sum over their target sites
 }
 
@@ -106,8 +107,11 @@ func (r *round) controlUsers() {
 	projections, lateness := r.projectBacklog(rates, repairWindow)
 	for site, link := range r.pacer.sites {
 		projected := projections[site]
-		link.slots.isFarBehind = projected != nil &&
-			projected.seconds > farBehindFactor*max(time.Until(projected.windowEnd), repairWindow/2).Seconds()
+		if link.farBehindCount++; projected == nil ||
+			projected.seconds <= farBehindFactor*max(time.Until(projected.windowEnd), repairWindow/2).Seconds() {
+			link.farBehindCount = 0
+		}
+		link.slots.isFarBehind = link.farBehindCount > trialIntervals/2
 	}
 	demands := r.listDemands(projections, rates, interval, repairWindow)
 	for link := range demands {
@@ -184,7 +188,7 @@ func (r *round) listDemands(
 				demands[link] = &linkDemand{}
 			}
 			demands[link].isLate = demands[link].isLate || isLate
-			demands[link].isFarBehind = demands[link].isFarBehind || batch.link.slots.isFarBehind
+			demands[link].isFarBehind = demands[link].isFarBehind || batch.link.farBehindCount > 0
 			if pair := [2]linkDirection{link, {site, true}}; !isCounted[pair] {
 				demands[link].rate, isCounted[pair] = demands[link].rate+rates[site], true
 			}

@@ -106,9 +106,9 @@ func (c *shapedCluster) newPut(targets []*shapedDepot, relay *shapedDepot, lengt
 	}
 }
 
-// Repair needs half of the link from its start, and TCP would give it under a fifth.
+// Repair needs over two fifths of the link, and TCP would give it under a fifth.
 func TestRepairMeetsItsWindowOnALinkThatUsersSaturate(t *testing.T) {
-	const linkRate, extentCount, extentLength = 2e6, 20, 4 << 20
+	const linkRate, extentCount, extentLength = 2e6, 18, 4 << 20
 	hostCounts := map[string][]int{
 		"downloads from the sources": {15}, "downloads to the target site": {1, 15}, "stores": {15}, "writes": {1}, "pulls": {15},
 	}

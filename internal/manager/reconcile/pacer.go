@@ -50,11 +50,12 @@ type siteLink struct {
 	busyUntil           time.Time
 	userTransferCount   int
 	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
-	queuedSince  time.Time
-	sampledCost  int64
-	depots       map[exnode.DepotID]*depotQueue
-	intervalCost int64 // received since takeQueuedRates
-	slots        depotSlots
+	queuedSince    time.Time
+	sampledCost    int64
+	depots         map[exnode.DepotID]*depotQueue
+	intervalCost   int64 // received since takeQueuedRates
+	farBehindCount int   // consecutive control intervals
+	slots          depotSlots
 	// A direction admits a copy while its bucket is full.
 	inbound, outbound *rate.Limiter
 }

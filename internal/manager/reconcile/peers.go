@@ -20,12 +20,10 @@ const (
 	penaltyDuration = time.Minute
 )
 
-// peer is all that the dispatcher has learned about one depot.
+// peer holds the recent failures of one depot. Its rates are in its [depotQueue].
 type peer struct {
 	asSource, asTarget roleRecord
 	trial              sourceTrial
-	// lastCopy is the latest batch that the depot has stored, or the projection for one that has run for long.
-	lastCopy copySample
 }
 
 // roleRecord holds a depot's recent failures as a source or as a target.
@@ -44,24 +42,6 @@ func (r *roleRecord) recordResult(err error, now time.Time) {
 }
 
 func (r *roleRecord) isReady(now time.Time) bool { return !now.Before(r.retryAt) }
-
-type copySample struct {
-	byteCount int64
-	duration  time.Duration
-	takenAt   time.Time
-}
-
-// estimateCopyTime returns how long the depot needs for length bytes, unless it has stored nothing within maxAge.
-func (p *peer) estimateCopyTime(length int64, maxAge time.Duration) (_ time.Duration, isKnown bool) {
-	switch sample := p.lastCopy; {
-	case sample.takenAt.IsZero() || time.Since(sample.takenAt) > maxAge:
-		return 0, false
-	case sample.duration < windowTime: // round trips and syncs may account for all of it
-		return sample.duration, true
-	default:
-		return scaleDuration(sample.duration, max(1, float64(length)/float64(sample.byteCount))), true
-	}
-}
 
 // peerTable belongs to the dispatcher's goroutine. Any goroutine may call listPenalizedSites.
 type peerTable struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 // A site's window is in proportion to what the site has received, so slow depots can fill it while fast ones are idle. But many
@@ -14,6 +15,8 @@ import (
 const (
 	// A raise is kept if the site's rate rises by this part of it.
 	usefulSlotGain = 0.25
+	// Slots are raised only while the site has this many windows queued. Otherwise its window grows by itself.
+	laggingFactor = 2
 	// A rate needs this many bytes, since they are reported in whole blocks.
 	minMeasuredCost = 2 << 20
 	// An overdue depot takes no slot and no part of the window if another at its site receives this many times as much.
@@ -29,6 +32,8 @@ type depotQueue struct {
 	queuedCost, newCost atomic.Int64
 	recentCost          float64
 	batchCount          int
+	// lastCopy is the latest batch that the depot has stored, or the projection for one that has run for long.
+	lastCopy copySample
 	// overdueLength is that of the longest extent in the depot's overdue batches, or zero.
 	overdueLength int64
 	isNegligible  bool // see negligibleRateFactor
@@ -42,6 +47,7 @@ type depotSlots struct {
 	// isShort means that a depot has been refused a slot since updatedAt.
 	isShort bool
 	// isFarBehind means that only other depots can end the site's repairs in time, if any can. Each raise then stays.
+	// It is set only once a limit on users has had the time to take effect.
 	isFarBehind        bool
 	updatedAt, retryAt time.Time
 	receivedCost       int64   // since updatedAt
@@ -115,9 +121,22 @@ func (p *pacer) admitsTarget(target exnode.Depot, work urgency, isOpening bool) 
 	} else if !work.priority.isRepair() {
 		return false
 	}
-	hasSlot := link.countUsedSlots(depot) <= link.slots.extraCount
-	link.slots.isShort = link.slots.isShort || !hasSlot
+	hasSlot := link.countUsedSlots(depot) <= link.slots.extraCount || p.outrunsSite(target)
+	link.slots.isShort = link.slots.isShort || !hasSlot && float64(queuedCost) > laggingFactor*link.recentCost
 	return hasSlot
+}
+
+// outrunsSite reports whether target's last copy was much faster than all that its site receives now. The link then has room for it.
+// That holds for one such depot at a time, since the link may have become slower.
+func (p *pacer) outrunsSite(target exnode.Depot) bool {
+	link, depot := p.getLink(target.Site), p.getDepotQueue(target)
+	rate := link.recentCost / windowTime.Seconds()
+	for _, other := range link.depots {
+		if other != depot && other.queuedCost.Load() > 0 {
+			rate = max(rate, other.lastCopy.getRate())
+		}
+	}
+	return depot.lastCopy.getRate() > minSpeedup*rate
 }
 
 func (l *siteLink) countUsedSlots(omitted *depotQueue) (slotCount int) {
@@ -127,4 +146,24 @@ func (l *siteLink) countUsedSlots(omitted *depotQueue) (slotCount int) {
 		}
 	}
 	return slotCount
+}
+
+type copySample struct {
+	byteCount int64
+	duration  time.Duration
+	takenAt   time.Time
+}
+
+func (s copySample) getRate() float64 { return statistics.ComputeRate(s.byteCount, s.duration) }
+
+// estimateCopyTime returns how long the depot needs for length bytes, unless the sample is older than maxAge.
+func (s copySample) estimateCopyTime(length int64, maxAge time.Duration) (_ time.Duration, isKnown bool) {
+	switch {
+	case time.Since(s.takenAt) > maxAge:
+		return 0, false
+	case s.duration < windowTime: // round trips and syncs may account for all of it
+		return s.duration, true
+	default:
+		return scaleDuration(s.duration, max(1, float64(length)/float64(s.byteCount))), true
+	}
 }
