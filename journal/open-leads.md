@@ -17,7 +17,10 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A restored catalog keeps a growing file's merged appends only after a new backup | It [does not know the backup that it came from](provenance.md#limits), which is recorded only once that is stored |
 | A copy of an only copy loses that record when a new version of its published output replaces it with the same bytes | The original still exists then, and the new version has a source. Publishing [visits no file](staged-outputs.md) |
 | Depots on hosts that share one network file system each count its free space. So do containers with different time offsets, or that see one disk under different device numbers | The identifier of a file system is a kernel's boot ID and a device number, and `statfs` has none that hosts agree on. Depots would need to find each other through a file on it |
-| With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | It has no reproduction, and was not tried again with [hedged repair](hedged-repair.md) |
+| With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | Four later runs did not reproduce it, two of them with [hedged repair](hedged-repair.md) |
+| If three of four hosts at the only possible site are very slow, the search for the fast one can use up W = 120 s (1 of 32 simulations) | A depot's speed is known only after a copy to it |
+| A copy that needs over 90% of W on a shared link may get a needless hedge, and end just after W (1 of 38 simulations) | The hedge takes its bandwidth from that copy, which has no headroom |
+| `GET /v1/allocation`, and the transfers of earlier releases, do not [give way to a late repair](late-repair.md) | They do not know the replies that make a transfer wait |
 
 ## Could answer wrongly, or miss damage
 
@@ -55,7 +58,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
-- Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, with and without repair's extra connections).
+- Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, before users [waited for their turn](late-repair.md); not run again).
 - A penalized site counts as idle once a copy's bytes have arrived, so one with slow syncs got a trial copy every 250 ms (seen).
 - Behind a proxy of 700 kB/s with deep queues, `put` exited 4 in one of two runs, and `get` moved up to 3.7 times its payload (seen; the proxy was not ruled out).
 - An empty append by s3fs to an object of 5 MiB or more fails with `EINVAL` (seen four times).
@@ -66,3 +69,4 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A replaced tree of an earlier release with more than 16,384 entries is always kept as `.NAME.~VERSION~`, and not moved to the trash.
 - A tree of an earlier release with over 131,072 entries is reserved as private if it is moved or removed right after the upgrade, [before the ticks have reached its directories](reserved-paths.md#finding-every-protected-subdirectory).
 - `doctor` advised revoking a depot that was revoked already (seen once). The status of a depot does not say that it is revoked.
+- Repair on idle links took about 2 s of 30 s longer than on baed4339 in `bench/repair`, at a load average above 100. It is equal in simulation, and the cause was not traced.
