@@ -67,7 +67,8 @@ func TestFreedBytesAreFreeOrReclaimable(t *testing.T) {
 	directory := platformtest.MountFileSystem(t, diskSize)
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
-		freed := append(s.storeAllocations(40, 50_000, 0)[:10], s.storeAllocations(1, 1<<20, 0)...)
+		freed := s.storeAllocations(40, 50_000, 0)[:10]
+		freed = append(freed, s.storeAllocations(1, 1<<20, 0)...)
 		sumUsableBytes := func() int64 {
 			usage := s.GetUsage()
 			return usage.UsedBytes + usage.FreeBytes + usage.ReclaimableBytes
