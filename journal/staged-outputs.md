@@ -65,5 +65,6 @@ A running watch of that release first had only its declarations refused. It went
 | A successful watch exited 1 and kept its sources, in 2 of 64 seeds | A site stopped during its last check, and a part that had succeeded could not send a file again |
 | A part exited 1, in 2 of 160 seeds | Two parts sent their shared header again, and the second named the content that the first had replaced |
 | A part exited 3, in 1 of 160 seeds | It repeated a seal just after another part had closed the run |
+| A part reported a lost file, in 1 of 320 seeds | Another part had sent the same bytes again, which changed the content ID |
 
 The closing also cleared the mark of a half-written file that had been moved out of the run. It now leaves everything outside the run's root.

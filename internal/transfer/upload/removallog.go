@@ -29,6 +29,7 @@ type removalLog struct {
 type removedFile struct {
 	relativePath string
 	content      exnode.ContentID
+	linkRevision exnode.Version // which a content with the same bytes keeps
 	size         int64
 	isExpiring   bool
 }
@@ -90,7 +91,7 @@ func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost
 	}
 	remotes, err := p.statPaths(ctx, paths, false)
 	for index, remote := range remotes {
-		if remote.Content == files[index].content {
+		if remote.Content == files[index].content || remote.OutputPath != "" && remote.LinkRevision == files[index].linkRevision {
 			continue
 		}
 		if _, err := p.reader.ReadExtentPage(ctx, files[index].content, 0, 1); connect.CodeOf(err) == connect.CodeNotFound {

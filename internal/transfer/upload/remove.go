@@ -191,7 +191,10 @@ func (p *pipeline) removeSource(r removal, tasks []task) (*localsource.Entry, er
 	for _, t := range files {
 		if t.Mode().IsRegular() {
 			relativePath := p.getRelativePath(p.getTaskPath(t))
-			p.removals.addFile(removedFile{relativePath: relativePath, content: t.saved.Content, size: t.Size(), isExpiring: !t.saved.isPermanent})
+			p.removals.addFile(removedFile{
+				relativePath: relativePath, content: t.saved.Content, linkRevision: t.remote.linkRevision,
+				size: t.Size(), isExpiring: !t.saved.isPermanent,
+			})
 		}
 		p.removals.candidatePaths.Delete(t.RelativePath)
 		p.reportAction(Action{Kind: ActionRemove, LocalPath: t.Path, RemotePath: p.getTaskPath(t), Size: t.Size()})
