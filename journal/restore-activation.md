@@ -37,7 +37,8 @@ Giving up became simple. A staged recovery has changed nothing, and a staged res
 | One row for each user, which closes all of that user's entries (chosen) | New entries are closed too until the confirmation, and so are other users' entries inside such a directory |
 
 A directory with mode 1777 that holds several users' entries can still be searched and added to, or whoever first saved into `/runs` would lock everybody out of their own files.
-`manager recover` closes nothing. It loses only changes that no reachable manager has, and would otherwise stop all sharing after every lost majority.
+`manager recover` at first closed nothing, so that a lost majority would not stop all sharing. But that majority can have committed a `chmod` that the survivor lacks, so it now closes the entries too.
+Exempting a recovery whose survivors intersect every quorum was rejected: a restarted manager cannot tell its disk from an old copy, which is why such a group needs a recovery at all.
 
 ## Mixed releases
 

@@ -78,9 +78,9 @@ Another cluster's backup is refused, even with --force.`,
 func (a *app) newConfirmModesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-modes [USER]",
-		Short: "Open your entries to others again, after a restore of the catalog",
-		Long: `Let others use your entries as their modes allow. After "catalog restore" they cannot,
-because every chmod and chown since the backup is lost. Repeat those first.
+		Short: "Open your entries to others again, after a restore or recovery of the catalog",
+		Long: `Let others use your entries as their modes allow. After "catalog restore" or "manager recover"
+they cannot, because the last chmod and chown commands may be lost. Repeat those first.
 
 An admin may confirm for another USER, or with --all for everybody.`,
 		Example: "  depotfs chmod 700 /runs/embargoed && depotfs catalog confirm-modes",

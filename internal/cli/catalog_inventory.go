@@ -36,7 +36,7 @@ type depotInventoryReport struct {
 type inventoryReport struct {
 	Revision uint64 `json:"revision"`
 	Held     bool   `json:"held"`
-	// HasUnconfirmedModes means that some owner has not run "catalog confirm-modes" since a restore.
+	// HasUnconfirmedModes means that some owner has not run "catalog confirm-modes" since a restore or recovery.
 	HasUnconfirmedModes bool `json:"has_unconfirmed_modes"`
 	inventoryCounts
 	Adoptable         int64 `json:"adoptable_allocations"`

@@ -150,13 +150,10 @@ func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.R
 	if err != nil {
 		return err
 	}
-	confirmation := ""
-	if backup != nil {
-		confirmation = ` Entries are closed to all but their owners until "depotfs catalog confirm-modes".`
-	}
 	return a.printResult(jsonObject{"dir": flags.directory, "client_config": adminConfigPath},
 		`Start this manager. It becomes the only voter once depots at most sites answer it. Then check "depotfs catalog inventory", and run `+
-			`"depotfs catalog release"; no space is freed until then.%s If it refuses your login, use --config %s`, confirmation, adminConfigPath)
+			`"depotfs catalog release"; no space is freed until then. Entries are closed to all but their owners until `+
+			`"depotfs catalog confirm-modes". If it refuses your login, use --config %s`, adminConfigPath)
 }
 
 func (a *app) newManagerRecoverCommand() *cobra.Command {
@@ -167,7 +164,8 @@ func (a *app) newManagerRecoverCommand() *cobra.Command {
 Run it on the survivor with the highest log index in "depotfs manager list".
 
 Every other manager replaces its catalog with this one when it next hears from it.
-Changes that only other managers held are lost.`,
+Changes that only other managers held are lost, so entries are closed to all but
+their owners until "depotfs catalog confirm-modes".`,
 		Example: "  depotfs manager recover --dir /var/lib/depotfs/manager",
 		Args:    cobra.NoArgs,
 	}

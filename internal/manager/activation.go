@@ -41,7 +41,6 @@ var ErrActivated = errors.New("the restore or recovery is active")
 type activation struct {
 	consensus.Rebuild
 	revokedNames []string
-	isRestore    bool
 }
 
 func (a *activation) Error() string { return fmt.Sprintf("starting epoch %d", a.Epoch) }
@@ -88,7 +87,7 @@ func (m *manager) tryActivation(ctx context.Context, config Config, staged *stag
 	if records.isAgreed(func(record depotRecord) bool { return record.GetHasReadyManager() }) {
 		return nil, errors.New("the depots reach managers whose catalog is working")
 	}
-	decision := &activation{revokedNames: records.listAgreedRevocations(), isRestore: staged.isRestore()}
+	decision := &activation{revokedNames: records.listAgreedRevocations()}
 	decision.Membership, decision.RemovedNames = staged.Membership, slices.Clone(staged.FormerNames)
 	for _, member := range staged.Membership.GetMembers() {
 		if slices.Contains(decision.revokedNames, member.GetName()) {
@@ -135,7 +134,7 @@ func (a *activation) startEpoch(config Config, store *catalog.Store) error {
 	if err := consensus.StartEpoch(config.buildConsensusConfig(store, nil), a.Rebuild); err != nil {
 		return err
 	}
-	revocations, err := store.CompleteActivation(config.newRevocationCommand(a.revokedNames), a.isRestore)
+	revocations, err := store.CompleteActivation(config.newRevocationCommand(a.revokedNames))
 	if err != nil {
 		return err
 	}

@@ -64,6 +64,26 @@ func TestStagedRestoreRenewsLeasesAndCanBeForced(t *testing.T) {
 	require.Contains(t, c.MustRun("catalog", "inventory", "--json").Stdout, `"has_unconfirmed_modes":true`)
 }
 
+func TestRecoveryOfASurvivorThatLacksAChmodOpensNothing(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Replicas: 1})
+	waitForVoters(t, c, c.Managers())
+	survivor, bob := c.Managers()[0], c.LogInNewUser("bob")
+	putMarkerFile(c, "/file")
+	c.MustRun("chmod", "644", "/file")
+	putMarkerFile(c, "/synced", "--replicas", "3") // at every voter, with all earlier commands
+	c.Stop(survivor)
+	c.MustRun("chmod", "600", "/file")
+	c.Kill(c.Managers()[1:]...)
+	c.MustRun("manager", "recover", "--dir", string(survivor.Directory))
+	c.Start(survivor)
+
+	require.Contains(t, bob.Run("cat", "/file").RequireExitCode(1).Stderr, `runs "depotfs catalog confirm-modes"`)
+
+	c.MustRun("catalog", "confirm-modes")
+	bob.MustRun("cat", "/file") // the survivor lacks the last chmod
+}
+
 func TestRestoreOpensNothingUntilTheModesAreConfirmed(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Options{Sites: 1, DepotsPerSite: 1, Managers: 1, Replicas: 1})

@@ -36,8 +36,8 @@ func (s *Store) AcceptRows() (admin identity.Identity, _ error) {
 }
 
 // CompleteActivation follows the start of an epoch, and returns those of the revoked names that were still valid.
-// After a restore from a backup, it closes every user's entries to the others.
-func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand, isRestore bool) (names []string, _ error) {
+// It also closes every user's entries to the others.
+func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand) (names []string, _ error) {
 	err := s.changeOffline(func(t *transaction) error {
 		isRevoked := map[string]bool{}
 		for name, err := range t.ScanRevokedNames() {
@@ -46,10 +46,8 @@ func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand, isR
 			}
 		}
 		names = slices.DeleteFunc(slices.Clone(revocations.GetNames()), func(name string) bool { return isRevoked[name] })
-		if isRestore {
-			if err := t.suspendModes(); err != nil {
-				return err
-			}
+		if err := t.suspendModes(); err != nil {
+			return err
 		}
 		return t.repeatRevocations(revocations)
 	})

@@ -12,11 +12,12 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// A backup lacks every later chmod, so its modes may open what has been closed since. After a restore, each owner's entries
-// admit nobody else until the owner or an admin confirms their modes. That takes one row for each user, and none for an entry.
+// A backup, or the log of a surviving manager, may lack a later chmod, so its modes may open what has been closed since.
+// In a new epoch, each owner's entries admit nobody else until the owner or an admin confirms their modes.
+// That takes one row for each user, and none for an entry.
 
 // ErrUnconfirmedModes is the cause of a refusal that lasts until the confirmation.
-var ErrUnconfirmedModes = errors.New("the catalog was restored from a backup")
+var ErrUnconfirmedModes = errors.New("the catalog was restored or recovered")
 
 func encodeUnconfirmedKey(owner string) key { return newKey(tableUnconfirmed).withString(owner) }
 

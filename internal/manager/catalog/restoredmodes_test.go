@@ -35,7 +35,7 @@ func TestRestoredModesApplyOnlyAfterTheirConfirmation(t *testing.T) {
 		addUser(fmt.Sprint("user", index))
 	}
 	f.StartEpoch()
-	_, err := f.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"}, true)
+	_, err := f.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"})
 	require.NoError(t, err)
 	addUser("newcomer")
 

@@ -12,7 +12,7 @@ import (
 // NewUnreadableError names an entry that has [exnode.File.Unreadable] set, and says who can open it.
 func NewUnreadableError(file exnode.File) error {
 	if file.AwaitsConfirmation {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf(`%q: permission denied: the catalog was restored from a backup, `+
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf(`%q: permission denied: the catalog was restored or recovered, `+
 			`so it is closed to others until its owner, or an admin, runs "depotfs catalog confirm-modes"`, file.Path))
 	}
 	if file.Owner == "" { // the manager has said nothing else about it
