@@ -4,7 +4,7 @@
 - **Symptom:** With sites at 6 MB/s and W = 100 s, 21 of 24 extents were below k after 1.2 W beside six uploads, 9 to 11 beside six readers, and 19 to 24 if the network was the limit.
 - **Cause:** The pacer only lowered the rate. Every copy but that of a last replica yielded to users, and had one window against all their streams.
 - **Fix:** Once a contested link's window is full, or the deadline has passed, copies stop yielding and get four windows. They are still paced. A target with `--bwlimit` serves them ahead of its queue. In one run each, 0 extents then remained beside uploads, and 2 beside readers. The single copy that a penalized busy site gets does not yield either.
-- **Test:** `TestRepairThatFallsBehindBesideUsersStopsYielding`, `TestOnlyCopyToAPenalizedBusySiteDoesNotYield` and `TestUrgentRepairIsStoredAheadOfTheBandwidthQueue`.
+- **Test:** `TestRepairMeetsItsWindowOnALinkThatUsersSaturate`, `TestRunningCopyStopsYieldingOnceRepairIsLate` and `TestUrgentRepairIsStoredAheadOfTheBandwidthQueue`.
 - **Cost:** Users of those sites are slower during a late repair, and during the copy of a last replica. Not measured.
 - **Second fix:** A source still gave a late copy only a user's share, TCP did the same on a link without `--bwlimit`, and a copy that had started by yielding kept its extents for up to 40 s. Now `--bwlimit` serves three urgent blocks for each other block, at both ends. A copy that is behind gets two connections for each user transfer, while its blocks arrive on time. A slow copy that yields is restarted.
 
