@@ -30,6 +30,8 @@ no request (`signals.go`), and a publish stage that walks the output again, comp
   Now all parts must be leftovers of the attempt just before. A leftover is also not staged before the end, because it then blocked a new version even after the job had deleted it.
 - Counting a leftover that still exists as an empty part published half an output, if one host wrote just before the watches began, or kept old mtimes. It now blocks the output,
   and a rename or marker during the attempt makes a part new.
+- Taking any new ctime for such a rename published half an output after a `chmod -R` of the scratch directory. Only the ctime at which the watch first sees the inode counts now.
+  A `chmod` between the start of the attempt and the first scan, as before a restart of the watch, still looks like a rename.
 - After its success a part could send nothing, so one dead depot failed its last check. Waiting for repair did not help: repair first waits W/8 for the depot. It may now send the same content again.
 - A plain `put --include Header` replaced a published output by that one file. It is now refused.
 

@@ -33,6 +33,9 @@ type output struct {
 
 	// These are of the file system's clock. The write times are those of files, and oldestWrite is exact only after a survey.
 	oldestWrite, newestWrite, newestChange, markerWrite time.Time
+	// arrivalTime is the ctime of the source when rootInode was first seen there. A later chmod, unlike a rename, leaves it.
+	arrivalTime time.Time
+	rootInode   uint64
 	// publishedWrite is newestWrite as of the last time that the output equalled the published one.
 	publishedWrite time.Time
 	// hasLostFile means that a file has vanished since the last write, as it does while the output is deleted.
@@ -135,6 +138,9 @@ func (t *outputTable) removeOutput(o *output) {
 
 // recordEntry takes a version of an entry of o. If that is new, it was changed at changedAt or earlier, by the clock of this host.
 func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt time.Time) {
+	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source && (o.arrivalTime.IsZero() || inode != o.rootInode) {
+		o.arrivalTime, o.rootInode = entry.ChangeTime(), inode
+	}
 	if entry.ChangeTime().After(o.newestChange) {
 		if o.newestChange = entry.ChangeTime(); changedAt.After(o.group.changedAt) {
 			o.group.changedAt = changedAt
@@ -169,7 +175,7 @@ func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Befo
 
 // isInherited reports whether o has not been written, renamed or marked since the attempt began.
 func (t *outputTable) isInherited(o *output) bool {
-	return o.newestChange.Before(t.attemptStart) && o.markerWrite.Before(t.attemptStart)
+	return o.newestWrite.Before(t.attemptStart) && o.arrivalTime.Before(t.attemptStart) && o.markerWrite.Before(t.attemptStart)
 }
 
 // isLeftover reports whether o is a part that an earlier attempt may have left.

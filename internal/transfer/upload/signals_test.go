@@ -38,6 +38,23 @@ func TestOutermostMatchIsTheOutput(t *testing.T) {
 	}
 }
 
+// listCompleteOutputs surveys the tree of p, and returns the names of the outputs that have their signals.
+func listCompleteOutputs(p *pipeline, end runEnd) (names []string) {
+	found := foundOutputs{bySource: map[string]*candidate{}}
+	for task := range p.listTasks(p.walkTree(new([]error))) {
+		p.collectOutput(&found, task)
+	}
+	for _, c := range found.ordered {
+		p.recordSurvey(c.output, c.entries)
+	}
+	for _, c := range found.ordered {
+		if p.outputs.isComplete(c.output, end) {
+			names = append(names, c.name)
+		}
+	}
+	return names
+}
+
 // In each case the files are written in order, and the attempt begins at "|".
 func TestSignalsCompleteOutputs(t *testing.T) {
 	for _, test := range []struct {
@@ -66,22 +83,34 @@ func TestSignalsCompleteOutputs(t *testing.T) {
 		}
 		state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{test.flag}, Watch: &WatchOptions{}})
 		require.NoError(t, err)
-		p, found := &pipeline{put: state, operation: &operation{}}, foundOutputs{bySource: map[string]*candidate{}}
+		p := &pipeline{put: state, operation: &operation{}}
 		p.outputs.attemptStart = start
-		for task := range p.listTasks(p.walkTree(new([]error))) {
-			p.collectOutput(&found, task)
-		}
-		for _, c := range found.ordered {
-			p.recordSurvey(c.output, c.entries)
-		}
-		var complete []string
-		for _, c := range found.ordered {
-			if p.outputs.isComplete(c.output, test.end) {
-				complete = append(complete, c.name)
-			}
-		}
-		require.ElementsMatch(t, strings.Fields(test.expected), complete, "%+v", test)
+		require.ElementsMatch(t, strings.Fields(test.expected), listCompleteOutputs(p, test.end), "%+v", test)
 	}
+}
+
+// Each file has the mtime of an earlier attempt, so only its arrival at its path can make a part new.
+func TestChmodDoesNotCompleteALeftoverPart(t *testing.T) {
+	directory := t.TempDir()
+	writePart := func(name string) {
+		temporary, oldTime := path.Join(t.TempDir(), name), time.Now().Add(-time.Hour)
+		require.NoError(t, errors.Join(os.Mkdir(temporary, 0o755), os.WriteFile(temporary+"/data", nil, 0o644)))
+		require.NoError(t, errors.Join(os.Chtimes(temporary+"/data", oldTime, oldTime), os.RemoveAll(path.Join(directory, name))))
+		require.NoError(t, os.Rename(temporary, path.Join(directory, name)))
+	}
+	writePart("plt1")
+	writePart("plt2")
+	state, err := newPut([]string{directory}, Destination{}, Options{Outputs: []string{"rename:plt*"}, Watch: &WatchOptions{}})
+	require.NoError(t, err)
+	p := &pipeline{put: state, operation: &operation{}}
+	p.outputs.previousStart, p.outputs.attemptStart = time.Now().Add(-2*time.Hour), time.Now()
+	require.Empty(t, listCompleteOutputs(p, runGoesOn))
+
+	time.Sleep(25 * time.Millisecond) // more than a tick of the file system's clock
+	require.NoError(t, errors.Join(os.Chmod(directory+"/plt1", 0o775), os.Chmod(directory+"/plt1/data", 0o664)))
+	writePart("plt2")
+	writePart("plt3")
+	require.ElementsMatch(t, []string{"plt2", "plt3"}, listCompleteOutputs(p, runGoesOn))
 }
 
 func TestNewestGroupsOfEachFlagAreKept(t *testing.T) {
