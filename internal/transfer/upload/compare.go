@@ -61,20 +61,20 @@ func (p *pipeline) getTaskPath(t task) string {
 }
 
 // compareTasks is the compare stage. It remembers nothing: each result rests on new answers of the catalog, and
-// of the depots unless chooseRereadBytes is nil.
-func (p *pipeline) compareTasks(tasks iter.Seq[task], chooseRereadBytes rereadRule) iter.Seq2[task, error] {
+// of the depots unless check is skipReplicas.
+func (p *pipeline) compareTasks(tasks iter.Seq[task], check replicaCheck) iter.Seq2[task, error] {
 	return mapPages(p.ctx, tasks, func(t task) int64 { return t.Size() }, func(ctx context.Context, page []task) ([]task, error) {
 		if p.isRootNew && !exnode.IsStagedPath(page[0].remotePath) {
 			return page, nil
 		}
-		return page, p.comparePage(ctx, page, chooseRereadBytes, !p.trustsTimes(page[0].Entry))
+		return page, p.comparePage(ctx, page, check, !p.trustsTimes(page[0].Entry))
 	})
 }
 
 // compareAll is compareTasks for a list, which it updates.
-func (p *pipeline) compareAll(tasks []task, chooseRereadBytes rereadRule) ([]task, error) {
+func (p *pipeline) compareAll(tasks []task, check replicaCheck) ([]task, error) {
 	compared := tasks[:0] // each page is a copy
-	for t, err := range p.compareTasks(slices.Values(tasks), chooseRereadBytes) {
+	for t, err := range p.compareTasks(slices.Values(tasks), check) {
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +84,7 @@ func (p *pipeline) compareAll(tasks []task, chooseRereadBytes rereadRule) ([]tas
 }
 
 // comparePage fills in the tasks of page. It fetches no extents if the status of each file decides, as it does in most pages.
-func (p *pipeline) comparePage(ctx context.Context, page []task, chooseRereadBytes rereadRule, includeExtents bool) error {
+func (p *pipeline) comparePage(ctx context.Context, page []task, check replicaCheck, includeExtents bool) error {
 	var paths []string
 	for _, t := range page {
 		paths = append(paths, p.getTaskPath(t))
@@ -96,12 +96,12 @@ func (p *pipeline) comparePage(ctx context.Context, page []task, chooseRereadByt
 		if comparisons[index], isDecided = p.compareStatus(page[index].Entry, &remotes[index].File); isDecided {
 			continue
 		} else if !includeExtents {
-			return p.comparePage(ctx, page, chooseRereadBytes, true)
+			return p.comparePage(ctx, page, check, true)
 		}
 		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
 	}
 	if err == nil {
-		err = p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
+		err = p.confirmWithDepots(ctx, comparisons, remotes, check)
 	}
 	for index := range remotes {
 		page[index].comparison, page[index].remote = comparisons[index], newRemoteStatus(&remotes[index])

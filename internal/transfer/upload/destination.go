@@ -122,23 +122,31 @@ func (o *operation) statPaths(ctx context.Context, remotePaths []string, include
 	return entries, nil
 }
 
+// replicaCheck says what a comparison requires of the replicas of a remote file.
+type replicaCheck int
+
+const (
+	skipReplicas replicaCheck = iota
+	// rereadReplicas is for files that are about to be skipped, or to lose their sources. Only a read finds silent damage.
+	rereadReplicas
+)
+
 // confirmWithDepots takes back each comparison whose remote file, at the same index, lacks the
-// requested policy or is not confirmed by its depots. Without chooseRereadBytes, it asks no depot.
-func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, chooseRereadBytes rereadRule) error {
+// requested policy or is not confirmed by its depots.
+func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, check replicaCheck) error {
 	isUnsaved := map[exnode.ContentID]bool{}
 	var contents []exnode.ContentID
-	var byteCount int64
 	for index, c := range comparisons {
 		switch remote := &remotes[index]; {
 		case remote.Type != exnode.TypeFile || c.saved == nil && c.prefix == nil:
 		case o.options.isSatisfiedBy(remote.Policy):
-			contents, byteCount = append(contents, remote.Content), byteCount+remote.Size
+			contents = append(contents, remote.Content)
 		default:
 			isUnsaved[remote.Content] = true
 		}
 	}
-	if chooseRereadBytes != nil {
-		damaged, err := o.session.FindDamaged(ctx, contents, chooseRereadBytes(contents, byteCount))
+	if check == rereadReplicas {
+		damaged, err := o.cluster.FindDamaged(ctx, contents)
 		if err != nil {
 			return err
 		}
@@ -153,12 +161,6 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 	}
 	return nil
 }
-
-// rereadRule returns how many of the byteCount bytes of contents their depots must re-read, even if they have just verified them.
-type rereadRule func(contents []exnode.ContentID, byteCount int64) int64
-
-// rereadAllBytes is the rereadRule for files that are about to be skipped, or to lose their sources. Only a read finds silent damage.
-func rereadAllBytes(_ []exnode.ContentID, byteCount int64) int64 { return byteCount }
 
 // isSatisfiedBy reports whether a saved file has every part of the policy that the options state.
 func (o Options) isSatisfiedBy(actual exnode.Policy) bool {

@@ -41,13 +41,6 @@ func (o Options) chooseExtentSize(fileSize, depotFreeBytes int64) int64 {
 // byteRange is the offsets in [start, end).
 type byteRange struct{ start, end int64 }
 
-func sumLengths(ranges []byteRange) (byteCount int64) {
-	for _, r := range ranges {
-		byteCount += r.end - r.start
-	}
-	return byteCount
-}
-
 // cutExtents divides this range of data into extents of at most extentSize bytes.
 func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*replicate.Extent] {
 	return func(yield func(*replicate.Extent) bool) {

@@ -245,7 +245,7 @@ func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]e
 			comparisons[index].saved.needsCommit = !comparisons[index].isUnchanged() || !maps.Equal(attributes.Metadata, remote.Metadata)
 		}
 	}
-	err = u.confirmWithDepots(ctx, comparisons, remotes, rereadAllBytes)
+	err = u.confirmWithDepots(ctx, comparisons, remotes, rereadReplicas)
 	for index, entry := range page {
 		entry.comparison = comparisons[index]
 	}
@@ -289,7 +289,7 @@ func (u *treeImport) resumePendingFiles() error {
 		} else if err != nil {
 			return err
 		}
-		damaged, err := u.findDamagedExtents(pending[remotePath], byteCount)
+		damaged, err := u.findDamagedExtents(pending[remotePath])
 		resumed := resumedCopy{digests: digests, damaged: map[int64]*replicate.Extent{}, intactBytes: byteCount}
 		for _, extent := range damaged {
 			resumed.damaged[extent.Offset], resumed.intactBytes = extent, resumed.intactBytes-extent.Length

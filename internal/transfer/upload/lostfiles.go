@@ -55,7 +55,7 @@ func (p *pipeline) declareMissingFiles(relativePaths []string) error {
 		parentPath := localsource.GetParent(relativePath)
 		names[parentPath] = append(names[parentPath], path.Base(relativePath)+suffix)
 	}
-	for t, err := range p.compareTasks(slices.Values(batch.tasks), nil) {
+	for t, err := range p.compareTasks(slices.Values(batch.tasks), skipReplicas) {
 		if err != nil {
 			return err
 		}

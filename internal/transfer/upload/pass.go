@@ -194,7 +194,7 @@ func (p *pass) planTree() error {
 		return err
 	}
 	p.updateAttempt()
-	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), rereadAllBytes) {
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), rereadReplicas) {
 		if err != nil {
 			return err
 		} else if !p.collectOutput(&p.found, t) {

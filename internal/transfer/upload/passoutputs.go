@@ -101,7 +101,7 @@ func (p *pass) planOutputs() error {
 		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
 	}
 	p.selectStaged(changed)
-	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadAllBytes)
+	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadReplicas)
 	for _, t := range slices.Concat(compared...) {
 		if err == nil {
 			err = p.discardOtherType(t)
@@ -233,7 +233,7 @@ func (p *pipeline) reportPlan() (result Result, _ error) {
 			removed = append(removed, t.Entry)
 		}
 	}
-	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), nil) {
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), skipReplicas) {
 		if err != nil {
 			return result, err
 		} else if !p.collectOutput(&found, t) {

@@ -19,10 +19,10 @@ func (o *operation) listPendingExtents(content exnode.ContentID) iter.Seq2[exnod
 	return o.reader.Extents(o.ctx, listing.Entry{File: pending})
 }
 
-// findDamagedExtents checks the byteCount bytes that an interrupted upload has registered for content, as those
+// findDamagedExtents checks the extents that an interrupted upload has registered for content, as those
 // of a skipped file are checked. It returns the extents that need more replicas, with the intact ones as sources.
-func (o *operation) findDamagedExtents(content exnode.ContentID, byteCount int64) ([]*replicate.Extent, error) {
-	sitesByOffset, err := o.session.FindDamagedExtents(o.ctx, content, byteCount)
+func (o *operation) findDamagedExtents(content exnode.ContentID) ([]*replicate.Extent, error) {
+	sitesByOffset, err := o.cluster.FindDamagedExtents(o.ctx, content)
 	if err != nil || len(sitesByOffset) == 0 {
 		return nil, err
 	}
@@ -55,7 +55,10 @@ type resumedFile struct {
 }
 
 func (f resumedFile) getUnsentBytes() int64 {
-	byteCount := sumLengths(f.missing)
+	var byteCount int64
+	for _, r := range f.missing {
+		byteCount += r.end - r.start
+	}
 	for _, extent := range f.damaged {
 		byteCount += extent.Length
 	}
@@ -88,7 +91,7 @@ func (p *pipeline) comparePendingFile(remotePath string, content exnode.ContentI
 	if file.missing, err = findMissingRanges(p.ctx, local, local.Size(), p.listPendingExtents(content)); err != nil {
 		return file, err
 	}
-	file.damaged, err = p.findDamagedExtents(content, local.Size()-sumLengths(file.missing))
+	file.damaged, err = p.findDamagedExtents(content)
 	for _, extent := range file.damaged {
 		extent.Data = local
 	}

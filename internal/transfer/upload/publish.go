@@ -103,7 +103,7 @@ func (p *pipeline) getStagedPath(o *output) string {
 }
 
 // compareOutputs returns, for each of candidates, the comparisons of its entries with the version at getPath.
-func (p *pipeline) compareOutputs(candidates []*candidate, getPath func(*output) string, chooseRereadBytes rereadRule) ([][]task, error) {
+func (p *pipeline) compareOutputs(candidates []*candidate, getPath func(*output) string, check replicaCheck) ([][]task, error) {
 	var tasks []task
 	for _, c := range candidates {
 		remotePath := getPath(c.output)
@@ -111,7 +111,7 @@ func (p *pipeline) compareOutputs(candidates []*candidate, getPath func(*output)
 			tasks = append(tasks, c.newTask(entry, remotePath))
 		}
 	}
-	tasks, err := p.compareAll(tasks, chooseRereadBytes)
+	tasks, err := p.compareAll(tasks, check)
 	byCandidate := make([][]task, len(candidates))
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		entryCount := len(candidates[index].entries)
@@ -127,7 +127,7 @@ func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate,
 	var uncompared []*candidate
 	for _, c := range candidates {
 		if c.sealedPath != "" { // first, since another part may publish it at any time
-			compared, err := p.compareOutputs([]*candidate{c}, func(*output) string { return c.sealedPath }, nil)
+			compared, err := p.compareOutputs([]*candidate{c}, func(*output) string { return c.sealedPath }, skipReplicas)
 			if err != nil {
 				return nil, err
 			} else if c.compared = nil; !slices.ContainsFunc(compared[0], lacksContent) {
@@ -138,7 +138,7 @@ func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate,
 			uncompared = append(uncompared, c)
 		}
 	}
-	compared, err := p.compareOutputs(uncompared, p.getPublishedPath, nil)
+	compared, err := p.compareOutputs(uncompared, p.getPublishedPath, skipReplicas)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +195,7 @@ func (p *pipeline) isPublished(c *candidate) bool {
 
 // sealOutputs takes complete candidates. Its error is one of the session.
 func (p *pipeline) sealOutputs(candidates []*candidate) error {
-	staged, err := p.compareOutputs(candidates, p.getStagedPath, nil)
+	staged, err := p.compareOutputs(candidates, p.getStagedPath, skipReplicas)
 	if err != nil {
 		return err
 	}
@@ -300,7 +300,7 @@ func (p *pipeline) isIdenticalToSource(_ context.Context, finalPath, sealedPath 
 	if err != nil {
 		return false, err
 	}
-	compared, err := p.compareAll([]task{{Entry: entry, remotePath: sealedPath}}, nil)
+	compared, err := p.compareAll([]task{{Entry: entry, remotePath: sealedPath}}, skipReplicas)
 	return err == nil && compared[0].hasContent(), err
 }
 

@@ -81,7 +81,7 @@ func (p *pipeline) removeSources(removals []removal, onKept keepHandler) error {
 	surveyed := make(chan surveyedRemoval, len(removals))
 	var current surveyedRemoval
 	var tasks []task
-	for t, err := range p.compareTasks(p.listRemovalTasks(removals, p.watch != nil && end >= runSucceeded, surveyed, onKept), rereadAllBytes) {
+	for t, err := range p.compareTasks(p.listRemovalTasks(removals, p.watch != nil && end >= runSucceeded, surveyed, onKept), rereadReplicas) {
 		if err != nil {
 			return err
 		} else if len(tasks) == 0 {

@@ -133,7 +133,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string
 			return nil, err
 		}
 	}
-	if err := p.confirmWithDepots(p.ctx, comparisons, remotes, rereadAllBytes); err != nil {
+	if err := p.confirmWithDepots(p.ctx, comparisons, remotes, rereadReplicas); err != nil {
 		return nil, err
 	}
 	prefix := comparisons[0].prefix

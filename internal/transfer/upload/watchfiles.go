@@ -38,7 +38,7 @@ func (w *watch) openRootDirectory() error {
 	d := newDeclarations(w.marked)
 	w.addImplicitRoot(d)
 	if root, err := w.tree.Lookup(""); err == nil {
-		compared, err := w.compareAll([]task{{Entry: root}}, nil)
+		compared, err := w.compareAll([]task{{Entry: root}}, skipReplicas)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
 			published = append(published, o.newTask(t.Entry, w.getPublishedPath(o)))
 		}
 	}
-	ordinary, err := w.compareAll(ordinary, rereadAllBytes)
+	ordinary, err := w.compareAll(ordinary, rereadReplicas)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
 			return w.compareAndDeclare(batch)
 		}
 	}
-	if published, err = w.compareAll(published, nil); err != nil {
+	if published, err = w.compareAll(published, skipReplicas); err != nil {
 		return nil, err
 	}
 	hasNewFile := map[*output]bool{}
@@ -136,7 +136,7 @@ func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
 			hasNewFile[t.output] = hasNewFile[t.output] || !t.IsDir()
 		}
 	}
-	if staged, err = w.compareAll(slices.DeleteFunc(staged, func(t task) bool { return !hasNewFile[t.output] }), nil); err != nil {
+	if staged, err = w.compareAll(slices.DeleteFunc(staged, func(t task) bool { return !hasNewFile[t.output] }), skipReplicas); err != nil {
 		return nil, err
 	}
 	d, tasks := newDeclarations(w.marked), slices.Concat(ordinary, staged)

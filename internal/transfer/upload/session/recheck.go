@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ func (s *Session) checkLateCommit(ctx context.Context, reply saveReply) error {
 var errUnconfirmed = errors.New("too few of the committed replicas could be confirmed")
 
 func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.ContentID) error {
-	if unsaved, err := s.FindUnsaved(ctx, []exnode.ContentID{content}); err != nil || !unsaved[content] {
+	if unsaved, err := s.cluster.FindUnsaved(ctx, []exnode.ContentID{content}); err != nil || !unsaved[content] {
 		return err
 	}
 	_, err := s.cluster.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Limit: 1})
@@ -54,45 +53,37 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 }
 
 // FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
-func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return s.cluster.FindUnsaved(ctx, contents)
-}
-
-// FindUnsaved is [Session.FindUnsaved] without an open upload.
 func (c Cluster) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
 	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, check.run(ctx, c.Maintenance.RefreshFiles, 0, 0)
+	return check.unsaved, check.run(ctx, c.Maintenance.RefreshFiles)
 }
 
-// FindDamaged is like FindUnsaved, but has the replicas checked, and renews only the leases of files that fail. Those of the first rereadBytes are re-read.
-// Of any other that its depot wrote or re-read in the last half repair window, only the file's size and mtime are
-// checked. To miss the loss of an extent, it then takes silent damage at k sites within that time, which is more
-// than the cluster promises to survive.
-func (s *Session) FindDamaged(ctx context.Context, contents []exnode.ContentID, rereadBytes int64) (map[exnode.ContentID]bool, error) {
+// FindDamaged is like FindUnsaved, but has every replica re-read, and renews only the leases of files that fail.
+func (c Cluster) FindDamaged(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
 	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	if err := s.verifyContents(ctx, &check, rereadBytes); err != nil {
+	if err := c.verifyContents(ctx, &check); err != nil {
 		return nil, err
 	}
 	// A file may have failed only for a short lease. The second check re-reads, so that it cannot miss damage that the first has found.
 	check = contentCheck{contents: slices.Collect(maps.Keys(check.unsaved)), unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, s.refreshAndVerify(ctx, &check, math.MaxInt64)
+	return check.unsaved, c.refreshAndVerify(ctx, &check)
 }
 
 // FindDamagedExtents is FindDamaged for a pending file. It returns the sites at which each damaged extent is intact, by offset.
-func (s *Session) FindDamagedExtents(ctx context.Context, content exnode.ContentID, rereadBytes int64) (map[int64][]exnode.Site, error) {
+func (c Cluster) FindDamagedExtents(ctx context.Context, content exnode.ContentID) (map[int64][]exnode.Site, error) {
 	check := contentCheck{contents: []exnode.ContentID{content}, unsaved: map[exnode.ContentID]bool{}, intactSites: map[int64][]exnode.Site{}}
-	return check.intactSites, s.refreshAndVerify(ctx, &check, rereadBytes)
+	return check.intactSites, c.refreshAndVerify(ctx, &check)
 }
 
-func (s *Session) refreshAndVerify(ctx context.Context, check *contentCheck, rereadBytes int64) error {
-	if err := check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0); err != nil {
+func (c Cluster) refreshAndVerify(ctx context.Context, check *contentCheck) error {
+	if err := check.run(ctx, c.Maintenance.RefreshFiles); err != nil {
 		return err
 	}
-	return s.verifyContents(ctx, check, rereadBytes)
+	return c.verifyContents(ctx, check)
 }
 
-func (s *Session) verifyContents(ctx context.Context, check *contentCheck, rereadBytes int64) error {
-	return check.run(managerclient.WithServerTime(ctx, verifyPageTime), s.cluster.Maintenance.VerifyFiles, rereadBytes, s.repairWindow/2)
+func (c Cluster) verifyContents(ctx context.Context, check *contentCheck) error {
+	return check.run(managerclient.WithServerTime(ctx, verifyPageTime), c.Maintenance.VerifyFiles)
 }
 
 // contentCheck collects the failures that requests find in some contents.
@@ -104,17 +95,13 @@ type contentCheck struct {
 
 type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 
-// run requests every page. Those after the first rereadBytes have maxAge.
-func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc, rereadBytes int64, maxAge time.Duration) error {
+// run requests every page.
+func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc) error {
 	request := &pb.CheckFilesRequest{IncludePending: c.intactSites != nil}
 	for _, content := range c.contents {
 		request.ContentIds = append(request.ContentIds, uint64(content))
 	}
 	for hasMore := len(c.contents) > 0; hasMore; hasMore = request.Cursor != nil {
-		request.MaxBytes = max(0, rereadBytes)
-		if rereadBytes <= 0 {
-			request.MaxAgeNanos = int64(maxAge)
-		}
 		page, err := checkPage(ctx, request)
 		if err != nil {
 			return err
@@ -125,7 +112,7 @@ func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc, rereadB
 		for _, extent := range page.GetDeficientExtents() {
 			c.intactSites[extent.GetOffset()] = pbconv.ConvertStrings[exnode.Site](extent.GetSites())
 		}
-		request.Cursor, rereadBytes = page.GetNextCursor(), rereadBytes-page.GetBytes()
+		request.Cursor = page.GetNextCursor()
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ type saveReply struct {
 	sentAt         time.Time
 	confirmTimeout time.Duration // for which the manager waited for a silent depot
 	silentNumbers  []uint32      // the depots that the request named as silent
-	// findUnsaved is [Session.FindUnsaved] for all files that the request committed. It runs once.
+	// findUnsaved is [Cluster.FindUnsaved] for all files that the request committed. It runs once.
 	findUnsaved func() (map[exnode.ContentID]bool, error)
 }
 
@@ -234,7 +234,7 @@ func (s *Session) deliverReplies(batch []*queuedUpdate, request *pb.SaveFilesReq
 	}
 	depots := pbconv.NewDepotTable(response.GetDepots())
 	findUnsaved := sync.OnceValues(func() (map[exnode.ContentID]bool, error) {
-		return s.FindUnsaved(s.ctx, listCommittedContents(response))
+		return s.cluster.FindUnsaved(s.ctx, listCommittedContents(response))
 	})
 	for index, queued := range batch {
 		queued.reply <- saveReply{

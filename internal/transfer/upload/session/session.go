@@ -165,14 +165,6 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 // GetUploadID returns the ID of the upload, which a resumed one keeps.
 func (s *Session) GetUploadID() exnode.UploadID { return exnode.UploadID(s.token.GetId()) }
 
-// GetOpenVersion returns the catalog's revision when the session was opened.
-func (s *Session) GetOpenVersion() exnode.Version { return exnode.Version(s.token.GetEpoch()) }
-
-// GetObservedVersion returns the latest revision of the catalog that the session has seen.
-func (s *Session) GetObservedVersion() exnode.Version {
-	return exnode.Version(s.saver.getObservedRevision())
-}
-
 // GetInheritedPolicy returns the policy that the catalog gives a file that replaces one with policy replaced.
 func (s *Session) GetInheritedPolicy(replaced exnode.Policy) exnode.Policy {
 	return s.Policy.Inherit(replaced, s.options.Policy.MinReplicas != 0)
