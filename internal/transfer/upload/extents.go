@@ -52,29 +52,22 @@ func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*repl
 	}
 }
 
-// listLocalExtents cuts ranges of a file of fileSize bytes into extents.
-func (o *operation) listLocalExtents(data io.ReaderAt, fileSize int64, ranges []byteRange) iter.Seq[*replicate.Extent] {
-	size := o.options.chooseExtentSize(fileSize, o.session.GetDepotFreeBytes())
+// listRemainingExtents yields the damaged extents of remainder, and then cuts its missing ranges of data into extents.
+func (o *operation) listRemainingExtents(data io.ReaderAt, remainder resumedFile) iter.Seq[*replicate.Extent] {
+	size := o.options.chooseExtentSize(remainder.entry.Size(), o.session.GetDepotFreeBytes())
 	return func(yield func(*replicate.Extent) bool) {
-		for _, r := range ranges {
+		for _, extent := range remainder.damaged {
+			if !yield(extent) {
+				return
+			}
+		}
+		for _, r := range remainder.missing {
 			for extent := range r.cutExtents(data, size) {
 				if !yield(extent) {
 					return
 				}
 			}
 		}
-	}
-}
-
-// concatenateExtents yields first and then rest.
-func concatenateExtents(first []*replicate.Extent, rest iter.Seq[*replicate.Extent]) iter.Seq[*replicate.Extent] {
-	return func(yield func(*replicate.Extent) bool) {
-		for _, extent := range first {
-			if !yield(extent) {
-				return
-			}
-		}
-		rest(yield)
 	}
 }
 

@@ -45,12 +45,8 @@ func hashChunk(ctx context.Context, sum hash.Hash, data io.ReaderAt, offset, siz
 }
 
 // computeMD5 reads data at once.
-func computeMD5(ctx context.Context, data io.ReaderAt, size int64) (checksums *pb.Checksums, err error) {
-	sum := md5.New()
-	for offset := int64(0); offset < size && err == nil; {
-		offset, err = hashChunk(ctx, sum, data, offset, size)
-	}
-	return encodeMD5(sum), err
+func computeMD5(ctx context.Context, data io.ReaderAt, size int64) (*pb.Checksums, error) {
+	return (&inlineMD5{data: data, sum: md5.New()}).finishChecksums(ctx, size)
 }
 
 // trailingMD5 hashes a file beside its upload, and stays near a slower one so that the page cache serves one of the two reads.

@@ -83,8 +83,7 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 }
 
 // endRun removes the sources that may go, and closes the run if it has succeeded. A catalog that knows of the success
-// accepts no new file, so
-// it is told last, unless the publication of outputs waits for the other parts.
+// accepts no new file, so it is told last, unless the publication of outputs waits for the other parts.
 func (p *pass) endRun() (needsRepeat bool, err error) {
 	if err := p.checkUncontested(); err != nil {
 		p.recordError(err)

@@ -104,7 +104,7 @@ func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, require
 	default:
 		source.hasTrailingMD5 = true
 	}
-	source.extents = withoutErrors(concatenateExtents(remainder.damaged, p.listLocalExtents(source.data, entry.Size(), remainder.missing)))
+	source.extents = withoutErrors(p.listRemainingExtents(source.data, remainder))
 	source.checkSource = func() (err error) {
 		if !entry.HasReliableTimes() {
 			source.attributes.SourceFingerprint = entry.Fingerprint()

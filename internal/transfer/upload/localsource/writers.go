@@ -46,7 +46,7 @@ func (e *Entry) CanDetectWriters() bool {
 
 // MayHaveWriter is a cheap test for whether HasWriter is worth its call. It opens nothing, and may miss the processes of other users.
 func (e *Entry) MayHaveWriter() bool {
-	return e.RelativePath == "" || len(e.source.tree.writers.findPaths(filepath.Base(e.Path), time.Now().Add(-maxWriterTableAge), listWritableDescriptors)) > 0
+	return e.RelativePath == "" || len(e.source.tree.writers.findPaths(filepath.Base(e.Path), time.Now().Add(-maxWriterTableAge))) > 0
 }
 
 // hasWriterSince is HasWriter for the entry's open file, as known at since or later. Until file is closed, it may
@@ -57,7 +57,7 @@ func (e *Entry) hasWriterSince(file *os.File, since time.Time) bool {
 	}
 	path, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd())))
 	tree, baseName := e.source.tree, filepath.Base(path)
-	return err == nil && (slices.Contains(tree.writers.findPaths(baseName, since, listWritableDescriptors), path) ||
+	return err == nil && (slices.Contains(tree.writers.findPaths(baseName, since), path) ||
 		tree.mappings.hasFile(file, path, e.version.Inode, since))
 }
 
@@ -69,12 +69,12 @@ type writerTable struct {
 	readAt time.Time
 }
 
-func (w *writerTable) findPaths(baseName string, since time.Time, listPaths func() []string) []string {
+func (w *writerTable) findPaths(baseName string, since time.Time) []string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.readAt.Before(since) {
 		w.paths, w.readAt = map[string][]string{}, time.Now()
-		for _, path := range listPaths() {
+		for _, path := range listWritableDescriptors() {
 			w.paths[filepath.Base(path)] = append(w.paths[filepath.Base(path)], path)
 		}
 	}
