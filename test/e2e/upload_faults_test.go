@@ -43,8 +43,10 @@ func (u interceptedUploads) SaveFiles(ctx context.Context, request *pb.SaveFiles
 	}
 	isSent := false
 	err = u.onCommit(func() (err error) {
+		if response, err = u.UploadServiceClient.SaveFiles(ctx, request); err == nil && isSent {
+			response.MinLeaseRemainingNanos = 0 // as from a manager that does not know the clock of the first proposer
+		}
 		isSent = true
-		response, err = u.UploadServiceClient.SaveFiles(ctx, request)
 		return err
 	})
 	if update := request.GetFiles()[0]; !isSent && len(update.GetExtents()) > 1 {
@@ -125,7 +127,7 @@ func TestLostCommitReplyLeavesAWholeFile(t *testing.T) {
 	cluster.MustRun("verify", "/file")
 	requireRemoteContent(t, cluster.User, "/file", data)
 
-	// The reply to a repeated request carries no lease, so the client checks the depots again.
+	// If the reply to a repeated request carries no lease, the client checks the depots again.
 	data = harness.WriteRandomFile(t, source, 2000)
 	require.NoError(t, putIntercepted(t, cluster, source, func(send func() error) error { return errors.Join(send(), send()) }))
 	requireRemoteContent(t, cluster.User, "/file", data)

@@ -303,6 +303,11 @@ func TestWatchFailsOnlyTheFileThatCanNeverFit(t *testing.T) {
 	run.writeStatus("0")
 	result := run.startWatch().Wait().RequireExitCode(4)
 	require.Contains(t, result.Stdout+result.Stderr, "/core: ")
-	requireRemoteContent(t, cluster.User, "/run/out1", []byte("out1"))
+	cluster.Run("cat", "/run/out1").RequireExitCode(6) // it is in no output, and the run is open
+	copyPath := t.TempDir() + "/out1"
+	cluster.MustRun("get", "--partial", "/run/out1", copyPath)
+	content, err := os.ReadFile(copyPath)
+	require.NoError(t, err)
+	require.Equal(t, "out1", string(content))
 	run.runGet("").RequireExitCode(6)
 }
