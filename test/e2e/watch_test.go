@@ -300,9 +300,15 @@ func TestWatchFailsOnlyTheFileThatCanNeverFit(t *testing.T) {
 	run := newWatchedRun(t, cluster.User, "/run")
 	harness.WriteRandomFile(t, run.source+"/core", 20<<20)
 	run.writeFile("out1", "out1")
+	run.writeFile("chk1/data", "chk1")
+	run.writeFile("chk2/header", "chk2")
+	harness.WriteRandomFile(t, run.source+"/chk2/data", 21<<20)
 	run.writeStatus("0")
-	result := run.startWatch().Wait().RequireExitCode(4)
+	result := run.startWatch("--output", "rename:chk*", "--remove-source", "--keep-last", "0").Wait().RequireExitCode(4)
 	require.Contains(t, result.Stdout+result.Stderr, "/core: ")
+	requireRemoteContent(t, cluster.User, "/run/chk1/data", []byte("chk1"))
+	cluster.Run("stat", "/run/chk2").RequireExitCode(3)
+	require.FileExists(t, run.source+"/chk2/header")
 	cluster.Run("cat", "/run/out1").RequireExitCode(6) // it is in no output, and the run is open
 	copyPath := t.TempDir() + "/out1"
 	cluster.MustRun("get", "--partial", "/run/out1", copyPath)

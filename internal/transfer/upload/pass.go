@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -31,6 +32,8 @@ type pass struct {
 	unchanged    Progress
 	found        foundOutputs
 	staged       []*candidate
+	// refusal is set if a file of a watch can never fit. It ends the upload once the complete outputs are published.
+	refusal error
 	// needsRepeat means that an entry has vanished, and so may have been renamed, or that an output has changed.
 	needsRepeat atomic.Bool
 	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
@@ -69,7 +72,7 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 		err = p.sendPlan()
 	}
 	if p.waitForStages(); err == nil {
-		err = p.publishOutputs()
+		err = cmp.Or(p.publishOutputs(), p.refusal)
 	}
 	if err == nil && p.needsRepeat.Load() {
 		err = p.tree.CheckSources()
@@ -292,7 +295,10 @@ func (p *pass) sendPlan() error {
 		if err := p.session.Err(); err != nil {
 			return err
 		} else if isRefused {
-			if err := p.reserveTask(t); err != nil {
+			if err := p.reserveTask(t); transport.IsPermanentRefusal(err) {
+				p.refusal = fmt.Errorf("%s: %w", t.Path, err)
+				break
+			} else if err != nil {
 				return fmt.Errorf("%s: %w", t.Path, err)
 			}
 		}
