@@ -45,7 +45,7 @@ func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path strin
 
 func (c Client) recordBackup(ctx context.Context, backup Backup) error {
 	leader, err := c.WaitForLeader(ctx)
-	if err != nil {
+	if err != nil || leader.Status.GetHealth().GetStorageFault() != "" { // such a group commits nothing, so it purges nothing either
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
