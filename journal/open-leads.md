@@ -31,6 +31,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | `--exclude` does not match a directory that is an argument, as documented (seen) | Matching it would make `put run1 /r/ --exclude 'run*'` save nothing |
 | A repair that is running during `trim --site` is listed at that site until it has moved | The listing is true, and refusing the copy would leave its extent below k for longer |
 | `augment` or `trim` of a published output does not reach the files of its successor that were staged before | A staged file inherits its policy when it is saved. Repeat the command after the publication |
+| With `--part`, a part with old mtimes and the published bytes that is moved into place while its watch is down counts as a leftover. `--remove-source` may delete it, and the other hosts' new parts are then published without it | It [looks like a `chmod`](declared-outputs-in-the-client.md#what-was-wrong-at-first) of a part that is already published |
 
 ## Could leak
 
@@ -70,3 +71,11 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A tree of an earlier release with over 131,072 entries is reserved as private if it is moved or removed right after the upgrade, [before the ticks have reached its directories](reserved-paths.md#finding-every-protected-subdirectory).
 - `doctor` advised revoking a depot that was revoked already (seen once). The status of a depot does not say that it is revoked.
 - Repair on idle links took about 2 s of 30 s longer than on baed4339 in `bench/repair`, at a load average above 100. It is equal in simulation, and the cause was not traced.
+- If ranks move between hosts and a killed job's parts stay on the old disks, the outputs that the next job rewrites end as `.NAME.~incomplete~` (seen). If such a part is complete and differs, `put` exits 6 (seen). No source is deleted.
+- A part that is run again after the close, with an output that stayed incomplete, exits 1 and needs another attempt ID.
+- Each attempt keeps its own copy of a leftover: seven `.NAME.~incomplete-N~` of one name after four jobs (seen).
+- A killed `get` leaves `.depotfs-*.partial-*` files in its copy of an output, after that output is replaced (seen).
+- After a SIGKILL of a watch, an immediate successor publishes nothing for up to about 10 s (seen).
+- After an upgrade with a new scratch disk, the last complete outputs of the earlier release's watch become `.NAME.~incomplete~` (seen).
+- No test makes the sync of a depot's journal slow during a confirmation: it holds a mutex, which stops the clock of `synctest`. Nor does one cover the restore of the I/O priority, which needs an old kernel.
+- The share of a link that repair gets in [the performance figures](../docs/performance.md), 70%, was not measured again with hedged repair.
