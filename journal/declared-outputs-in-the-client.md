@@ -30,8 +30,14 @@ no request (`signals.go`), and a publish stage that walks the output again, comp
   Now all parts must be leftovers of the attempt just before. A leftover is also not staged before the end, because it then blocked a new version even after the job had deleted it.
 - Counting a leftover that still exists as an empty part published half an output, if one host wrote just before the watches began, or kept old mtimes. It now blocks the output,
   and a rename or marker during the attempt makes a part new.
-- Taking any new ctime for such a rename published half an output after a `chmod -R` of the scratch directory. Only the ctime at which the watch first sees the inode counts now.
-  A `chmod` between the start of the attempt and the first scan, as before a restart of the watch, still looks like a rename.
+- Taking any new ctime for such a rename published half an output after a `chmod -R` of the scratch directory. Counting only the ctime at which the watch first saw the inode
+  still took a `chmod` before the first scan for a rename, and also the put-back of an interrupted removal. At that scan, `chmod 755 plt1` and `mv plt1.temp plt1` have left the
+  same state: the same inode and mtimes, and a new ctime. The parent's mtime does not decide, since any other output changes it. Taking both for renames can publish half an output, and
+  taking both for leftovers only leaves one incomplete, with its source. So a rename of old files now counts only if the watch sees it happen.
+- A source that was put back as `plt1.~1~` matched `plt*`, and one host's part was published under that name. With `plt#` it was no output, and was saved file by file.
+  The model test skipped such names. It is now an output of its own, and temporary if it is a part.
+- A part took a sealed output that was no longer staged for a published one. If the close had left it incomplete, its removal found no copy, and the next pass tried to stage it again,
+  which the catalog refused as new data: exit 1. The part now remembers what it sealed, names the source that it keeps, and succeeds.
 - After its success a part could send nothing, so one dead depot failed its last check. Waiting for repair did not help: repair first waits W/8 for the depot. It may now send the same content again.
 - A plain `put --include Header` replaced a published output by that one file. It is now refused.
 

@@ -339,7 +339,7 @@ func (m *runModel) checkInvariants(ctx context.Context) error {
 	m.withHistory(func() {
 		if err == nil {
 			err = errors.Join(m.history.checkOutputsAreWhole(saved), m.history.checkNames(saved),
-				checkNothingIsLost(files, disks, saved), m.checkSubscriber())
+				checkNothingIsLost(files, disks, saved), m.checkSubscriber(saved))
 		}
 	})
 	if err != nil {
@@ -349,9 +349,14 @@ func (m *runModel) checkInvariants(ctx context.Context) error {
 }
 
 // checkSubscriber reads again after a mismatch, because an output may be replaced between the reads of two of its files.
-func (m *runModel) checkSubscriber() (err error) {
+// A NAME.~N~ that is not saved is the subscriber's own backup of the files that a new version has displaced.
+func (m *runModel) checkSubscriber(saved observedOutputs) (err error) {
 	for range 3 {
-		if err = m.history.checkOutputsAreWhole(readLocalOutputs(m.received)); err == nil {
+		received := readLocalOutputs(m.received)
+		maps.DeleteFunc(received, func(name string, _ map[string]observedFile) bool {
+			return saved[name] == nil && restoredSuffixPattern.MatchString(name) && !keptNamePattern.MatchString(name)
+		})
+		if err = m.history.checkOutputsAreWhole(received); err == nil {
 			return nil
 		}
 	}

@@ -103,14 +103,14 @@ var keptNamePattern = regexp.MustCompile(`^\.(.+)\.~(\d+|incomplete(?:-\d+)?)~$`
 // restoredSuffixPattern ends the local name under which a watch puts back a source that it was removing, if a job has used its name since.
 var restoredSuffixPattern = regexp.MustCompile(`\.~\d+~$`)
 
-// checkOutputsAreWhole requires that each output's path, and each kept version, is exactly one signalled version.
+// checkOutputsAreWhole requires that each output's path, each kept version and each restored source is exactly one signalled version.
 func (h *runHistory) checkOutputsAreWhole(outputs observedOutputs) error {
 	for name, files := range outputs {
 		output := name
 		if match := keptNamePattern.FindStringSubmatch(name); match != nil && !strings.HasPrefix(match[2], "incomplete") {
 			output = match[1]
 		}
-		if h.versions[output] != nil && h.findVersion(output, name, files) < 0 {
+		if output = restoredSuffixPattern.ReplaceAllString(output, ""); h.versions[output] != nil && h.findVersion(output, name, files) < 0 {
 			return fmt.Errorf("%s is no whole, signalled version: it has %v", name, h.describeFiles(output, files))
 		}
 	}

@@ -41,6 +41,9 @@ func TestOutputs(t *testing.T) {
 		"parts that differ fail":                   testPartsThatDifferFail,
 		"part passes an output that it lacks":      testPartPassesAnOutputThatItLacks,
 		"leftover parts mix with nothing":          testLeftoverPartsMixWithNothing,
+		"chmod before the first scan":              testChmodBeforeTheFirstScan,
+		"interrupted removal of a part":            testInterruptedRemovalOfAPart,
+		"part that another host blocks":            testPartThatAnotherHostBlocks,
 		"parts of plain puts":                      testPartsOfPlainPuts,
 	})
 }
@@ -411,6 +414,70 @@ func testLeftoverPartsMixWithNothing(t *testing.T, user harness.User) {
 	first.requireWhole("plt4", map[string]string{"rank0": "first job", "rank1": "first job"})
 	requireRemoteContent(t, user, first.remotePath+"/chk1", []byte("second job"))
 	first.requireExitCodes(map[string]int{"": 0, "plt1": 3, "plt3": 3, "chk2": 3, ".plt1.~incomplete~": 0, ".plt3.~incomplete~": 0})
+}
+
+// startLeftoverRun returns two hosts of a run whose first attempt has failed.
+func startLeftoverRun(t *testing.T, user harness.User, remotePath string) (first, second watchedRun) {
+	first, second = newWatchedRun(t, user, remotePath), newWatchedRun(t, user, remotePath)
+	first.writeFile("log", "first job")
+	first.writeStatus("1")
+	first.startPart("0/2").Wait().RequireExitCode(1)
+	require.NoError(t, os.Remove(first.untilFile))
+	return first, second
+}
+
+func testChmodBeforeTheFirstScan(t *testing.T, user harness.User) {
+	first, second := startLeftoverRun(t, user, "/chmod")
+	first.writeFile("plt1/rank0", "first job")
+	flags := []string{"--output", "rename:plt#", "--attempt", "job-2"}
+	second.endWatch(second.startPart("1/2", flags...))
+	require.NoError(t, os.Chmod(first.source+"/plt1", 0o775))
+	first.endWatch(first.startPart("0/2", flags...))
+	first.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
+}
+
+// The second job's watch puts back plt1 under its name, and plt2, whose name the job has reused, as plt2.~1~.
+func testInterruptedRemovalOfAPart(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/put-back"), newWatchedRun(t, user, "/put-back")
+	flags := []string{"--output", "rename:plt*"}
+	watches := []*harness.Command{first.startPart("0/2", flags...), second.startPart("1/2", flags...)}
+	for _, name := range []string{"plt1", "plt2"} {
+		first.renameIntoPlace(name, "rank0", "first job")
+		second.renameIntoPlace(name, "rank1", "first job")
+		first.waitUntilPublished(name, map[string]string{"rank0": "first job", "rank1": "first job"})
+	}
+	first.crashJob(watches[0])
+	second.crashJob(watches[1])
+	second.deleteEntries("plt1", "plt2")
+	first.renameEntry("plt1", ".depotfs-unlinking-plt1")
+	first.renameEntry("plt2", ".depotfs-unlinking-plt2")
+
+	flags = append(flags, "--attempt", "job-2", "--remove-source")
+	secondWatch := second.startPart("1/2", flags...)
+	second.waitForScan() // the catalog now has the start of the attempt
+	first.renameIntoPlace("plt2", "rank0", "second job")
+	second.renameIntoPlace("plt2", "rank1", "second job")
+	second.writeStatus("0")
+	first.endWatch(first.startPart("0/2", flags...))
+	secondWatch.Wait().RequireExitCode(0)
+	first.requireWhole("plt1", map[string]string{"rank0": "first job", "rank1": "first job"})
+	first.requireWhole("plt2", map[string]string{"rank0": "second job", "rank1": "second job"})
+	first.requireExitCodes(map[string]int{"": 0, ".plt1.~incomplete~": 3, "plt2.~1~": 3, ".plt2.~1~.~incomplete~": 0})
+	first.requireLocalNames("plt2.~1~/rank0")
+}
+
+// The rank has moved to the second host, and its incomplete part is still on the first.
+func testPartThatAnotherHostBlocks(t *testing.T, user harness.User) {
+	first, second := startLeftoverRun(t, user, "/moved-rank")
+	first.writeFile("plt1.temp/rank0", "first job")
+	flags := []string{"--output", "rename:plt#", "--attempt", "job-2", "--remove-source"}
+	first.endWatch(first.startPart("0/2", flags...))
+	watch := second.startPart("1/2", flags...)
+	second.renameIntoPlace("plt1", "rank0", "second job")
+	second.endWatch(watch)
+	require.Contains(t, second.log.String(), "kept "+second.source+"/plt1: this part is complete, but the run has closed without")
+	second.requireExitCodes(map[string]int{"": 0, "plt1": 3, ".plt1.~incomplete~": 0})
+	second.requireLocalNames("plt1/rank0")
 }
 
 func testPartsOfPlainPuts(t *testing.T, user harness.User) {

@@ -383,7 +383,8 @@ func (s *fileSaver) checkRunAcceptsChanges() error {
 	case s.upload.Run == nil:
 		return nil
 	case s.run.hasSucceeded():
-		return reject(connect.CodeFailedPrecondition, "part %d of attempt %q has already succeeded, so new data in %q needs another attempt ID",
+		return reject(connect.CodeFailedPrecondition,
+			"part %d of attempt %q has already succeeded, so new or incomplete data in %q needs another attempt ID",
 			s.upload.Run.GetPart(), s.run.attempt.GetId(), s.upload.Root)
 	case !s.run.isOpen():
 		return reject(connect.CodeAborted, "the run %q has been closed", s.upload.Root)

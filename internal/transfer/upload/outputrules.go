@@ -27,15 +27,17 @@ var (
 	temporarySuffixes = []string{".tmp", ".temp"}
 	// temporaryPattern matches "a.tmp" and "a.temp.17", but not "a.temperature".
 	temporaryPattern = regexp.MustCompile(`\.te?mp($|[^a-zA-Z])`)
+	// restoredPattern matches the name under which a removal puts a source back, if the job has reused its own name.
+	restoredPattern = regexp.MustCompile(`^(.+)\.~[0-9]+~$`)
 )
 
-// outputRule is one --output flag, or else --by-age or the end of the run, which have no pattern.
+// outputRule is one --output flag, or else --by-age, the end of the run or a restored source, which have no pattern.
 type outputRule struct {
 	signal  signal
 	pattern *pattern.Numbered
 }
 
-var ageRule, endRule = &outputRule{signal: signalAge}, &outputRule{signal: signalEnd}
+var ageRule, endRule, restoredRule = &outputRule{signal: signalAge}, &outputRule{signal: signalEnd}, &outputRule{signal: signalRename}
 
 // outputRules say which entries of a tree are outputs.
 type outputRules struct {
@@ -81,6 +83,16 @@ func (r outputRules) matchName(relativePath string, isDirectory bool) (_ *output
 		return ageRule, ""
 	}
 	return nil, ""
+}
+
+// isRestored reports whether relativePath is NAME.~N~ for a NAME that a flag matches.
+func (r outputRules) isRestored(relativePath string, isDirectory bool) bool {
+	if !strings.HasSuffix(relativePath, "~") {
+		return false
+	}
+	name := restoredPattern.ReplaceAllString(relativePath, "$1")
+	rule, _ := r.matchName(name, isDirectory)
+	return name != relativePath && slices.Contains(r.flags, rule)
 }
 
 // isMarker takes the path of a file that is in no directory output.

@@ -119,6 +119,9 @@ func (p *pass) selectStaged(changed []*candidate) {
 		reportSkipped := func(reason string) { p.sendNotice(fmt.Sprintf("skipped %s: %s", c.entries[0].Path, reason)) }
 		switch err := p.checkSelection(c); {
 		case p.hasSucceeded() && (!c.isComplete || c.isInherited): // the pass before the success has staged it
+		case p.hasSucceeded() && !c.sealedWrite.IsZero() && c.sealedWrite.Equal(c.newestWrite):
+			p.sendNotice(fmt.Sprintf("kept %s: this part is complete, but the run has closed without publishing it; "+
+				"another host may have an incomplete part, or one of an earlier attempt", c.entries[0].Path))
 		case err != nil:
 			p.recordError(err)
 		case c.isTemporary && p.session.GetRunStatus() == nil:
@@ -176,7 +179,9 @@ func (p *pass) publishOutputs() error {
 	for _, c := range p.found.ordered {
 		switch {
 		case c.result != outputUnsealed:
-			p.recordSealed(c.output)
+			if p.recordSealed(c.output); c.result == outputSealed {
+				c.sealedWrite = c.newestWrite
+			}
 		case errors.Is(c.err, session.ErrContested): // endRun reports it
 		case c.err != nil:
 			p.recordError(c.err)

@@ -186,6 +186,7 @@ func (p *put) declareOutputs(options Options) error {
 	if p.outputs = newOutputTable(rules, watch.MinAge); options.Atomic && p.tree.IsDirectory() {
 		p.outputs.addOutput("", "", endRule, "")
 	}
+	p.outputs.hasParts = options.PartCount > 1
 	return err
 }
 

@@ -51,7 +51,7 @@ func (p *pipeline) updateAttempt() {
 		return
 	}
 	p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos())
-	if p.options.PartCount > 1 && status.GetPreviousStartTimeUnixNanos() != 0 {
+	if p.outputs.hasParts && status.GetPreviousStartTimeUnixNanos() != 0 {
 		p.outputs.previousStart = convertTime(status.GetPreviousStartTimeUnixNanos())
 	}
 }

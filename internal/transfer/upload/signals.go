@@ -33,9 +33,11 @@ type output struct {
 
 	// These are of the file system's clock. The write times are those of files, and oldestWrite is exact only after a survey.
 	oldestWrite, newestWrite, newestChange, markerWrite time.Time
-	// arrivalTime is the ctime of the source when rootInode was first seen there. A later chmod, unlike a rename, leaves it.
-	arrivalTime time.Time
-	rootInode   uint64
+	// hasArrived means that rootInode has appeared at source since the first scan. A ctime cannot tell such a rename from a chmod.
+	hasArrived bool
+	rootInode  uint64
+	// sealedWrite is newestWrite as of the last pass that found the output sealed, and waiting for other parts.
+	sealedWrite time.Time
 	// publishedWrite is newestWrite as of the last time that the output equalled the published one.
 	publishedWrite time.Time
 	// hasLostFile means that a file has vanished since the last write, as it does while the output is deleted.
@@ -79,6 +81,8 @@ type outputTable struct {
 	attemptStart time.Time
 	// previousStart is set if the source is one of several parts, and the run has had another attempt, which began then.
 	previousStart time.Time
+	// hasParts means that the source is one of several parts, and hasScanned that the first scan of a watch has ended.
+	hasParts, hasScanned bool
 
 	bySource map[string]*output
 	groups   map[groupKey]*outputGroup
@@ -108,7 +112,9 @@ func (t *outputTable) findOutput(relativePath string, isDirectory bool) (_ *outp
 			return nil, true
 		}
 		name := trimTemporarySuffix(source)
-		if rule, counter := t.matchName(name, isSourceDirectory); rule != nil {
+		if t.isRestored(source, isSourceDirectory) {
+			return t.addOutput(source, source, restoredRule, ""), false
+		} else if rule, counter := t.matchName(name, isSourceDirectory); rule != nil {
 			return t.addOutput(source, name, rule, counter), false
 		}
 	}
@@ -125,7 +131,7 @@ func (t *outputTable) addOutput(source, name string, rule *outputRule, counter s
 	}
 	t.groups[key].memberCount++
 	t.bySource[source] = &output{source: source, name: name, rule: rule, group: t.groups[key],
-		isTemporary: temporaryPattern.MatchString(source)}
+		isTemporary: temporaryPattern.MatchString(source) || rule == restoredRule && t.hasParts} // the other parts never get that name
 	return t.bySource[source]
 }
 
@@ -138,8 +144,8 @@ func (t *outputTable) removeOutput(o *output) {
 
 // recordEntry takes a version of an entry of o. If that is new, it was changed at changedAt or earlier, by the clock of this host.
 func (t *outputTable) recordEntry(o *output, entry *localsource.Entry, changedAt time.Time) {
-	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source && (o.arrivalTime.IsZero() || inode != o.rootInode) {
-		o.arrivalTime, o.rootInode = entry.ChangeTime(), inode
+	if inode := entry.GetIdentity().Inode; entry.RelativePath == o.source && inode != o.rootInode {
+		o.hasArrived, o.rootInode = t.hasScanned, inode
 	}
 	if entry.ChangeTime().After(o.newestChange) {
 		if o.newestChange = entry.ChangeTime(); changedAt.After(o.group.changedAt) {
@@ -173,9 +179,9 @@ func (t *outputTable) recordSurvey(o *output, entries []*localsource.Entry, getC
 // isFromAttempt reports whether every file of o was written since the attempt began.
 func (t *outputTable) isFromAttempt(o *output) bool { return !o.oldestWrite.Before(t.attemptStart) }
 
-// isInherited reports whether o has not been written, renamed or marked since the attempt began.
+// isInherited reports whether o has not been written or marked since the attempt began, nor renamed since the first scan.
 func (t *outputTable) isInherited(o *output) bool {
-	return o.newestWrite.Before(t.attemptStart) && o.arrivalTime.Before(t.attemptStart) && o.markerWrite.Before(t.attemptStart)
+	return o.newestWrite.Before(t.attemptStart) && !o.hasArrived && o.markerWrite.Before(t.attemptStart)
 }
 
 // isLeftover reports whether o is a part that an earlier attempt may have left.

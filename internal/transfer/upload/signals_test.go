@@ -104,9 +104,11 @@ func TestChmodDoesNotCompleteALeftoverPart(t *testing.T) {
 	require.NoError(t, err)
 	p := &pipeline{put: state, operation: &operation{}}
 	p.outputs.previousStart, p.outputs.attemptStart = time.Now().Add(-2*time.Hour), time.Now()
+	time.Sleep(25 * time.Millisecond) // more than a tick of the file system's clock
+	require.NoError(t, os.Chmod(directory+"/plt1", 0o770))
 	require.Empty(t, listCompleteOutputs(p, runGoesOn))
 
-	time.Sleep(25 * time.Millisecond) // more than a tick of the file system's clock
+	p.outputs.hasScanned = true
 	require.NoError(t, errors.Join(os.Chmod(directory+"/plt1", 0o775), os.Chmod(directory+"/plt1/data", 0o664)))
 	writePart("plt2")
 	writePart("plt3")

@@ -129,6 +129,7 @@ func (w *watch) followUntilEnd() error {
 		w.applyResults()
 		w.scanCount++
 		w.scanner.Scan()
+		w.outputs.hasScanned = true
 		for ; len(w.signaled) > 0; w.signaled = w.signaled[1:] {
 			w.scanner.Recheck(w.signaled[0])
 		}
