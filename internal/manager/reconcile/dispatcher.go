@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,7 +48,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		peers:           newPeerTable(),
 		hasRemoval:      map[catalog.ExtentID]bool{},
 		batchesByExtent: map[catalog.ExtentID][]*copyBatch{},
-		pool:            placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		pool:            placement.NewPool(nil, r.config.Random),
 		charges:         chargeTable{},
 		pacer:           newPacer(),
 		userLimits:      map[linkDirection]*userLimit{},

@@ -94,7 +94,8 @@ func (t *peerTable) recordSiteProgress(site exnode.Site, receivedAt time.Time) {
 // listPenalizedSites puts the site that failed longest ago first.
 func (t *peerTable) listPenalizedSites(now time.Time) []exnode.Site {
 	failedAt := *t.sites.Load()
-	sites := slices.SortedFunc(maps.Keys(failedAt), func(a, b exnode.Site) int { return failedAt[a].Compare(failedAt[b]) })
+	sites := slices.Sorted(maps.Keys(failedAt))
+	slices.SortStableFunc(sites, func(a, b exnode.Site) int { return failedAt[a].Compare(failedAt[b]) })
 	return slices.DeleteFunc(sites, func(site exnode.Site) bool { return now.Sub(failedAt[site]) >= penaltyDuration })
 }
 

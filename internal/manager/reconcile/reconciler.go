@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ import (
 // pollInterval is how often state that sends no notification is read: leadership, the directory and the pacer.
 const pollInterval = 100 * time.Millisecond
 
-// Config holds the parameters of a Reconciler. All but Registerer, Adoptions and LateRepair are required.
+// Config holds the parameters of a Reconciler. All but Registerer, Adoptions, LateRepair and Random are required.
 type Config struct {
 	Catalog    *catalog.Catalog
 	Resolver   *renewal.Resolver
@@ -46,6 +47,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	Adoptions  *AdoptionTable
 	LateRepair *LateRepairTable
+	// Random chooses the targets of copies. The default has a random seed.
+	Random *rand.Rand
 	// ListSilentSites returns the sites that did not answer this manager's last probe.
 	ListSilentSites func() []exnode.Site
 }
@@ -67,6 +70,7 @@ type Reconciler struct {
 // New returns a Reconciler. The caller must call Run.
 func New(config Config) *Reconciler {
 	config.LateRepair = cmp.Or(config.LateRepair, &LateRepairTable{})
+	config.Random = cmp.Or(config.Random, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	factory := promauto.With(config.Registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

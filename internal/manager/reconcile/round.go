@@ -43,7 +43,7 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 		}
 	}
 	return &round{
-		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
+		dispatcher: d, snapshot: current, onlineSites: slices.Sorted(maps.Keys(userTransfers)),
 		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
 		hedgeBySource: map[exnode.Site]*copyBatch{}, isFull: map[siteClass]bool{},
 	}

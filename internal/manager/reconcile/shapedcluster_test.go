@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math"
@@ -37,6 +38,8 @@ import (
 )
 
 const shapedCapacity = 4 << 30
+
+var targetSeed = flag.Uint64("target-seed", 0, "seed of the choice of targets in a shapedCluster")
 
 // shapedCluster runs real depots, heartbeats and a reconciler on shaped links, in simulated time. Each depot is a host.
 type shapedCluster struct {
@@ -101,7 +104,7 @@ func (c *shapedCluster) startManager() {
 	resolver := &renewal.Resolver{Directory: directory.New(logger, revocations), Leases: lease.NewTable(), Depots: depots}
 	c.manager, c.reconciler = host, New(Config{
 		Catalog: c.catalog.Catalog, Resolver: resolver, Depots: depots, Logger: logger,
-		Registerer: prometheus.NewRegistry(), LateRepair: table,
+		Registerer: prometheus.NewRegistry(), LateRepair: table, Random: rand.New(rand.NewPCG(*targetSeed, 0)),
 		Auditor:         audit.New(audit.Config{Catalog: c.catalog.Catalog, Resolver: resolver, Depots: depots, Logger: logger}),
 		ListSilentSites: func() []exnode.Site { return nil },
 	})

@@ -25,7 +25,7 @@ func TestLastReplicaIsCopiedAfterATransientReadError(t *testing.T) {
 }
 
 func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
-	current, extent := &round{dispatcher: newDispatcher(nil)}, &extentState{resolved: make([]exnode.Replica, wire.MaxChainLength+1)}
+	current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &extentState{resolved: make([]exnode.Replica, wire.MaxChainLength+1)}
 	var indexes []int
 	for index := range extent.resolved {
 		indexes = append(indexes, index)
