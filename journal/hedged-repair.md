@@ -46,6 +46,30 @@ cover the last few revisions, and the tests now have more headroom in the third 
 
 On idle links, repair is slower. `go run ./bench/repair -sites 10 -mbit 50 -size 900MB -repair-window 40s` took 31.8, 32.2, 34.5, 35.0 and 35.1 s in the last
 revisions, against 29.5, 30.6, 31.5, 33.6 and 32.7 s for baed4339 in the same minutes. The machine was shared, at load averages above 100. Without the limit
-on streams it took 31.8 and 35.1 s, and on `simnet` both builds take 22 s. The cause was not traced; hedges near the end of so short a W add 1% to 2% of the bytes.
+on streams it took 31.8 and 35.1 s, and on `simnet` both builds take 22 s. Hedges near the end of so short a W add 1% to 2% of the bytes.
+
+The main cause is the limit on streams. The table shows `-sites 9 -mbit 100 -size 2000MB -repair-window 40s` on an otherwise idle AMD EPYC with 32 cores,
+with data in memory and three runs at once. The last three rows ran together, and the others beside baed4339.
+
+| Build | Seconds until k | Slow sources, simulated |
+|---|---|---|
+| baed4339 | 33.9, 34.3, 34.3, 35.1, 34.3, 33.9 | |
+| Streams always limited by the rate | 40.1, 38.0, 38.4, 38.6, 39.2, 37.1 | 101 to 105 s |
+| No limit on streams, and no `minOpeningCost` | 35.0, 35.3, 35.2 | |
+| A site's window corrected for its first seconds | 37.0, 38.1, 37.5 | |
+| No limit above 256 kB/s | 38.4, 38.0 | 101 to 105 s |
+| A limit only while a stream is late | 33.8, 35.3 | 151 to 164 s |
+| **Chosen:** a limit also before the first block | 35.4, 36.9 | 109 to 117 s |
+
+The sixth build matches baed4339, but 15 slow hosts once took it 118 s of a W of 120 s. Untried: no limit before the first block if the depot's previous copy was fast.
 
 Extents of an overdue copy may cross the network twice. If every depot with space at a site is overdue, trash elsewhere is purged for the hedge.
+
+## Seeds
+
+The simulations seed the choice of targets; `-target-seed N` selects another sequence. Goroutine order and the choice of sources still vary. In 20 runs
+of the package, cases without users varied by up to 1 s (4 s with slow sources), and those with users by up to 12 s, at most 83 s of a W of 100 s.
+
+With 4 fast hosts among 12 slow ones, 1 of 96 seeds missed W: seed 7 took 145 s, and 116 s in an earlier run. Its six first copies all went to slow hosts.
+Hedges then try one depot at a time, and after a useless one `nextProbeAt` waits W/8, so only three were tried in 40 s. Omitting that wait when another depot of the
+site is twice as fast gave no miss in 96 seeds (at most 115 s). One miss is too little evidence, and it was not run against slow sources, so it was not adopted.

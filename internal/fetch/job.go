@@ -215,7 +215,11 @@ func (j *job) hasRoomForAttempt(next *task) bool {
 }
 
 // hasRateForAttempt counts late attempts too while they deliver. On a slow link all look late, and another would make each slower.
+// Between the first block and a late attempt, only the link layer limits the streams.
 func (j *job) hasRateForAttempt() bool {
+	if j.receivedBytes > 0 && !slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.isLate }) {
+		return true
+	}
 	count := 0
 	for _, attempt := range j.attempts {
 		if time.Since(attempt.lastBlockAt) < maxSilenceAfterTimeout {
