@@ -70,7 +70,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A replaced tree of an earlier release with more than 16,384 entries is always kept as `.NAME.~VERSION~`, and not moved to the trash.
 - A tree of an earlier release with over 131,072 entries is reserved as private if it is moved or removed right after the upgrade, [before the ticks have reached its directories](reserved-paths.md#finding-every-protected-subdirectory).
 - `doctor` advised revoking a depot that was revoked already (seen once). The status of a depot does not say that it is revoked.
-- Repair on idle links took about 2 s of 30 s longer than on baed4339 in `bench/repair`, at a load average above 100. It is equal in simulation, and the cause was not traced.
+- Repair on idle links takes about 2 s of 34 s longer than on baed4339, because a copy has three streams until its first block. Skipping that limit after a fast copy is [untried](hedged-repair.md).
 - If ranks move between hosts and a killed job's parts stay on the old disks, the outputs that the next job rewrites end as `.NAME.~incomplete~` (seen). If such a part is complete and differs, `put` exits 6 (seen). No source is deleted.
 - A part that is run again after the close, with an output that stayed incomplete, exits 1 and needs another attempt ID.
 - Each attempt keeps its own copy of a leftover: seven `.NAME.~incomplete-N~` of one name after four jobs (seen).
@@ -78,4 +78,3 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - After a SIGKILL of a watch, an immediate successor publishes nothing for up to about 10 s (seen).
 - After an upgrade with a new scratch disk, the last complete outputs of the earlier release's watch become `.NAME.~incomplete~` (seen).
 - No test makes the sync of a depot's journal slow during a confirmation: it holds a mutex, which stops the clock of `synctest`. Nor does one cover the restore of the I/O priority, which needs an old kernel.
-- The share of a link that repair gets in [the performance figures](../docs/performance.md), 70%, was not measured again with hedged repair.

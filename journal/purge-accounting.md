@@ -31,3 +31,5 @@ Found by reading. None reproduced on real processes, so each has a deterministic
 
 A removed file with a lost extent blocked a drain for 6 W. It is now purged like a removed file whose k exceeds the remaining sites, and the leader logs its path.
 Removing only the corrupt replica would keep the rest of the item, but needs an exception to the rule that no replica of an extent below k is removed.
+
+Seeds 8112, 3110 and 3125 passed once each with these changes. Seed 8112 had also passed before them, so its cause stays unproven.

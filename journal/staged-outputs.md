@@ -68,3 +68,18 @@ A running watch of that release first had only its declarations refused. It went
 | A part reported a lost file, in 1 of 320 seeds | Another part had sent the same bytes again, which changed the content ID |
 
 The closing also cleared the mark of a half-written file that had been moved out of the run. It now leaves everything outside the run's root.
+
+## Checks of the whole feature
+
+On d8742235, the guide's job chain delivered its run for seeds 2000 to 2049, as it had for 1000 to 1049 on 1ac96bdc.
+
+Four alternating runs on an idle 32-core machine, with three sites on tmpfs and new random data; median (worst), in seconds:
+
+| Work | baed4339 | d8742235 |
+|---|---|---|
+| 8 files of 128 MiB: `put`; `get` | 0.99 (1.89); 0.28 (0.78) | 0.99 (1.11); 0.25 (0.27) |
+| 20,000 files of 1 KiB: `put`; `get` | 1.24 (1.44); 1.13 (1.21) | 1.23 (1.40); 1.14 (1.18) |
+| The same with `put --atomic` | | 2.05 (2.14) |
+
+The catalog's cost of publishing is constant, but the client's is not: it checks the output's files again before it seals. From the signal to the publication,
+a tester measured 0.22 s for 10 files and 2.49 s for 20,000, at a load average of 215.
