@@ -210,7 +210,7 @@ func testRenameKeepsModeGroupAndPolicy(t *testing.T, user harness.User) {
 	user.MustRun("group", "add", "kept", "admin")
 	user.MustRun("chown", ":kept", "/kept-modes/restart")
 	user.MustRun("chmod", "o=", "/kept-modes/restart", "/kept-modes/chk", "/kept-modes/plt/secret", "/kept-modes/plt/late")
-	user.MustRun("augment", "/kept-modes/replicated", "--replicas", "4")
+	user.MustRun("augment", "/kept-modes/replicated", "--replicas", "4", "--site", "site-02")
 	watch := run.startWatch("--output", "rename:{restart,replicated,chk,plt}")
 	run.writeAndStage("restart.tmp", "replicated.tmp", "chk.tmp/state", "plt.tmp/secret", "plt.tmp/public")
 	run.writeUnsavedFile("plt.tmp/late")
@@ -226,6 +226,7 @@ func testRenameKeepsModeGroupAndPolicy(t *testing.T, user harness.User) {
 	}
 	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/restart").Stdout, `"group":"kept"`)
 	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/replicated").Stdout, `"target_replicas":4`)
+	require.Contains(t, user.MustRun("stat", "--json", "/kept-modes/replicated").Stdout, `"pinned_sites":["site-02"]`)
 	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
 }
 
