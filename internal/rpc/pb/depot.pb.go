@@ -1109,8 +1109,12 @@ type FillRequest struct {
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
 	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
-	Relay         bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	WriterRate    int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
+	Relay      bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	WriterRate int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
+	// If set, the depot refuses the call if DepotLoad.unsealed_bytes exceeds this.
+	MaxUnsealedBytes *int64 `protobuf:"varint,210,opt,name=max_unsealed_bytes,json=maxUnsealedBytes,proto3,oneof" json:"max_unsealed_bytes,omitempty"`
+	// The depot of the same site with which this one exchanges its load from now on. It may be this one.
+	Coordinator   *FillRequest_SourceDepot `protobuf:"bytes,211,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1226,20 @@ func (x *FillRequest) GetWriterRate() int64 {
 	return 0
 }
 
+func (x *FillRequest) GetMaxUnsealedBytes() int64 {
+	if x != nil && x.MaxUnsealedBytes != nil {
+		return *x.MaxUnsealedBytes
+	}
+	return 0
+}
+
+func (x *FillRequest) GetCoordinator() *FillRequest_SourceDepot {
+	if x != nil {
+		return x.Coordinator
+	}
+	return nil
+}
+
 // The first message is sent at once. The last has the results, or refused; the others have progress.
 type FillResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1308,6 +1326,14 @@ type DepotLoad struct {
 	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`             // a client at the depot's site is uploading through it
 	OutboundBytes int64                  `protobuf:"varint,5,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"` // an estimate of what other sites have yet to pull of the fills with relay
 	FreeBytes     int64                  `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	MissingBytes  int64                  `protobuf:"varint,210,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`    // that all fills in progress have yet to receive
+	UnsealedBytes int64                  `protobuf:"varint,211,opt,name=unsealed_bytes,json=unsealedBytes,proto3" json:"unsealed_bytes,omitempty"` // the sum of the sizes of those fills
+	IntakeRate    int64                  `protobuf:"varint,212,opt,name=intake_rate,json=intakeRate,proto3" json:"intake_rate,omitempty"`          // the recent peak of the bytes per second that they have received; zero if unknown
+	DiskRate      int64                  `protobuf:"varint,213,opt,name=disk_rate,json=diskRate,proto3" json:"disk_rate,omitempty"`                // the bytes per second that the depot stores while fills wait for its disk or rate limit; zero if unknown
+	HasReader     bool                   `protobuf:"varint,214,opt,name=has_reader,json=hasReader,proto3" json:"has_reader,omitempty"`             // the depot's cache is loading from other sites
+	ReceivedBytes int64                  `protobuf:"varint,215,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // a counter of the bytes that link_rate measures
+	DepotId       []byte                 `protobuf:"bytes,216,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`                    // set in peers
+	Peers         []*DepotLoad           `protobuf:"bytes,217,rep,name=peers,proto3" json:"peers,omitempty"`                                       // the site's other depots; only in a status, and in the first and last message of a fill
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1408,62 @@ func (x *DepotLoad) GetFreeBytes() int64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *DepotLoad) GetMissingBytes() int64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetUnsealedBytes() int64 {
+	if x != nil {
+		return x.UnsealedBytes
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetIntakeRate() int64 {
+	if x != nil {
+		return x.IntakeRate
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetDiskRate() int64 {
+	if x != nil {
+		return x.DiskRate
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetHasReader() bool {
+	if x != nil {
+		return x.HasReader
+	}
+	return false
+}
+
+func (x *DepotLoad) GetReceivedBytes() int64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetDepotId() []byte {
+	if x != nil {
+		return x.DepotId
+	}
+	return nil
+}
+
+func (x *DepotLoad) GetPeers() []*DepotLoad {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
 }
 
 type GetDepotStatusRequest struct {
@@ -2237,7 +2319,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xa6\x06\n" +
+	"leaseNanos\"\xb9\a\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2254,7 +2336,9 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1f\n" +
 	"\vwriter_rate\x18\n" +
 	" \x01(\x03R\n" +
-	"writerRate\x1aK\n" +
+	"writerRate\x122\n" +
+	"\x12max_unsealed_bytes\x18\xd2\x01 \x01(\x03H\x01R\x10maxUnsealedBytes\x88\x01\x01\x12F\n" +
+	"\vcoordinator\x18\xd3\x01 \x01(\v2#.depotfs.v1.FillRequest.SourceDepotR\vcoordinator\x1aK\n" +
 	"\vSourceDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -2269,7 +2353,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x128\n" +
 	"\asources\x18\x04 \x03(\v2\x1e.depotfs.v1.FillRequest.SourceR\asources\x12!\n" +
 	"\fblock_hashes\x18\x05 \x01(\fR\vblockHashesB\x13\n" +
-	"\x11_max_queued_bytesJ\x04\b)\x10*\"\xd6\x02\n" +
+	"\x11_max_queued_bytesB\x15\n" +
+	"\x13_max_unsealed_bytesJ\x04\b)\x10*\"\xd6\x02\n" +
 	"\fFillResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
 	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.FillResponse.ResultR\aresults\x12\x1f\n" +
@@ -2279,7 +2364,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x1an\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\aoutcome\x121\n" +
-	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xce\x01\n" +
+	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xee\x03\n" +
 	"\tDepotLoad\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12\x1b\n" +
 	"\tlink_rate\x18\x02 \x01(\x03R\blinkRate\x12\x1c\n" +
@@ -2288,7 +2373,17 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"has_writer\x18\x04 \x01(\bR\thasWriter\x12%\n" +
 	"\x0eoutbound_bytes\x18\x05 \x01(\x03R\routboundBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x06 \x01(\x03R\tfreeBytes\"\x17\n" +
+	"free_bytes\x18\x06 \x01(\x03R\tfreeBytes\x12$\n" +
+	"\rmissing_bytes\x18\xd2\x01 \x01(\x03R\fmissingBytes\x12&\n" +
+	"\x0eunsealed_bytes\x18\xd3\x01 \x01(\x03R\runsealedBytes\x12 \n" +
+	"\vintake_rate\x18\xd4\x01 \x01(\x03R\n" +
+	"intakeRate\x12\x1c\n" +
+	"\tdisk_rate\x18\xd5\x01 \x01(\x03R\bdiskRate\x12\x1e\n" +
+	"\n" +
+	"has_reader\x18\xd6\x01 \x01(\bR\thasReader\x12&\n" +
+	"\x0ereceived_bytes\x18\xd7\x01 \x01(\x03R\rreceivedBytes\x12\x1a\n" +
+	"\bdepot_id\x18\xd8\x01 \x01(\fR\adepotId\x12,\n" +
+	"\x05peers\x18\xd9\x01 \x03(\v2\x15.depotfs.v1.DepotLoadR\x05peers\"\x17\n" +
 	"\x15GetDepotStatusRequest\"\xf0\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
@@ -2404,40 +2499,42 @@ var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	18, // 14: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
 	32, // 15: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
 	30, // 16: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
-	4,  // 17: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
-	33, // 18: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
-	21, // 19: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
-	21, // 20: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
-	4,  // 21: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 22: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	5,  // 23: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 24: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 25: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 26: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	31, // 27: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
-	0,  // 28: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 29: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
-	7,  // 30: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	9,  // 31: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	11, // 32: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	13, // 33: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	15, // 34: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	17, // 35: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	19, // 36: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
-	22, // 37: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	8,  // 38: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	10, // 39: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	12, // 40: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	14, // 41: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	16, // 42: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	18, // 43: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	20, // 44: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	23, // 45: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 17: depotfs.v1.FillRequest.coordinator:type_name -> depotfs.v1.FillRequest.SourceDepot
+	4,  // 18: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
+	33, // 19: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
+	21, // 20: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
+	21, // 21: depotfs.v1.DepotLoad.peers:type_name -> depotfs.v1.DepotLoad
+	21, // 22: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
+	4,  // 23: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 24: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	5,  // 25: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	0,  // 26: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 27: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 28: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	31, // 29: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 30: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 31: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	7,  // 32: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	9,  // 33: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	11, // 34: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	13, // 35: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	15, // 36: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	17, // 37: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	19, // 38: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	22, // 39: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	8,  // 40: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 41: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 42: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 43: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 44: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 45: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 46: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	23, // 47: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	40, // [40:48] is the sub-list for method output_type
+	32, // [32:40] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
