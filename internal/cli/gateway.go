@@ -34,6 +34,7 @@ type gatewayFlags struct {
 	certificatePath, keyPath string
 	replicas                 int
 	isPrivate, isPartial     bool
+	skipsMD5                 bool
 }
 
 func (a *app) newGatewayCommand() *cobra.Command {
@@ -62,6 +63,7 @@ A directory that an upload has not finished lists what is saved, and a key named
 	flags.IntVar(&f.replicas, "replicas", 0, "keep new objects at `k` sites or more (default: the cluster's setting)")
 	flags.BoolVar(&f.isPrivate, "private", false, "serve only this user, on a new Unix socket, and stop when standard input ends")
 	flags.BoolVar(&f.isPartial, "partial", false, "list and serve what is saved of unfinished trees")
+	flags.BoolVar(&f.skipsMD5, "skip-md5", false, "do not read an object for a HEAD if it has no MD5; rclone --checksum then compares only its size")
 	command.MarkFlagsMutuallyExclusive("private", "listen")
 	command.MarkFlagsMutuallyExclusive("private", "tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -81,7 +83,7 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 	}
 	config := gateway.Config{
 		Address: f.address, Credentials: credentials, Store: objectstore.Store{Client: c, Replicas: f.replicas, Partial: f.isPartial},
-		Timeout: time.Duration(a.timeout), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
+		SkipMD5: f.skipsMD5, Timeout: time.Duration(a.timeout), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
 	}
 	if f.certificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)

@@ -24,10 +24,11 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 	_, target := c.createUpload("multipart")
 	c.mustSend("PUT", target+"&partNumber=1", content)
 	c.completeUpload(target, "<Part><PartNumber>1</PartNumber><ETag>"+computeETag(content)+"</ETag></Part>").requireSuccess()
-	multipartETag := c.mustSend("HEAD", "multipart", "").header.Get("ETag")
-	require.Empty(t, c.mustSend("HEAD", "multipart", "").header.Get("X-Amz-Meta-Md5chksum"))
+	multipartHeader := c.mustSend("GET", "multipart", "").header
+	multipartETag := multipartHeader.Get("ETag")
+	require.Empty(t, multipartHeader.Get("X-Amz-Meta-Md5chksum"), "a download waits for no MD5")
 
-	f.cli.MustRun("checksum", directory)
+	require.Equal(t, computeETag(content), c.mustSend("HEAD", "earlier", "").header.Get("ETag"))
 	require.Equal(t, computeETag(content), c.listPage("").Contents[0].ETag)
 	require.Equal(t, computeETag(content), c.mustSend("GET", "earlier", "", "If-Match", earlierETag).header.Get("ETag"))
 	header, sum := c.mustSend("HEAD", "multipart", "").header, md5.Sum([]byte(content))
@@ -37,20 +38,25 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 
 // s3fs appends by saving a longer content with the headers that it has read.
 func testStaleMD5IsDropped(t *testing.T, f fixture) {
-	const header = "X-Amz-Meta-Md5chksum"
+	const md5Header = "X-Amz-Meta-Md5chksum"
 	c, sum := f.plain, md5.Sum([]byte("first"))
 	stated := base64.StdEncoding.EncodeToString(sum[:])
 	saveInParts := func(content string) {
-		_, target := c.createUpload("log", "X-Amz-Checksum-Algorithm", "CRC32", header, stated)
+		_, target := c.createUpload("log", "X-Amz-Checksum-Algorithm", "CRC32", md5Header, stated)
 		c.mustSend("PUT", target+"&partNumber=1", content)
 		c.completeUpload(target, formatPart(1, content)).requireSuccess()
 	}
-	for _, save := range []func(content string){saveInParts, func(content string) { c.mustSend("PUT", "log", content, header, stated) }} {
+	for _, save := range []func(content string){saveInParts, func(content string) { c.mustSend("PUT", "log", content, md5Header, stated) }} {
 		for range 2 {
 			save("first")
-			require.Equal(t, stated, c.mustSend("HEAD", "log", "").header.Get(header))
+			require.Equal(t, stated, c.mustSend("HEAD", "log", "").header.Get(md5Header))
 		}
 		save("first, second")
-		require.Empty(t, c.mustSend("HEAD", "log", "").header.Get(header))
+		appendedSum := md5.Sum([]byte("first, second"))
+		if header := c.mustSend("HEAD", "log", "").header; header.Get("ETag") == computeETag("first, second") {
+			require.Empty(t, header.Get(md5Header))
+		} else {
+			require.Equal(t, base64.StdEncoding.EncodeToString(appendedSum[:]), header.Get(md5Header))
+		}
 	}
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
 )
 
-// maxReadAttempts bounds how often a GET starts over because its object was replaced before the first byte.
+// maxReadAttempts bounds how often a GET or HEAD starts over because its object was replaced before the first byte.
 const maxReadAttempts = 5
 
-func (c *call) headObject() error {
+func (c *call) headObject() error { return c.retryIfReplaced(c.sendHeaders) }
+
+func (c *call) sendHeaders() error {
 	object, err := c.store.HeadObject(c.ctx, c.name)
+	if err == nil && !c.server.config.SkipMD5 {
+		object, err = c.server.md5s.AddMD5(c.ctx, object, c.response.sendContinue)
+	}
 	if err != nil {
 		return err
 	}
@@ -26,9 +31,11 @@ func (c *call) headObject() error {
 	return nil
 }
 
-func (c *call) getObject() error {
+func (c *call) getObject() error { return c.retryIfReplaced(c.sendObject) }
+
+func (c *call) retryIfReplaced(sendResponse func() error) error {
 	for attempt := 1; ; attempt++ {
-		err := c.sendObject()
+		err := sendResponse()
 		if err == nil || convertError(err).Code != s3error.OperationAborted || c.response.state != stateUnsent || attempt == maxReadAttempts {
 			return err
 		}

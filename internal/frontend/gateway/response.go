@@ -59,6 +59,9 @@ func (r *response) reset(status int) {
 // sendStatus sends a response that has no body.
 func (r *response) sendStatus(status int) { r.writer.WriteHeader(status) }
 
+// sendContinue restarts the client's read timeout. Of the interim statuses, Python's HTTP client skips only this one.
+func (r *response) sendContinue() { r.writer.WriteHeader(http.StatusContinue) }
+
 // A failed read limits its search for further missing extents only if its output is an [http.ResponseWriter].
 var _ http.ResponseWriter = (*response)(nil)
 

@@ -39,6 +39,9 @@ type Config struct {
 	Certificate *tls.Certificate // nil selects plain HTTP
 	Credentials sigv4.Credentials
 	Store       objectstore.Store
+	// SkipMD5 answers a HEAD without an MD5 if none is stored. That spares a read of the whole object. It is off by default
+	// because rclone then compares by size alone, and is for clients that never compare (journal/whole-file-checksums.md).
+	SkipMD5 bool
 	// Timeout limits how long an S3 client may stall within a request or a response.
 	Timeout time.Duration
 	Logger  *slog.Logger
@@ -51,6 +54,7 @@ type Server struct {
 	config   Config
 	verifier sigv4.Verifier
 	listener net.Listener
+	md5s     *objectstore.MD5Source
 
 	selfCopies *expirable.LRU[objectstore.Name, *connectionState]
 	// markedListings has the next pages of the listings that have had an unfinished marker. Version 1 has no token that could say so.
@@ -60,6 +64,7 @@ type Server struct {
 // Listen opens the gateway's socket. The caller must call Serve.
 func Listen(config Config) (server *Server, err error) {
 	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
+	server.md5s = objectstore.NewMD5Source(config.Store.Client)
 	server.selfCopies = expirable.NewLRU[objectstore.Name, *connectionState](maxSelfCopies, nil, maxMoveInterval)
 	server.markedListings = expirable.NewLRU[listPosition, struct{}](maxListPositions, nil, maxPageInterval)
 	if config.SocketPath != "" {

@@ -37,6 +37,9 @@ const DefaultContentType = "application/octet-stream"
 // object's headers to a changed content, as s3fs does for an append, sends a stale one, which the gateway drops.
 const md5Header = "x-amz-meta-md5chksum"
 
+// placeholderETag has the form of an MD5, so that no client compares a placeholder by its size alone.
+const placeholderETag = "00000000000000000000000000000000"
+
 // Headers are the HTTP headers that are stored with an object, by lower-case name.
 type Headers map[string]string
 
@@ -80,6 +83,8 @@ func clampTime(modTime time.Time) time.Time {
 func getETag(file exnode.File) string {
 	if etag, found := file.Metadata[etagKey]; found {
 		return etag
+	} else if file.IsPlaceholder() {
+		return placeholderETag
 	}
 	return cmp.Or(file.Checksums.MD5, getContentETag(file))
 }

@@ -1,0 +1,151 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
+)
+
+// rclone takes two files of one size for equal if it finds no MD5, and "rclone move" then deletes one. It looks in the listing,
+// and then sends a HEAD. So a HEAD is answered only with an MD5, which is computed if need be (journal/whole-file-checksums.md).
+
+const (
+	// maxRunningMD5s bounds the objects that are read at once.
+	maxRunningMD5s = 64
+	// maxCachedMD5s bounds the results that are kept in memory, since the catalog stores only those of a user who may write the file.
+	maxCachedMD5s = 1 << 16
+	// waitNoticeInterval is well below the 60 s read timeout of the AWS clients.
+	waitNoticeInterval = 10 * time.Second
+	// abandonedMD5Timeout ends a computation for which no request waits. Until then, a client's retry continues it.
+	abandonedMD5Timeout = 2 * time.Minute
+)
+
+// hasMD5 reports whether the response to a HEAD states an MD5.
+func (o Object) hasMD5() bool {
+	stated, err := base64.StdEncoding.DecodeString(o.GetHeadersWithMD5()[md5Header])
+	return !strings.Contains(o.ETag, "-") || err == nil && len(stated) == md5.Size
+}
+
+// contentKey identifies the bytes of a file. A restored catalog can assign an ID again.
+type contentKey struct {
+	id            exnode.ContentID
+	size, modTime int64
+}
+
+// md5Job is the computation of one MD5.
+type md5Job struct {
+	abandonTimer *time.Timer
+	done         chan struct{} // closed once the fields below are final
+	sum          string
+	err          error
+}
+
+// MD5Source computes the MD5s that objects lack, once for all requests. It is safe for concurrent use.
+type MD5Source struct {
+	computeMD5 func(context.Context, exnode.File) (string, error)
+	slots      chan struct{}
+	results    *expirable.LRU[contentKey, string]
+
+	mutex sync.Mutex
+	jobs  map[contentKey]*md5Job
+}
+
+// NewMD5Source returns a source that reads objects with c, and stores their MD5s in the catalog if the user may.
+func NewMD5Source(c *client.Client) *MD5Source {
+	return newMD5Source(func(ctx context.Context, file exnode.File) (sum string, err error) {
+		_, err = c.Checksum(ctx, file.Path, client.ChecksumOptions{OnlyMD5: true, Partial: true}, func(hashed exnode.File) error {
+			if hashed.Content != file.Content {
+				return s3error.OperationAborted.Errorf("%q was replaced before its MD5 was computed", file.Path)
+			}
+			sum = hashed.Checksums.MD5
+			return nil
+		})
+		if sum != "" {
+			return sum, nil // even if the catalog has not stored it
+		} else if ignoreNotFound(err) == nil {
+			return "", s3error.OperationAborted.Errorf("%q was removed before its MD5 was computed", file.Path)
+		}
+		return "", err
+	})
+}
+
+func newMD5Source(computeMD5 func(context.Context, exnode.File) (string, error)) *MD5Source {
+	return &MD5Source{
+		computeMD5: computeMD5, slots: make(chan struct{}, maxRunningMD5s),
+		results: expirable.NewLRU[contentKey, string](maxCachedMD5s, nil, 0), jobs: map[contentKey]*md5Job{},
+	}
+}
+
+// AddMD5 returns object with an MD5. While that is computed, it calls onWait every waitNoticeInterval.
+func (s *MD5Source) AddMD5(ctx context.Context, object Object, onWait func()) (Object, error) {
+	if object.hasMD5() {
+		return object, nil
+	}
+	entry := object.entry
+	key := contentKey{entry.Content, entry.Size, entry.ModTime.UnixNano()}
+	for {
+		sum, job := s.findOrStart(key, entry.File)
+		if job != nil {
+			select {
+			case <-ctx.Done():
+				return Object{}, ctx.Err()
+			case <-time.After(waitNoticeInterval):
+				onWait()
+				continue
+			case <-job.done:
+			}
+			if sum = job.sum; job.err != nil {
+				return Object{}, job.err
+			}
+		}
+		entry.Checksums.MD5 = sum
+		return decodeObject(entry), nil
+	}
+}
+
+// findOrStart returns the MD5 of file, or else the job that computes it.
+func (s *MD5Source) findOrStart(key contentKey, file exnode.File) (string, *md5Job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sum, isCached := s.results.Get(key); isCached {
+		return sum, nil
+	} else if job := s.jobs[key]; job != nil {
+		job.abandonTimer.Reset(abandonedMD5Timeout)
+		return "", job
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	job := &md5Job{abandonTimer: time.AfterFunc(abandonedMD5Timeout, cancel), done: make(chan struct{})}
+	s.jobs[key] = job
+	go func() {
+		defer cancel()
+		job.sum, job.err = s.computeInSlot(ctx, file)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if job.err == nil {
+			s.results.Add(key, job.sum)
+		}
+		job.abandonTimer.Stop()
+		delete(s.jobs, key)
+		close(job.done)
+	}()
+	return "", job
+}
+
+func (s *MD5Source) computeInSlot(ctx context.Context, file exnode.File) (string, error) {
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+		return s.computeMD5(ctx, file)
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
