@@ -69,6 +69,9 @@ func (t *transaction) countReplica(replica Replica, length, sign int64) {
 	usage.LastAdded = max(usage.LastAdded, replica.Added)
 	t.changedDepotUsage[replica.Depot] = usage
 	t.counters.Allocations += sign
+	if sign > 0 && replica.Added == t.revision {
+		t.addedReplicas = append(t.addedReplicas, replica)
+	}
 }
 
 func (t *transaction) flushDepotUsage() {

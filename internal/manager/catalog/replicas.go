@@ -138,6 +138,7 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 	if age := t.time.Sub(Time(command.GetTime())); age > validity {
 		return reject(connect.CodeAborted, "the new replicas were confirmed %v ago, the limit is %v", age, validity)
 	}
+	t.confirmation = command.GetConfirmation()
 	editor := replicaEditor{t: t}
 	defer editor.flush()
 	for _, addition := range command.GetAdditions() {

@@ -36,10 +36,9 @@ type StoreConfig struct {
 	// OnCorruption is called by any goroutine that reads a damaged table. If it
 	// returns, the read fails. If it is nil, the read panics.
 	OnCorruption func(error)
-	// OnReplicasAdded is called from Apply for each depot on which a command
-	// listed new replicas, before any view shows them. It must not block.
-	// confirmation is the command's, and may be nil.
-	OnReplicasAdded func(depot Depot, revision Revision, confirmation *pb.Confirmation)
+	// OnReplicasAdded is called from Apply with the replicas that one command has listed, before
+	// any view shows them. It must not block. confirmation is the command's, and may be nil.
+	OnReplicasAdded func(depots *DepotTable, replicas []Replica, confirmation *pb.Confirmation)
 	// OnReplicasLoaded is called instead when the store is opened or restored,
 	// with the last revision that listed a replica on the depot.
 	OnReplicasLoaded func(depot Depot, lastAdded Revision)

@@ -46,6 +46,7 @@ type transaction struct {
 
 	insertedBytes int64            // the total length of the new extents
 	confirmation  *pb.Confirmation // the command's, if it has one
+	addedReplicas []Replica
 	changes       []Change
 	leaseRequest  *pb.RevalidateRequest
 }
@@ -89,10 +90,8 @@ func (s *Store) commitTransaction(t *transaction) error {
 	}
 	s.changeLog.append(t.changes)
 	s.updateReadLeases(t)
-	for number, usage := range t.changedDepotUsage {
-		if usage.LastAdded == t.revision && s.config.OnReplicasAdded != nil {
-			s.config.OnReplicasAdded(t.depots.rows[number-1], t.revision, t.confirmation)
-		}
+	if len(t.addedReplicas) > 0 && s.config.OnReplicasAdded != nil {
+		s.config.OnReplicasAdded(t.depots, t.addedReplicas, t.confirmation)
 	}
 	return nil
 }

@@ -212,10 +212,8 @@ func (r *Reconciler) commitCopies(
 			UnlessExcluded: item.isDroppedByTrim,
 		})
 	}
-	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
-	if err == nil {
-		r.config.Resolver.Leases.RecordConfirmation(batch.target.ID, catalog.Revision(result.GetRevision()), deadline)
-	}
+	command.Confirmation = r.config.Resolver.EncodeLease(catalog.DepotNumber(batch.target.Number), deadline)
+	_, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	return err
 }
 

@@ -74,14 +74,13 @@ func TestFetchExtentsAsksADepotWhoseGrantIsLearnedAfterItsHeartbeatTimeout(t *te
 		manager, depot := s.managers[1], s.depots[0]
 		time.Sleep(10 * time.Second)
 		manager.receiveHeartbeat(t, depot, 0)
-		manager.isolated.Store(true)
 		go manager.resolver.Directory.Run(t.Context())
 		time.Sleep(4 * time.Second)
-		s.saveFile(s.managers[0], depot, 1)
+		command := s.confirmFile(s.managers[0], depot, 1)
 		time.Sleep(600 * time.Millisecond)
 		require.True(t, manager.resolver.Directory.Get(depot.ID).IsOffline())
 
-		manager.isolated.Store(false)
+		s.applyCommand(command)
 		require.Equal(t, exnode.StateVerified, manager.listReplicas(t)[1].State)
 	})
 }

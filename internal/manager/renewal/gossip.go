@@ -106,15 +106,15 @@ func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb
 	for more := true; more; {
 		sentAt := time.Now()
 		response, err := client.PollLeases(ctx, &pb.PollLeasesRequest{Cursor: cursor})
+		if clock := response.GetClock(); clock != nil {
+			g.config.Leases.ObserveClock(decodeInstant(clock, 0), sentAt)
+		}
 		if err == nil {
 			err = mergeObservations(g.config.Leases, response.GetObservations(), sentAt)
 		}
 		if err != nil {
 			g.config.Logger.Debug("lease poll failed", "manager", peer.Name, "error", err)
 			break
-		}
-		if clock := response.GetClock(); clock != nil {
-			g.config.Leases.ObserveClock(decodeInstant(clock, 0), sentAt)
 		}
 		cursor, more = response.GetCursor(), response.GetMore()
 		g.unrenewedByPeer.Store(peer.Name, response.GetUnrenewedDepotIds())

@@ -35,13 +35,9 @@ func NewLeaseService(leases *lease.Table) *LeaseService {
 func (s *LeaseService) PollLeases(_ context.Context, request *pb.PollLeasesRequest) (*pb.PollLeasesResponse, error) {
 	response := &pb.PollLeasesResponse{Cursor: &pb.LeaseCursor{Incarnation: s.incarnation}, Revision: uint64(s.leases.GetRevision())}
 	response.UnrenewedDepotIds, response.Clock = s.leases.ListUnrenewedDepots(), EncodeInstant(s.leases.ToInstant(time.Now()))
-	if request.GetCursor().GetIncarnation() == s.incarnation {
+	isFirstPoll := request.GetCursor().GetIncarnation() != s.incarnation
+	if !isFirstPoll {
 		response.Cursor.Sequence = request.GetCursor().GetSequence()
-	}
-	if request.GetCursor() == nil {
-		for _, observation := range s.leases.ListMergedSweeps() {
-			response.Observations = append(response.Observations, encodeObservation(observation))
-		}
 	}
 	itemCount := 0
 	for _, observation := range s.leases.ListObservations(response.Cursor.Sequence) {
@@ -53,21 +49,26 @@ func (s *LeaseService) PollLeases(_ context.Context, request *pb.PollLeasesReque
 		response.Observations = append(response.Observations, encodeObservation(observation))
 		response.Cursor.Sequence = observation.Sequence
 	}
+	if isFirstPoll { // these come last, because a bound on additions is of use only after the sweep that precedes them
+		for _, observation := range s.leases.ListIndirectObservations() {
+			response.Observations = append(response.Observations, encodeObservation(observation))
+		}
+	}
 	return response, nil
 }
 
 func encodeObservation(observation lease.Observation) *pb.LeaseObservation {
 	message := &pb.LeaseObservation{
-		DepotId:      observation.Depot[:],
-		Revision:     uint64(observation.Revision),
-		Confirmation: observation.IsConfirmation,
+		DepotId:       observation.Depot[:],
+		Revision:      uint64(observation.Revision),
+		AfterRevision: (*uint64)(observation.AfterRevision),
+		AbsentKeys:    wire.PackKeys(observation.Absent),
 	}
 	if !observation.Deadline.IsZero() {
 		message.RemainingNanos = new(int64(time.Until(observation.Deadline)))
 	}
-	if !observation.IsConfirmation {
+	if observation.AfterRevision == nil {
 		message.SweepAgeNanos = int64(time.Since(observation.StartedAt))
-		message.AbsentKeys = wire.PackKeys(observation.Absent)
 	}
 	return message
 }
@@ -104,7 +105,7 @@ func decodeObservation(message *pb.LeaseObservation, sentAt time.Time) (lease.Ob
 		}
 		sweep.Absent = append(sweep.Absent, key)
 	}
-	return lease.Observation{Depot: depot, IsConfirmation: message.GetConfirmation(), Sweep: sweep}, nil
+	return lease.Observation{Depot: depot, AfterRevision: (*exnode.Version)(message.AfterRevision), Sweep: sweep}, nil
 }
 
 // EncodeInstant returns the message for instant.

@@ -17,7 +17,7 @@ func TestDelayedPollUnderstatesTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, target, depot := lease.NewTable(), lease.NewTable(), exnode.NewDepotID()
 		sentAt := time.Now()
-		source.RecordConfirmation(depot, 1, sentAt.Add(time.Minute))
+		source.RecordSweep(depot, lease.Sweep{Revision: 1, StartedAt: sentAt, Deadline: sentAt.Add(time.Minute)})
 		time.Sleep(time.Second)
 		response, err := NewLeaseService(source).PollLeases(t.Context(), &pb.PollLeasesRequest{})
 		require.NoError(t, err)
@@ -29,8 +29,8 @@ func TestDelayedPollUnderstatesTheLease(t *testing.T) {
 
 func TestPollCursorPagesAndRestartsWithTheProcess(t *testing.T) {
 	table := lease.NewTable()
-	for revision := range exnode.Version(maxPageItems + 1) {
-		table.RecordConfirmation(exnode.DepotID{}, revision+1, time.Now())
+	for range maxPageItems + 1 {
+		table.RecordSweep(exnode.NewDepotID(), lease.Sweep{Revision: 1, StartedAt: time.Now()})
 	}
 	service := NewLeaseService(table)
 	first, err := service.PollLeases(t.Context(), &pb.PollLeasesRequest{})

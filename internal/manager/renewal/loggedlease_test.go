@@ -16,10 +16,7 @@ func TestLeaseOfASavedFileIsKnownAfterItsProposerStops(t *testing.T) {
 		s := startSimulation(t, 3, 1)
 		proposer, survivor := s.managers[0], s.managers[1]
 		time.Sleep(time.Second)
-		command := s.storeFile(s.depots[0], 1)
-		confirmation := command.GetSaveFiles().GetConfirmation()
-		confirmation.Depots[0].LeaseNanos = int64(testMaxLease)
-		confirmation.Clock = EncodeInstant(proposer.resolver.Leases.ToInstant(time.Now()))
+		command := s.confirmFile(proposer, s.depots[0], 1)
 		proposer.stop()
 		time.Sleep(transitTime)
 		s.applyCommand(command)

@@ -84,6 +84,7 @@ type depotState struct {
 type dueSweep struct {
 	depot   catalog.Depot
 	dueTime time.Time
+	isWhole bool // otherwise only the unknown leases are due
 }
 
 // New returns a Renewer. The caller must call Run.
@@ -147,9 +148,12 @@ func (r *Renewer) startDueSweeps(ctx context.Context, workers *sync.WaitGroup) {
 		}
 		failureCount := r.beginAttempt(sweep.depot.ID)
 		workers.Go(func() {
-			err := r.sweepDepot(ctx, sweep.depot, getRequestTimeout(sweep.depot.MaxLease, failureCount))
-			if ctx.Err() == nil {
-				r.finishAttempt(sweep.depot, err)
+			renew := r.sweepDepot
+			if !sweep.isWhole {
+				renew = r.refreshUnknownLeases
+			}
+			if err := renew(ctx, sweep.depot, getRequestTimeout(sweep.depot.MaxLease, failureCount)); ctx.Err() == nil {
+				r.finishAttempt(sweep, err)
 			}
 		})
 	}
@@ -184,7 +188,7 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 		}
 		dueTime := plan.getDueTime()
 		if !state.inFlight && !now.Before(dueTime) && plan.mayAttempt(state.attemptedAt, state.failureCount, now) {
-			due = append(due, dueSweep{depot, dueTime})
+			due = append(due, dueSweep{depot, dueTime, plan.needsSweep(now)})
 		}
 	}
 	slices.SortFunc(due, func(a, b dueSweep) int { return a.dueTime.Compare(b.dueTime) })
@@ -228,13 +232,15 @@ func (r *Renewer) beginAttempt(id exnode.DepotID) (failureCount int) {
 	return state.failureCount
 }
 
-func (r *Renewer) finishAttempt(depot catalog.Depot, err error) {
+func (r *Renewer) finishAttempt(sweep dueSweep, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	state := r.states[depot.ID]
+	depot, state := sweep.depot, r.states[sweep.depot.ID]
 	state.inFlight = false
 	if err == nil {
-		state.failureCount, state.jitter = 0, rand.Float64()
+		if state.failureCount = 0; sweep.isWhole {
+			state.jitter = rand.Float64()
+		}
 		return
 	}
 	r.metrics.failedSweeps.Inc()

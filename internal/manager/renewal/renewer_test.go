@@ -159,17 +159,6 @@ func TestSweepsOfALaggingManagerDoNotCoverNewReplicas(t *testing.T) {
 	})
 }
 
-func TestConfirmedUploadsCauseNoSweep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startSimulation(t, 3, 1)
-		for index := range 60 {
-			s.saveFile(s.managers[index%3], s.depots[0], 1)
-			time.Sleep(testMaxLease / 60)
-		}
-		require.LessOrEqual(t, len(listRefreshTimes(s.depots...)), 5)
-	})
-}
-
 func TestRestartedManagerLearnsItsOwnSweepsFromItsPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 2, 10)
@@ -181,15 +170,10 @@ func TestRestartedManagerLearnsItsOwnSweepsFromItsPeers(t *testing.T) {
 	})
 }
 
-func TestUnknownLeaseAndDepotRestartCauseAPromptSweep(t *testing.T) {
+func TestUnknownLeaseAndDepotRestartCauseAPromptRefresh(t *testing.T) {
 	for name, causeSweep := range map[string]func(*simulation){
 		"unknown lease": func(s *simulation) { s.saveFile(nil, s.depots[0], 1) },
 		"depot restart": func(s *simulation) { s.managers[0].receiveHeartbeat(s.t, s.depots[0], 2) },
-		"too many confirmations": func(s *simulation) {
-			for range maxAdditionCount {
-				s.saveFile(s.managers[0], s.depots[0], 1)
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -50,7 +50,7 @@ func (r *Resolver) ResolveStates(view *catalog.View, stored catalog.Extent) []ex
 		status := getLeaseStatus(r.Leases, view, replica)
 		replicas[index] = exnode.Replica{Depot: depot.Depot, State: resolveState(replica.State, r.Directory.Get(depot.ID), status, now)}
 		if replicas[index].State != exnode.StateAbsent {
-			replicas[index].LeaseRemaining = max(0, cmp.Or(status.Deadline, status.LoggedDeadline).Sub(now))
+			replicas[index].LeaseRemaining = max(0, status.Deadline.Sub(now))
 		}
 	}
 	return replicas
@@ -92,7 +92,7 @@ func resolveState(stored exnode.ReplicaState, entry directory.Entry, status leas
 	case status.Deadline.After(now):
 		return stored
 	case entry.Online && !status.IsKnown():
-		// Another manager has just confirmed the replica, or this one has just started.
+		// The replica has just been listed without a known lease, or this manager has just started.
 		return stored
 	default:
 		return exnode.StateUnknown

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// maxAdditionCount is the number of confirmations per depot at which a
-	// sweep replaces them with one bound. It limits the lease table's memory.
-	maxAdditionCount = 512
 	// jitterFraction is the part of a period by which a sweep may be advanced.
 	jitterFraction = 0.25
 
@@ -66,8 +63,7 @@ type schedule struct {
 	jitter float64
 }
 
-// getDueTime returns when this manager must sweep the depot unless it learns of
-// another manager's sweep first.
+// getDueTime returns when this manager must renew leases on the depot unless it learns that another manager has.
 func (s schedule) getDueTime() time.Time {
 	period := s.getPeriod()
 	// All ranks have their turn within half a period, so even a lone manager keeps L/2.
@@ -90,15 +86,18 @@ func (s schedule) getDueTime() time.Time {
 	if s.depotStartedAt.After(coverage.SweptAt) {
 		dueTimes = append(dueTimes, s.depotStartedAt.Add(urgentDelay))
 	}
-	if coverage.AdditionCount >= maxAdditionCount+s.rank*maxAdditionCount/s.managerCount {
-		dueTimes = append(dueTimes, coverage.SweptAt.Add(urgentDelay))
-	}
 	dueTime := slices.MinFunc(dueTimes, time.Time.Compare)
 	// A manager that has just started leaves time for its first poll, which usually covers the depot.
 	if earliest := s.firstSeenAt.Add(max(urgentDelay, s.getPollInterval())); dueTime.Before(earliest) {
 		return earliest
 	}
 	return dueTime
+}
+
+// needsSweep reports whether a due depot needs more than a refresh of the replicas whose leases are unknown.
+func (s schedule) needsSweep(now time.Time) bool {
+	s.coverage.UnknownSince = time.Time{}
+	return !s.coverage.HasUnknownKeys || !now.Before(s.getDueTime())
 }
 
 func (s schedule) getPeriod() time.Duration { return min(s.maxLease/3, s.repairWindow/4) }

@@ -67,6 +67,7 @@ type simulatedDepot struct {
 	deadlines    map[exnode.ManageKey]time.Time
 	leastLease   time.Duration // that any allocation had left when it was refreshed
 	refreshTimes []time.Time
+	renewalCount int
 	// fault, if set, runs before each request and may fail it.
 	fault func(ctx context.Context, keys []exnode.ManageKey) error
 }
@@ -245,12 +246,20 @@ func (s *simulation) storeFile(depot *simulatedDepot, extentCount int) *pb.Comma
 	return s.managers[0].fixture.NewSaveCommand(s.t.Context(), s.token, update)
 }
 
-// saveFile stores and commits a file. A nil confirmer stands for a manager that died after the commit.
+// saveFile stores and commits a file. A nil confirmer stands for a manager whose clock no other knows.
 func (s *simulation) saveFile(confirmer *simulatedManager, depot *simulatedDepot, extentCount int) {
-	revision := s.applyCommand(s.storeFile(depot, extentCount))
+	s.applyCommand(s.confirmFile(confirmer, depot, extentCount))
+}
+
+// confirmFile returns the command of saveFile.
+func (s *simulation) confirmFile(confirmer *simulatedManager, depot *simulatedDepot, extentCount int) *pb.Command {
+	command := s.storeFile(depot, extentCount)
 	if confirmer != nil {
-		confirmer.resolver.Leases.RecordConfirmation(depot.ID, revision, time.Now().Add(testMaxLease))
+		lease := confirmer.resolver.EncodeLease(catalog.DepotNumber(slices.Index(s.depots, depot)+1), time.Now().Add(testMaxLease))
+		confirmation := command.GetSaveFiles().GetConfirmation()
+		confirmation.Depots, confirmation.Clock = lease.GetDepots(), lease.GetClock()
 	}
+	return command
 }
 
 // deliverRequest returns the depot that a request reaches, after its latency and the depot's fault.
@@ -319,7 +328,7 @@ func (s *simulation) Refresh(ctx context.Context, target exnode.Depot, keys []ex
 	depot.mutex.Lock()
 	defer depot.mutex.Unlock()
 	now := time.Now()
-	depot.refreshTimes = append(depot.refreshTimes, now)
+	depot.refreshTimes, depot.renewalCount = append(depot.refreshTimes, now), depot.renewalCount+len(keys)
 	for index, key := range keys {
 		if deadline := depot.deadlines[key]; deadline.After(now) {
 			depot.leastLease = min(depot.leastLease, deadline.Sub(now))

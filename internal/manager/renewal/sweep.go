@@ -77,6 +77,28 @@ func (r *Renewer) sweepAfter(ctx context.Context, depot catalog.Depot, cursor ca
 	return err
 }
 
+// refreshUnknownLeases is sweepDepot for the few replicas that were listed without a known lease, as when
+// their depot did not confirm them in time. The next sweep records in the catalog those that are absent.
+func (r *Renewer) refreshUnknownLeases(ctx context.Context, depot catalog.Depot, requestTimeout time.Duration) error {
+	r.scanSlots.Release(1)
+	keys, revision, isComplete := r.config.Resolver.Leases.ListUnknownKeys(depot.ID)
+	if len(keys) == 0 || !isComplete {
+		return nil // that has changed since the depot was found due
+	}
+	result, err := r.refreshBatch(ctx, depot.Depot, keys, requestTimeout)
+	if err != nil {
+		return err
+	}
+	refresh := lease.Sweep{Revision: revision, Deadline: result.Deadline}
+	for _, exception := range result.Exceptions {
+		if !errors.Is(exception.Err, depotclient.ErrCorrupt) {
+			refresh.Absent = append(refresh.Absent, keys[exception.Index])
+		}
+	}
+	r.config.Resolver.Leases.RecordRefresh(depot.ID, refresh)
+	return nil
+}
+
 func (r *Renewer) refreshBatch(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey, timeout time.Duration) (depotclient.RefreshResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

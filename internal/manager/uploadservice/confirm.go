@@ -23,7 +23,6 @@ const (
 
 // confirmation is the result of asking the depots of a plan.
 type confirmation struct {
-	answers      map[catalog.DepotNumber]depotAnswer
 	message      *pb.Confirmation
 	durableSites int
 }
@@ -95,5 +94,5 @@ func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map
 		})
 	}
 	message.Clock = renewal.EncodeInstant(s.resolver.Leases.ToInstant(now))
-	return confirmation{answers: answers, message: message}
+	return confirmation{message: message}
 }

@@ -21,11 +21,10 @@ const (
 
 // depotAnswer is what one depot said about its claims.
 type depotAnswer struct {
-	depot          catalog.Depot
-	deadline       time.Time // the earliest of any claim that has not failed
-	failedKeys     [][]byte
-	hasNewReplicas bool
-	err            error // the depot gave no usable answer
+	depot      catalog.Depot
+	deadline   time.Time // the earliest of any claim that has not failed
+	failedKeys [][]byte
+	err        error // the depot gave no usable answer
 }
 
 // confirmWhileLive is confirmDepot, but fails once the depot has been silent for timeout.
@@ -81,7 +80,6 @@ func (s *Service) confirmDepot(ctx context.Context, depot catalog.Depot, claims 
 			answer.failedKeys = append(answer.failedKeys, manageKeys[index][:])
 			continue
 		}
-		answer.hasNewReplicas = answer.hasNewReplicas || index < len(claims.Unverified)
 		if answer.deadline.IsZero() || allocation.Deadline.Before(answer.deadline) {
 			answer.deadline = allocation.Deadline
 		}

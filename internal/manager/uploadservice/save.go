@@ -146,14 +146,8 @@ func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, con
 	if err != nil {
 		return nil, err
 	}
-	revision := catalog.Revision(result.GetRevision())
-	for _, answer := range confirmed.answers {
-		if answer.hasNewReplicas && !result.GetReplayed() {
-			s.resolver.Leases.RecordConfirmation(answer.depot.ID, revision, answer.deadline)
-		}
-	}
 	if confirmed.durableSites > 0 {
-		if err := s.catalog.WaitDurable(ctx, revision, confirmed.durableSites); err != nil {
+		if err := s.catalog.WaitDurable(ctx, catalog.Revision(result.GetRevision()), confirmed.durableSites); err != nil {
 			return nil, err
 		}
 	}

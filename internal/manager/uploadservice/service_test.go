@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -39,7 +40,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
-	f := fixture{Fixture: catalogtest.New(t), t: t, ctx: catalogtest.WithUser(t.Context(), "alice"), depots: map[uint32]*depottest.Depot{}}
+	leases := lease.NewTable()
+	store := catalogtest.Open(t, renewal.AttachLeaseTable(leases, catalog.StoreConfig{Directory: "catalog", FileSystem: vfs.NewMem()}))
+	f := fixture{Fixture: store, t: t, ctx: catalogtest.WithUser(t.Context(), "alice"), depots: map[uint32]*depottest.Depot{}}
 	authority := identitytest.NewAuthority(t)
 	for number := uint32(1); number <= 4; number++ {
 		f.depots[number] = depottest.Start(t, authority, depottest.Options{Site: exnode.Site(fmt.Sprint("site-", number))})
@@ -50,7 +53,7 @@ func newFixture(t *testing.T) fixture {
 	upload, err := f.OpenUpload(f.ctx, &pb.OpenUploadRequest{Root: []byte("/"), RemainingBytes: 1 << 20}, 1<<30)
 	require.NoError(t, err)
 	f.token = upload.GetToken()
-	f.service = New(Config{Catalog: f.Catalog, Depots: depots, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{}), Leases: lease.NewTable()}})
+	f.service = New(Config{Catalog: f.Catalog, Depots: depots, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{}), Leases: leases}})
 	return f
 }
 

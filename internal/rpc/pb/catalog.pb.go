@@ -1975,92 +1975,6 @@ func (x *UpdateUploadCommand) GetFormat1Space() *Format1Space {
 	return nil
 }
 
-// Confirmation is what depots have just told the proposer about the replicas
-// of a command: those that it registers, and those listed for contents.
-type Confirmation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depots        []*Confirmation_Depot  `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"` // those that answered
-	Contents      []uint64               `protobuf:"varint,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`                             // at which the replicas of contents were read
-	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                     // the catalog time from which the leases count
-	ManagerSites  uint32                 `protobuf:"varint,5,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
-	Clock         *ClockReading          `protobuf:"bytes,200,opt,name=clock,proto3" json:"clock,omitempty"`                                  // the same instant on the proposer's clock
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Confirmation) Reset() {
-	*x = Confirmation{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Confirmation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Confirmation) ProtoMessage() {}
-
-func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
-func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Confirmation) GetDepots() []*Confirmation_Depot {
-	if x != nil {
-		return x.Depots
-	}
-	return nil
-}
-
-func (x *Confirmation) GetContents() []uint64 {
-	if x != nil {
-		return x.Contents
-	}
-	return nil
-}
-
-func (x *Confirmation) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *Confirmation) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-func (x *Confirmation) GetManagerSites() uint32 {
-	if x != nil {
-		return x.ManagerSites
-	}
-	return 0
-}
-
-func (x *Confirmation) GetClock() *ClockReading {
-	if x != nil {
-		return x.Clock
-	}
-	return nil
-}
-
 type SaveFilesCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -2073,7 +1987,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +1999,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2012,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -2139,7 +2053,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2065,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2078,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -2208,7 +2122,7 @@ type StateRecord struct {
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2134,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2147,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -2380,7 +2294,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2306,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2319,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ledger) GetLive() *Demand {
@@ -2434,7 +2348,7 @@ type ReplicaAddition struct {
 
 func (x *ReplicaAddition) Reset() {
 	*x = ReplicaAddition{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2360,7 @@ func (x *ReplicaAddition) String() string {
 func (*ReplicaAddition) ProtoMessage() {}
 
 func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2373,7 @@ func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
 func (*ReplicaAddition) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaAddition) GetUser() string {
@@ -2497,7 +2411,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2423,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2436,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -2591,7 +2505,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2517,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2530,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -2757,7 +2671,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2683,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2696,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryRecord) GetParentId() uint64 {
@@ -2925,7 +2839,7 @@ type GuardedTotals struct {
 
 func (x *GuardedTotals) Reset() {
 	*x = GuardedTotals{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +2851,7 @@ func (x *GuardedTotals) String() string {
 func (*GuardedTotals) ProtoMessage() {}
 
 func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +2864,7 @@ func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardedTotals.ProtoReflect.Descriptor instead.
 func (*GuardedTotals) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GuardedTotals) GetGuards() string {
@@ -3000,7 +2914,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +2926,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +2939,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Summary) GetUsers() []*Summary_User {
@@ -3070,7 +2984,7 @@ type MarkRecord struct {
 
 func (x *MarkRecord) Reset() {
 	*x = MarkRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +2996,7 @@ func (x *MarkRecord) String() string {
 func (*MarkRecord) ProtoMessage() {}
 
 func (x *MarkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3009,7 @@ func (x *MarkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecord.ProtoReflect.Descriptor instead.
 func (*MarkRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkRecord) GetOwner() string {
@@ -3210,7 +3124,7 @@ type TrashRecord struct {
 
 func (x *TrashRecord) Reset() {
 	*x = TrashRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3136,7 @@ func (x *TrashRecord) String() string {
 func (*TrashRecord) ProtoMessage() {}
 
 func (x *TrashRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3149,7 @@ func (x *TrashRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
 func (*TrashRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrashRecord) GetId() uint64 {
@@ -3340,7 +3254,7 @@ type FileMark struct {
 
 func (x *FileMark) Reset() {
 	*x = FileMark{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3266,7 @@ func (x *FileMark) String() string {
 func (*FileMark) ProtoMessage() {}
 
 func (x *FileMark) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3279,7 @@ func (x *FileMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileMark.ProtoReflect.Descriptor instead.
 func (*FileMark) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FileMark) GetUploadId() uint64 {
@@ -3397,7 +3311,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3323,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3336,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TombstoneRecord) GetSequence() uint64 {
@@ -3480,7 +3394,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3406,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3419,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -3561,7 +3475,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3487,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3500,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3729,7 +3643,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3655,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3668,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3912,7 +3826,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +3838,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +3851,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreRecord) GetUploadId() uint64 {
@@ -3994,7 +3908,7 @@ type RestoredPartRecord struct {
 
 func (x *RestoredPartRecord) Reset() {
 	*x = RestoredPartRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +3920,7 @@ func (x *RestoredPartRecord) String() string {
 func (*RestoredPartRecord) ProtoMessage() {}
 
 func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +3933,7 @@ func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredPartRecord.ProtoReflect.Descriptor instead.
 func (*RestoredPartRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{37}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestoredPartRecord) GetRemovedRevision() uint64 {
@@ -4053,7 +3967,7 @@ type SetAuditBacklogsCommand_Backlog struct {
 
 func (x *SetAuditBacklogsCommand_Backlog) Reset() {
 	*x = SetAuditBacklogsCommand_Backlog{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +3979,7 @@ func (x *SetAuditBacklogsCommand_Backlog) String() string {
 func (*SetAuditBacklogsCommand_Backlog) ProtoMessage() {}
 
 func (x *SetAuditBacklogsCommand_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4019,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4031,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4082,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4094,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4185,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4197,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,66 +4241,6 @@ func (x *Format1Space_Site) GetListedBytes() int64 {
 	return 0
 }
 
-type Confirmation_Depot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	LeaseNanos    int64                  `protobuf:"varint,2,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // the least lease left, apart from the failed keys
-	FailedKeys    [][]byte               `protobuf:"bytes,3,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`  // absent, or with the wrong digest or length
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Confirmation_Depot) Reset() {
-	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Confirmation_Depot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Confirmation_Depot) ProtoMessage() {}
-
-func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
-func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18, 0}
-}
-
-func (x *Confirmation_Depot) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Confirmation_Depot) GetLeaseNanos() int64 {
-	if x != nil {
-		return x.LeaseNanos
-	}
-	return 0
-}
-
-func (x *Confirmation_Depot) GetFailedKeys() [][]byte {
-	if x != nil {
-		return x.FailedKeys
-	}
-	return nil
-}
-
 type Summary_User struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4402,7 +4256,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4268,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4281,7 @@ func (x *Summary_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_User.ProtoReflect.Descriptor instead.
 func (*Summary_User) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Summary_User) GetName() string {
@@ -4489,7 +4343,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4355,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4368,7 @@ func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_Marks.ProtoReflect.Descriptor instead.
 func (*Summary_Marks) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 1}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *Summary_Marks) GetUploadId() uint64 {
@@ -4697,20 +4551,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x8f\x01\n" +
 	"\x13UpdateUploadCommand\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12=\n" +
-	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\xcb\x02\n" +
-	"\fConfirmation\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
-	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\x12#\n" +
-	"\rmanager_sites\x18\x05 \x01(\rR\fmanagerSites\x12/\n" +
-	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\x1aa\n" +
-	"\x05Depot\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1f\n" +
-	"\vlease_nanos\x18\x02 \x01(\x03R\n" +
-	"leaseNanos\x12\x1f\n" +
-	"\vfailed_keys\x18\x03 \x03(\fR\n" +
-	"failedKeys\"\xeb\x01\n" +
+	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\xeb\x01\n" +
 	"\x10SaveFilesCommand\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x02 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x12<\n" +
@@ -4945,7 +4786,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                         // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                   // 1: depotfs.v1.CommandResult
@@ -4965,100 +4806,98 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Format1Space)(nil),                    // 15: depotfs.v1.Format1Space
 	(*OpenUploadCommand)(nil),               // 16: depotfs.v1.OpenUploadCommand
 	(*UpdateUploadCommand)(nil),             // 17: depotfs.v1.UpdateUploadCommand
-	(*Confirmation)(nil),                    // 18: depotfs.v1.Confirmation
-	(*SaveFilesCommand)(nil),                // 19: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),              // 20: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),                     // 21: depotfs.v1.StateRecord
-	(*Ledger)(nil),                          // 22: depotfs.v1.Ledger
-	(*ReplicaAddition)(nil),                 // 23: depotfs.v1.ReplicaAddition
-	(*DepotRecord)(nil),                     // 24: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),                     // 25: depotfs.v1.EntryRecord
-	(*DirectoryRecord)(nil),                 // 26: depotfs.v1.DirectoryRecord
-	(*GuardedTotals)(nil),                   // 27: depotfs.v1.GuardedTotals
-	(*Summary)(nil),                         // 28: depotfs.v1.Summary
-	(*MarkRecord)(nil),                      // 29: depotfs.v1.MarkRecord
-	(*TrashRecord)(nil),                     // 30: depotfs.v1.TrashRecord
-	(*FileMark)(nil),                        // 31: depotfs.v1.FileMark
-	(*TombstoneRecord)(nil),                 // 32: depotfs.v1.TombstoneRecord
-	(*Ancestor)(nil),                        // 33: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),                   // 34: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),                    // 35: depotfs.v1.UploadRecord
-	(*RestoreRecord)(nil),                   // 36: depotfs.v1.RestoreRecord
-	(*RestoredPartRecord)(nil),              // 37: depotfs.v1.RestoredPartRecord
-	(*SetAuditBacklogsCommand_Backlog)(nil), // 38: depotfs.v1.SetAuditBacklogsCommand.Backlog
-	(*DequeueFreesCommand_Batch)(nil),       // 39: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),               // 40: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),               // 41: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),              // 42: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),                    // 43: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),                   // 44: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                        // 45: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),            // 46: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                     // 47: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                   // 48: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),             // 49: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),             // 50: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),             // 51: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),               // 52: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),               // 53: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),              // 54: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),             // 55: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                // 56: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),             // 57: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),              // 58: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),           // 59: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),             // 60: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),          // 61: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),              // 62: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                       // 63: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),              // 64: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                   // 65: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),          // 66: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                 // 67: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),          // 68: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),              // 69: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),             // 70: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),            // 71: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),             // 72: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),             // 73: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),        // 74: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),           // 75: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                    // 76: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                  // 77: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),            // 78: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),            // 79: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),            // 80: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),              // 81: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),           // 82: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),            // 83: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),              // 84: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),               // 85: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),             // 86: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),            // 87: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),               // 88: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),            // 89: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),               // 90: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),             // 91: depotfs.v1.UpdateUploadRequest
-	(*ClockReading)(nil),                    // 92: depotfs.v1.ClockReading
-	(*UploadToken)(nil),                     // 93: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 94: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),                // 95: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 96: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 97: depotfs.v1.Demand
-	(*Depot)(nil),                           // 98: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 99: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                    // 100: depotfs.v1.OutputRecord
-	(*Policy)(nil),                          // 101: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 102: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 103: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 104: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 105: depotfs.v1.UploadRun
-	(*TreeRestore)(nil),                     // 106: depotfs.v1.TreeRestore
+	(*SaveFilesCommand)(nil),                // 18: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),              // 19: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),                     // 20: depotfs.v1.StateRecord
+	(*Ledger)(nil),                          // 21: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),                 // 22: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),                     // 23: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),                     // 24: depotfs.v1.EntryRecord
+	(*DirectoryRecord)(nil),                 // 25: depotfs.v1.DirectoryRecord
+	(*GuardedTotals)(nil),                   // 26: depotfs.v1.GuardedTotals
+	(*Summary)(nil),                         // 27: depotfs.v1.Summary
+	(*MarkRecord)(nil),                      // 28: depotfs.v1.MarkRecord
+	(*TrashRecord)(nil),                     // 29: depotfs.v1.TrashRecord
+	(*FileMark)(nil),                        // 30: depotfs.v1.FileMark
+	(*TombstoneRecord)(nil),                 // 31: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                        // 32: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),                   // 33: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),                    // 34: depotfs.v1.UploadRecord
+	(*RestoreRecord)(nil),                   // 35: depotfs.v1.RestoreRecord
+	(*RestoredPartRecord)(nil),              // 36: depotfs.v1.RestoredPartRecord
+	(*SetAuditBacklogsCommand_Backlog)(nil), // 37: depotfs.v1.SetAuditBacklogsCommand.Backlog
+	(*DequeueFreesCommand_Batch)(nil),       // 38: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),               // 39: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),               // 40: depotfs.v1.Format1Space.Site
+	(*Summary_User)(nil),                    // 41: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                   // 42: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                        // 43: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),            // 44: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                     // 45: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                   // 46: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),             // 47: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),             // 48: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),             // 49: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),               // 50: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),               // 51: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),              // 52: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),             // 53: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                // 54: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),             // 55: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),              // 56: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),           // 57: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),             // 58: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),          // 59: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),              // 60: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                       // 61: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),              // 62: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                   // 63: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),          // 64: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                 // 65: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),          // 66: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),              // 67: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),             // 68: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),            // 69: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),             // 70: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),             // 71: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),        // 72: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),           // 73: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                    // 74: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                  // 75: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),            // 76: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),            // 77: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),            // 78: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),              // 79: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),           // 80: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),            // 81: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),              // 82: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),               // 83: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),             // 84: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),            // 85: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),               // 86: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),            // 87: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),               // 88: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),             // 89: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                     // 90: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                      // 91: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                    // 92: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                // 93: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),              // 94: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                          // 95: depotfs.v1.Demand
+	(*Depot)(nil),                           // 96: depotfs.v1.Depot
+	(*Attributes)(nil),                      // 97: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                    // 98: depotfs.v1.OutputRecord
+	(*Policy)(nil),                          // 99: depotfs.v1.Policy
+	(*Checksums)(nil),                       // 100: depotfs.v1.Checksums
+	(UploadKind)(0),                         // 101: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 102: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 103: depotfs.v1.UploadRun
+	(*TreeRestore)(nil),                     // 104: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	45,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	43,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -5066,109 +4905,107 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	46,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	47,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	48,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	49,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	50,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	51,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	52,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	53,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	44,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	45,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	46,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	47,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	48,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	49,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	50,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	51,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	54,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	55,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	56,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
-	57,  // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	58,  // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	59,  // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	60,  // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	61,  // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	62,  // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	18,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	52,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	19,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	53,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	54,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	55,  // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	56,  // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	57,  // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	58,  // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	59,  // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	60,  // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 31: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 32: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	63,  // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	64,  // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	65,  // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	66,  // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	67,  // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	68,  // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	69,  // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	70,  // 40: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	71,  // 41: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	72,  // 42: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	73,  // 43: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	74,  // 44: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	61,  // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	62,  // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	63,  // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	64,  // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	65,  // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	66,  // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	67,  // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	68,  // 40: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	69,  // 41: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	70,  // 42: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	71,  // 43: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	72,  // 44: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
 	8,   // 45: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	11,  // 46: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	75,  // 47: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	76,  // 48: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	77,  // 49: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	78,  // 50: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	79,  // 51: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	80,  // 52: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	81,  // 53: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	82,  // 54: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	83,  // 55: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	84,  // 56: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	85,  // 57: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	86,  // 58: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	87,  // 59: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	88,  // 60: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	89,  // 61: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	63,  // 62: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24,  // 63: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 64: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 65: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 66: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 67: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	41,  // 68: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	90,  // 69: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	73,  // 47: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	74,  // 48: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	75,  // 49: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	76,  // 50: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	77,  // 51: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	78,  // 52: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	79,  // 53: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	80,  // 54: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	81,  // 55: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	82,  // 56: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	83,  // 57: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	84,  // 58: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	85,  // 59: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	86,  // 60: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	87,  // 61: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	61,  // 62: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	23,  // 63: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	37,  // 64: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	38,  // 65: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	38,  // 66: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 67: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	40,  // 68: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	88,  // 69: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	15,  // 70: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	91,  // 71: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	89,  // 71: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	15,  // 72: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	42,  // 73: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	92,  // 74: depotfs.v1.Confirmation.clock:type_name -> depotfs.v1.ClockReading
-	93,  // 75: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	94,  // 76: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	18,  // 77: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	95,  // 78: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	96,  // 79: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	18,  // 80: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	45,  // 81: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 82: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	97,  // 83: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	97,  // 84: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	98,  // 85: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	99,  // 86: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	100, // 87: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 88: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 89: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 90: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	97,  // 91: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 92: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33,  // 93: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 94: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 95: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 96: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 97: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	101, // 98: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	102, // 99: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 100: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	93,  // 101: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	101, // 102: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	103, // 103: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	104, // 104: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 105: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	105, // 106: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	106, // 107: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	90,  // 73: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	91,  // 74: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	92,  // 75: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	93,  // 76: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	94,  // 77: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	92,  // 78: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	43,  // 79: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	21,  // 80: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	95,  // 81: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	95,  // 82: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	96,  // 83: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	97,  // 84: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	98,  // 85: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	27,  // 86: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	26,  // 87: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	41,  // 88: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	95,  // 89: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	42,  // 90: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	32,  // 91: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	30,  // 92: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	28,  // 93: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	24,  // 94: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	29,  // 95: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	99,  // 96: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	100, // 97: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22,  // 98: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	90,  // 99: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	99,  // 100: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	101, // 101: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	102, // 102: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	32,  // 103: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	103, // 104: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	104, // 105: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5251,15 +5088,15 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
-	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[41].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

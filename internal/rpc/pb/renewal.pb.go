@@ -254,13 +254,99 @@ func (x *ClockReading) GetElapsedNanos() int64 {
 	return 0
 }
 
-// LeaseObservation bounds the leases of the replicas on one depot that were
-// listed at revision or, for a confirmation, that revision itself added.
+// Confirmation is what depots have just told the proposer about the replicas
+// of a command: those that it registers, and those listed for contents.
+type Confirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Depots        []*Confirmation_Depot  `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"` // those that answered
+	Contents      []uint64               `protobuf:"varint,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`                             // at which the replicas of contents were read
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                     // the catalog time from which the leases count
+	ManagerSites  uint32                 `protobuf:"varint,5,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
+	Clock         *ClockReading          `protobuf:"bytes,200,opt,name=clock,proto3" json:"clock,omitempty"`                                  // the same instant on the proposer's clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Confirmation) GetDepots() []*Confirmation_Depot {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
+func (x *Confirmation) GetContents() []uint64 {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *Confirmation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Confirmation) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Confirmation) GetManagerSites() uint32 {
+	if x != nil {
+		return x.ManagerSites
+	}
+	return 0
+}
+
+func (x *Confirmation) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// LeaseObservation bounds the leases of the replicas on one depot that were listed at revision. If
+// after_revision is set, it is no sweep, and bounds only those that were added after that, up to revision.
 type LeaseObservation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	DepotId        []byte                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	Revision       uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Confirmation   bool                   `protobuf:"varint,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	AfterRevision  *uint64                `protobuf:"varint,270,opt,name=after_revision,json=afterRevision,proto3,oneof" json:"after_revision,omitempty"`
 	RemainingNanos *int64                 `protobuf:"varint,4,opt,name=remaining_nanos,json=remainingNanos,proto3,oneof" json:"remaining_nanos,omitempty"` // may be negative; unset if there were no replicas
 	SweepAgeNanos  int64                  `protobuf:"varint,5,opt,name=sweep_age_nanos,json=sweepAgeNanos,proto3" json:"sweep_age_nanos,omitempty"`
 	AbsentKeys     []byte                 `protobuf:"bytes,6,opt,name=absent_keys,json=absentKeys,proto3" json:"absent_keys,omitempty"` // concatenated manage keys, in ascending order
@@ -270,7 +356,7 @@ type LeaseObservation struct {
 
 func (x *LeaseObservation) Reset() {
 	*x = LeaseObservation{}
-	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +368,7 @@ func (x *LeaseObservation) String() string {
 func (*LeaseObservation) ProtoMessage() {}
 
 func (x *LeaseObservation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_renewal_proto_msgTypes[4]
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +381,7 @@ func (x *LeaseObservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseObservation.ProtoReflect.Descriptor instead.
 func (*LeaseObservation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseObservation) GetDepotId() []byte {
@@ -312,11 +398,11 @@ func (x *LeaseObservation) GetRevision() uint64 {
 	return 0
 }
 
-func (x *LeaseObservation) GetConfirmation() bool {
-	if x != nil {
-		return x.Confirmation
+func (x *LeaseObservation) GetAfterRevision() uint64 {
+	if x != nil && x.AfterRevision != nil {
+		return *x.AfterRevision
 	}
-	return false
+	return 0
 }
 
 func (x *LeaseObservation) GetRemainingNanos() int64 {
@@ -336,6 +422,66 @@ func (x *LeaseObservation) GetSweepAgeNanos() int64 {
 func (x *LeaseObservation) GetAbsentKeys() []byte {
 	if x != nil {
 		return x.AbsentKeys
+	}
+	return nil
+}
+
+type Confirmation_Depot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	LeaseNanos    int64                  `protobuf:"varint,2,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // the least lease left, apart from the failed keys
+	FailedKeys    [][]byte               `protobuf:"bytes,3,rep,name=failed_keys,json=failedKeys,proto3" json:"failed_keys,omitempty"`  // absent, or with the wrong digest or length
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation_Depot) Reset() {
+	*x = Confirmation_Depot{}
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation_Depot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation_Depot) ProtoMessage() {}
+
+func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_renewal_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
+func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_renewal_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Confirmation_Depot) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Confirmation_Depot) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
+func (x *Confirmation_Depot) GetFailedKeys() [][]byte {
+	if x != nil {
+		return x.FailedKeys
 	}
 	return nil
 }
@@ -360,16 +506,30 @@ const file_depotfs_v1_renewal_proto_rawDesc = "" +
 	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\"N\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12#\n" +
-	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xf8\x01\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xcb\x02\n" +
+	"\fConfirmation\x126\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
+	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12#\n" +
+	"\rmanager_sites\x18\x05 \x01(\rR\fmanagerSites\x12/\n" +
+	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\x1aa\n" +
+	"\x05Depot\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1f\n" +
+	"\vlease_nanos\x18\x02 \x01(\x03R\n" +
+	"leaseNanos\x12\x1f\n" +
+	"\vfailed_keys\x18\x03 \x03(\fR\n" +
+	"failedKeys\"\x9a\x02\n" +
 	"\x10LeaseObservation\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\fR\adepotId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
-	"\fconfirmation\x18\x03 \x01(\bR\fconfirmation\x12,\n" +
-	"\x0fremaining_nanos\x18\x04 \x01(\x03H\x00R\x0eremainingNanos\x88\x01\x01\x12&\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
+	"\x0eafter_revision\x18\x8e\x02 \x01(\x04H\x00R\rafterRevision\x88\x01\x01\x12,\n" +
+	"\x0fremaining_nanos\x18\x04 \x01(\x03H\x01R\x0eremainingNanos\x88\x01\x01\x12&\n" +
 	"\x0fsweep_age_nanos\x18\x05 \x01(\x03R\rsweepAgeNanos\x12\x1f\n" +
 	"\vabsent_keys\x18\x06 \x01(\fR\n" +
-	"absentKeysB\x12\n" +
-	"\x10_remaining_nanos2[\n" +
+	"absentKeysB\x11\n" +
+	"\x0f_after_revisionB\x12\n" +
+	"\x10_remaining_nanosJ\x04\b\x03\x10\x042[\n" +
 	"\fLeaseService\x12K\n" +
 	"\n" +
 	"PollLeases\x12\x1d.depotfs.v1.PollLeasesRequest\x1a\x1e.depotfs.v1.PollLeasesResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
@@ -386,26 +546,30 @@ func file_depotfs_v1_renewal_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_renewal_proto_rawDescData
 }
 
-var file_depotfs_v1_renewal_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_depotfs_v1_renewal_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_depotfs_v1_renewal_proto_goTypes = []any{
 	(*LeaseCursor)(nil),        // 0: depotfs.v1.LeaseCursor
 	(*PollLeasesRequest)(nil),  // 1: depotfs.v1.PollLeasesRequest
 	(*PollLeasesResponse)(nil), // 2: depotfs.v1.PollLeasesResponse
 	(*ClockReading)(nil),       // 3: depotfs.v1.ClockReading
-	(*LeaseObservation)(nil),   // 4: depotfs.v1.LeaseObservation
+	(*Confirmation)(nil),       // 4: depotfs.v1.Confirmation
+	(*LeaseObservation)(nil),   // 5: depotfs.v1.LeaseObservation
+	(*Confirmation_Depot)(nil), // 6: depotfs.v1.Confirmation.Depot
 }
 var file_depotfs_v1_renewal_proto_depIdxs = []int32{
 	0, // 0: depotfs.v1.PollLeasesRequest.cursor:type_name -> depotfs.v1.LeaseCursor
-	4, // 1: depotfs.v1.PollLeasesResponse.observations:type_name -> depotfs.v1.LeaseObservation
+	5, // 1: depotfs.v1.PollLeasesResponse.observations:type_name -> depotfs.v1.LeaseObservation
 	0, // 2: depotfs.v1.PollLeasesResponse.cursor:type_name -> depotfs.v1.LeaseCursor
 	3, // 3: depotfs.v1.PollLeasesResponse.clock:type_name -> depotfs.v1.ClockReading
-	1, // 4: depotfs.v1.LeaseService.PollLeases:input_type -> depotfs.v1.PollLeasesRequest
-	2, // 5: depotfs.v1.LeaseService.PollLeases:output_type -> depotfs.v1.PollLeasesResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	3, // 5: depotfs.v1.Confirmation.clock:type_name -> depotfs.v1.ClockReading
+	1, // 6: depotfs.v1.LeaseService.PollLeases:input_type -> depotfs.v1.PollLeasesRequest
+	2, // 7: depotfs.v1.LeaseService.PollLeases:output_type -> depotfs.v1.PollLeasesResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_renewal_proto_init() }
@@ -413,14 +577,14 @@ func file_depotfs_v1_renewal_proto_init() {
 	if File_depotfs_v1_renewal_proto != nil {
 		return
 	}
-	file_depotfs_v1_renewal_proto_msgTypes[4].OneofWrappers = []any{}
+	file_depotfs_v1_renewal_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_renewal_proto_rawDesc), len(file_depotfs_v1_renewal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -185,6 +185,7 @@ type AddReplicasCommand struct {
 	Additions     []*AddReplicasCommand_Addition `protobuf:"bytes,1,rep,name=additions,proto3" json:"additions,omitempty"`
 	Time          int64                          `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`                                        // the catalog time of the confirmation
 	ValidityNanos int64                          `protobuf:"varint,3,opt,name=validity_nanos,json=validityNanos,proto3" json:"validity_nanos,omitempty"` // the command is rejected if it is applied later than this after time
+	Confirmation  *Confirmation                  `protobuf:"bytes,270,opt,name=confirmation,proto3" json:"confirmation,omitempty"`                       // only its depots and clock, for renewal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +239,13 @@ func (x *AddReplicasCommand) GetValidityNanos() int64 {
 		return x.ValidityNanos
 	}
 	return 0
+}
+
+func (x *AddReplicasCommand) GetConfirmation() *Confirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
 }
 
 // RemoveReplicasCommand delists replicas. A removal is ignored unless k of its
@@ -587,7 +595,7 @@ var File_depotfs_v1_replicas_proto protoreflect.FileDescriptor
 const file_depotfs_v1_replicas_proto_rawDesc = "" +
 	"\n" +
 	"\x19depotfs/v1/replicas.proto\x12\n" +
-	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/types.proto\"H\n" +
+	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/types.proto\"H\n" +
 	"\x0fExtentReference\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
@@ -602,11 +610,12 @@ const file_depotfs_v1_replicas_proto_rawDesc = "" +
 	"\x04Mark\x126\n" +
 	"\areplica\x18\x01 \x01(\v2\x1c.depotfs.v1.ReplicaReferenceR\areplica\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.depotfs.v1.ReplicaStateR\x05state\x12\x16\n" +
-	"\x06lapsed\x18\x03 \x01(\bR\x06lapsed\"\x9c\x02\n" +
+	"\x06lapsed\x18\x03 \x01(\bR\x06lapsed\"\xdb\x02\n" +
 	"\x12AddReplicasCommand\x12E\n" +
 	"\tadditions\x18\x01 \x03(\v2'.depotfs.v1.AddReplicasCommand.AdditionR\tadditions\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x1a\x83\x01\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\x12=\n" +
+	"\fconfirmation\x18\x8e\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\x1a\x83\x01\n" +
 	"\bAddition\x126\n" +
 	"\areplica\x18\x01 \x01(\v2\x1c.depotfs.v1.ReplicaReferenceR\areplica\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12'\n" +
@@ -650,25 +659,27 @@ var file_depotfs_v1_replicas_proto_goTypes = []any{
 	(*MarkReplicasCommand_Mark)(nil),      // 7: depotfs.v1.MarkReplicasCommand.Mark
 	(*AddReplicasCommand_Addition)(nil),   // 8: depotfs.v1.AddReplicasCommand.Addition
 	(*RemoveReplicasCommand_Removal)(nil), // 9: depotfs.v1.RemoveReplicasCommand.Removal
-	(*ChangePolicyRequest)(nil),           // 10: depotfs.v1.ChangePolicyRequest
-	(ReplicaState)(0),                     // 11: depotfs.v1.ReplicaState
+	(*Confirmation)(nil),                  // 10: depotfs.v1.Confirmation
+	(*ChangePolicyRequest)(nil),           // 11: depotfs.v1.ChangePolicyRequest
+	(ReplicaState)(0),                     // 12: depotfs.v1.ReplicaState
 }
 var file_depotfs_v1_replicas_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.ReplicaReference.extent:type_name -> depotfs.v1.ExtentReference
 	7,  // 1: depotfs.v1.MarkReplicasCommand.marks:type_name -> depotfs.v1.MarkReplicasCommand.Mark
 	8,  // 2: depotfs.v1.AddReplicasCommand.additions:type_name -> depotfs.v1.AddReplicasCommand.Addition
-	9,  // 3: depotfs.v1.RemoveReplicasCommand.removals:type_name -> depotfs.v1.RemoveReplicasCommand.Removal
-	10, // 4: depotfs.v1.ChangePolicyCommand.request:type_name -> depotfs.v1.ChangePolicyRequest
-	0,  // 5: depotfs.v1.ReassessExtentsCommand.extents:type_name -> depotfs.v1.ExtentReference
-	1,  // 6: depotfs.v1.MarkReplicasCommand.Mark.replica:type_name -> depotfs.v1.ReplicaReference
-	11, // 7: depotfs.v1.MarkReplicasCommand.Mark.state:type_name -> depotfs.v1.ReplicaState
-	1,  // 8: depotfs.v1.AddReplicasCommand.Addition.replica:type_name -> depotfs.v1.ReplicaReference
-	0,  // 9: depotfs.v1.RemoveReplicasCommand.Removal.extent:type_name -> depotfs.v1.ExtentReference
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 3: depotfs.v1.AddReplicasCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	9,  // 4: depotfs.v1.RemoveReplicasCommand.removals:type_name -> depotfs.v1.RemoveReplicasCommand.Removal
+	11, // 5: depotfs.v1.ChangePolicyCommand.request:type_name -> depotfs.v1.ChangePolicyRequest
+	0,  // 6: depotfs.v1.ReassessExtentsCommand.extents:type_name -> depotfs.v1.ExtentReference
+	1,  // 7: depotfs.v1.MarkReplicasCommand.Mark.replica:type_name -> depotfs.v1.ReplicaReference
+	12, // 8: depotfs.v1.MarkReplicasCommand.Mark.state:type_name -> depotfs.v1.ReplicaState
+	1,  // 9: depotfs.v1.AddReplicasCommand.Addition.replica:type_name -> depotfs.v1.ReplicaReference
+	0,  // 10: depotfs.v1.RemoveReplicasCommand.Removal.extent:type_name -> depotfs.v1.ExtentReference
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_replicas_proto_init() }
@@ -677,6 +688,7 @@ func file_depotfs_v1_replicas_proto_init() {
 		return
 	}
 	file_depotfs_v1_maintenance_proto_init()
+	file_depotfs_v1_renewal_proto_init()
 	file_depotfs_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

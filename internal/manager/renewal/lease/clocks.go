@@ -1,12 +1,8 @@
 package lease
 
-import (
-	"time"
+import "time"
 
-	"github.com/suvela/depotfs/exnode"
-)
-
-// Only the manager that proposes a save has heard its leases, and it may stop before the others poll it. So the command
+// Only the manager that proposes a command has heard the leases of its replicas. So the command
 // states each deadline on that manager's clock. Every poll bounds the offset of that clock from the poller's.
 
 // maxClockCount bounds the clocks of other processes that a table remembers.
@@ -37,14 +33,4 @@ func (t *Table) ToLocalTime(instant Instant) time.Time {
 		return origin.Add(instant.Elapsed)
 	}
 	return time.Time{}
-}
-
-// ObserveLoggedLease follows ObserveAddition if the command shows that the new replicas' leases last until deadline.
-func (t *Table) ObserveLoggedLease(depot exnode.DepotID, revision exnode.Version, deadline Instant) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	leases := t.findDepot(depot)
-	if index, found := leases.searchAdditions(revision); found {
-		leases.additions[index].loggedDeadline = t.ToLocalTime(deadline)
-	}
 }

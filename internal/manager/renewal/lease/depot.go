@@ -2,22 +2,12 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
-
-// addition is one revision that listed new replicas on a depot. The local
-// apply and the confirmation arrive in either order.
-type addition struct {
-	revision exnode.Version
-	listedAt time.Time // zero until the local catalog applies the revision
-	deadline time.Time // zero until the confirmation arrives
-	sequence uint64    // zero unless this manager made the confirmation
-
-	loggedDeadline time.Time // see [Status]
-}
 
 type recordedSweep struct {
 	Sweep
@@ -29,18 +19,17 @@ type depotLeases struct {
 	// sweeps ascends by Revision and descends by StartedAt. It has more than
 	// one element only after a manager with a lagging catalog has swept.
 	sweeps []recordedSweep
-	// additions ascends by revision and holds only revisions after every sweep.
-	additions []addition
+	// additions ascends by revision, and each element ends after every sweep.
+	additions []additions
+	// absent has the replicas of additions that a refresh has found absent, with the revision of that refresh.
+	absent map[exnode.ManageKey]exnode.Version
 	// previous holds the sweeps and additions from before the last sweep, for
 	// catalog views that are older than that sweep.
 	previous *depotLeases
-	// loaded stands for all additions from before the catalog was opened or
-	// restored, which were not observed one by one.
-	loaded addition
-	// lastListedRevision is the latest addition that the local catalog applied.
-	lastListedRevision exnode.Version
-	// lastSequence is the sequence number of the latest local observation.
-	lastSequence uint64
+	// lastAdded is the latest revision that listed a replica in the local catalog.
+	lastAdded exnode.Version
+	// lastSequence is the sequence number of the latest local observation, and refreshSequence that of the latest RecordRefresh.
+	lastSequence, refreshSequence uint64
 }
 
 func (s Sweep) supersedes(other Sweep) bool {
@@ -51,31 +40,15 @@ func (d *depotLeases) addSweep(sweep Sweep, sequence uint64) {
 	if slices.ContainsFunc(d.sweeps, func(kept recordedSweep) bool { return kept.supersedes(sweep) }) {
 		return
 	}
-	d.previous = &depotLeases{sweeps: slices.Clone(d.sweeps), additions: slices.Clone(d.additions)}
+	d.previous = &depotLeases{sweeps: slices.Clone(d.sweeps), additions: slices.Clone(d.additions), absent: maps.Clone(d.absent)}
 	d.sweeps = slices.DeleteFunc(d.sweeps, func(kept recordedSweep) bool { return sweep.supersedes(kept.Sweep) })
 	d.sweeps = append(d.sweeps, recordedSweep{Sweep: sweep, sequence: sequence})
 	slices.SortFunc(d.sweeps, func(a, b recordedSweep) int { return cmp.Compare(a.Revision, b.Revision) })
-	d.additions = slices.DeleteFunc(d.additions, func(a addition) bool { return a.revision <= sweep.Revision })
-	d.lastSequence = max(d.lastSequence, sequence)
-}
-
-func (d *depotLeases) addListing(revision exnode.Version) {
-	if revision <= d.lastListedRevision {
-		return
+	d.additions = slices.DeleteFunc(d.additions, func(added additions) bool { return added.last <= sweep.Revision })
+	if len(d.additions) > 0 && d.additions[0].lastUnknown <= sweep.Revision {
+		d.additions[0].lastUnknown, d.additions[0].unknownKeys = 0, nil
 	}
-	d.lastListedRevision = revision
-	if d.findSweep(revision) == nil {
-		d.ensureAddition(revision).listedAt = time.Now()
-	}
-}
-
-func (d *depotLeases) addConfirmation(revision exnode.Version, deadline time.Time, sequence uint64) {
-	if d.findSweep(revision) != nil {
-		return
-	}
-	added := d.ensureAddition(revision)
-	added.deadline = minNonZeroTime(added.deadline, deadline)
-	added.sequence = max(added.sequence, sequence)
+	maps.DeleteFunc(d.absent, func(_ exnode.ManageKey, revision exnode.Version) bool { return revision <= sweep.Revision })
 	d.lastSequence = max(d.lastSequence, sequence)
 }
 
@@ -89,18 +62,12 @@ func (d *depotLeases) findSweep(revision exnode.Version) *Sweep {
 	return nil
 }
 
-func (d *depotLeases) searchAdditions(revision exnode.Version) (index int, found bool) {
-	return slices.BinarySearchFunc(d.additions, revision, func(a addition, target exnode.Version) int {
-		return cmp.Compare(a.revision, target)
-	})
-}
-
-func (d *depotLeases) ensureAddition(revision exnode.Version) *addition {
-	index, found := d.searchAdditions(revision)
-	if !found {
-		d.additions = slices.Insert(d.additions, index, addition{revision: revision})
+// getFullestSweep returns the sweep with the highest revision, or the zero value.
+func (d *depotLeases) getFullestSweep() Sweep {
+	if len(d.sweeps) == 0 {
+		return Sweep{}
 	}
-	return &d.additions[index]
+	return d.sweeps[len(d.sweeps)-1].Sweep
 }
 
 func (d *depotLeases) getStatus(replica Replica) Status {
@@ -117,41 +84,22 @@ func (d *depotLeases) getStatus(replica Replica) Status {
 		}
 		return Status{Deadline: sweep.Deadline}
 	}
-	if index, found := d.searchAdditions(replica.Added); found {
-		added := d.additions[index]
-		return Status{Deadline: added.deadline, AppliedAt: added.listedAt, LoggedDeadline: added.loggedDeadline}
-	}
-	return Status{}
+	return d.getAdditionStatus(replica)
 }
 
-func (d *depotLeases) getLastAdded() exnode.Version {
-	return max(d.lastListedRevision, d.loaded.revision)
-}
-
-// getCoverage ignores revisions that the local catalog has not applied: a
-// local sweep could not cover them, so they must not make the depot due.
 func (d *depotLeases) getCoverage() Coverage {
-	if sweep := d.findSweep(d.getLastAdded()); sweep != nil {
+	if sweep := d.findSweep(d.lastAdded); sweep != nil {
 		return Coverage{EarliestDeadline: sweep.Deadline, SweptAt: sweep.StartedAt}
 	}
-	var sweep Sweep
-	if len(d.sweeps) > 0 {
-		sweep = d.sweeps[len(d.sweeps)-1].Sweep
-	}
+	sweep := d.getFullestSweep()
 	coverage := Coverage{EarliestDeadline: sweep.Deadline, SweptAt: sweep.StartedAt}
-	if sweep.Revision < d.loaded.revision {
-		coverage.UnknownSince = d.loaded.listedAt
-	}
 	for _, added := range d.additions {
-		if added.listedAt.IsZero() {
-			continue
-		}
-		coverage.AdditionCount++
 		coverage.EarliestDeadline = minNonZeroTime(coverage.EarliestDeadline, added.deadline)
-		if added.deadline.IsZero() {
+		if added.lastUnknown != 0 {
 			coverage.UnknownSince = minNonZeroTime(coverage.UnknownSince, added.listedAt)
 		}
 	}
+	coverage.HasUnknownKeys = !coverage.UnknownSince.IsZero() && !slices.ContainsFunc(d.additions, additions.lacksKeys)
 	return coverage
 }
 

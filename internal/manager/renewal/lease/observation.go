@@ -7,14 +7,14 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// Observation is one sweep or confirmation, in the form that managers exchange.
+// Observation is a sweep or another bound, in the form that managers exchange.
 type Observation struct {
 	// Sequence orders the observations of the manager that made them.
 	Sequence uint64
 	Depot    exnode.DepotID
-	// IsConfirmation limits the observation to the replicas that Revision
-	// itself added. StartedAt and Absent are then unused.
-	IsConfirmation bool
+	// AfterRevision is nil for a sweep. Otherwise the bound is for the replicas
+	// that were added after it and up to Revision, and StartedAt is unused.
+	AfterRevision *exnode.Version
 	Sweep
 }
 
@@ -34,9 +34,9 @@ func (t *Table) ListObservations(afterSequence uint64) []Observation {
 	return observations
 }
 
-// ListMergedSweeps returns the other managers' sweeps, for a manager that has
-// restarted and lost its own. It omits those with absences, whose size has no bound.
-func (t *Table) ListMergedSweeps() (observations []Observation) {
+// ListIndirectObservations returns the other managers' sweeps and a bound on the later additions, for a manager that
+// has restarted or could not convert this one's deadlines. It omits those with absences, whose size has no bound.
+func (t *Table) ListIndirectObservations() (observations []Observation) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for depot, leases := range t.depots {
@@ -44,6 +44,9 @@ func (t *Table) ListMergedSweeps() (observations []Observation) {
 			if sweep.sequence == 0 && len(sweep.Absent) == 0 {
 				observations = append(observations, Observation{Depot: depot, Sweep: sweep.Sweep})
 			}
+		}
+		if summary, found := leases.summarizeAdditions(depot); found && len(summary.Absent) == 0 {
+			observations = append(observations, summary)
 		}
 	}
 	return observations
@@ -59,8 +62,8 @@ func (t *Table) MergeObservation(observation Observation) {
 	}
 	t.onLease(observation.Depot, observation.Deadline)
 	leases := t.ensureDepot(observation.Depot)
-	if observation.IsConfirmation {
-		leases.addConfirmation(observation.Revision, observation.Deadline, 0)
+	if observation.AfterRevision != nil {
+		leases.resolveUnknownLeases(*observation.AfterRevision, observation.Sweep)
 	} else {
 		leases.addSweep(observation.Sweep, 0)
 	}
@@ -72,14 +75,9 @@ func (d *depotLeases) appendObservations(observations []Observation, depot exnod
 			observations = append(observations, Observation{Sequence: sweep.sequence, Depot: depot, Sweep: sweep.Sweep})
 		}
 	}
-	for _, added := range d.additions {
-		if added.sequence > afterSequence {
-			observations = append(observations, Observation{
-				Sequence:       added.sequence,
-				Depot:          depot,
-				IsConfirmation: true,
-				Sweep:          Sweep{Revision: added.revision, Deadline: added.deadline},
-			})
+	if d.refreshSequence > afterSequence {
+		if summary, found := d.summarizeAdditions(depot); found {
+			observations = append(observations, summary)
 		}
 	}
 	return observations

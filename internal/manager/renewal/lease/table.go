@@ -46,11 +46,9 @@ type Status struct {
 	Absent   bool
 	// AppliedAt is when the local catalog listed the replica. It is set only until a sweep covers the replica.
 	AppliedAt time.Time
-	// LoggedDeadline is the bound in the command that listed the replica, if any. It is only reported, and schedules no sweep.
-	LoggedDeadline time.Time
 }
 
-// IsKnown reports whether a sweep or a confirmation covers the replica.
+// IsKnown reports whether the lease is known, or the replica absent.
 func (s Status) IsKnown() bool { return s.Absent || !s.Deadline.IsZero() }
 
 // Coverage summarises the leases of all replicas that the local catalog copy
@@ -63,8 +61,8 @@ type Coverage struct {
 	// UnknownSince is when the oldest replica with an unknown lease was listed,
 	// or zero if every lease is known.
 	UnknownSince time.Time
-	// AdditionCount is the number of revisions that added replicas after the sweep.
-	AdditionCount int
+	// HasUnknownKeys means that [Table.ListUnknownKeys] has every replica with an unknown lease, so they need no sweep.
+	HasUnknownKeys bool
 }
 
 // Table maps a depot and the revision that added a replica to a lease
@@ -114,7 +112,8 @@ func (t *Table) ObserveRevision(revision exnode.Version) {
 	}
 	t.epochStart = consensus.GetEpochStart(uint64(revision))
 	for _, leases := range t.depots {
-		*leases = depotLeases{loaded: addition{revision: leases.getLastAdded(), listedAt: time.Now()}}
+		*leases = depotLeases{lastAdded: leases.lastAdded}
+		leases.load(leases.lastAdded)
 	}
 }
 
@@ -134,25 +133,41 @@ func (t *Table) isInEpoch(revision exnode.Version) bool {
 func (t *Table) ObserveLoad(depot exnode.DepotID, lastAdded exnode.Version) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.ensureDepot(depot).loaded = addition{revision: lastAdded, listedAt: time.Now()}
+	t.ensureDepot(depot).load(lastAdded)
 }
 
-// ObserveAddition tells the table that revision lists new replicas on depot.
-// Their lease is unknown until a confirmation or a sweep covers them.
-func (t *Table) ObserveAddition(depot exnode.DepotID, revision exnode.Version) {
+// ObserveAddition tells the table that revision lists new replicas on depot, whose leases last at least
+// until deadline. If that is zero, their leases are unknown, and the table takes ownership of their keys.
+func (t *Table) ObserveAddition(depot exnode.DepotID, revision exnode.Version, deadline time.Time, unknownKeys []exnode.ManageKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.ensureDepot(depot).addListing(revision)
-}
-
-// RecordConfirmation records that every replica that revision added on depot
-// has a lease that lasts at least until deadline.
-func (t *Table) RecordConfirmation(depot exnode.DepotID, revision exnode.Version, deadline time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.sequence++
-	t.ensureDepot(depot).addConfirmation(revision, deadline, t.sequence)
+	t.ensureDepot(depot).addListing(revision, deadline, unknownKeys)
 	t.onLease(depot, deadline)
+}
+
+// ListUnknownKeys returns the replicas with an unknown lease that were added on depot up to revision.
+// isComplete is false if there are others, whose keys the table does not have.
+func (t *Table) ListUnknownKeys(depot exnode.DepotID) (keys []exnode.ManageKey, revision exnode.Version, isComplete bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	leases := t.findDepot(depot)
+	for _, added := range leases.additions {
+		keys = append(keys, added.unknownKeys...)
+	}
+	return keys, leases.lastAdded, !slices.ContainsFunc(leases.additions, additions.lacksKeys)
+}
+
+// RecordRefresh records that this manager has refreshed a complete result of ListUnknownKeys. StartedAt is unused.
+func (t *Table) RecordRefresh(depot exnode.DepotID, refresh Sweep) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// The catalog may have been restored meanwhile.
+	if leases := t.ensureDepot(depot); t.isInEpoch(refresh.Revision) && !slices.ContainsFunc(leases.additions, additions.lacksKeys) {
+		t.sequence++
+		leases.resolveUnknownLeases(0, refresh)
+		leases.refreshSequence, leases.lastSequence = t.sequence, t.sequence
+		t.onLease(depot, refresh.Deadline)
+	}
 }
 
 // RecordSweep records a complete sweep of depot by this manager. It takes

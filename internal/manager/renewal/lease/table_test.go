@@ -14,38 +14,63 @@ import (
 
 var testDepot = exnode.DepotID{1}
 
-// Managers with differently lagging catalogs sweep, confirm and gossip in a
-// random order. The model keeps the true deadline of each replica.
+// Managers with differently lagging catalogs apply, sweep, refresh and gossip in a random
+// order. The model keeps the true deadline of each replica, whose key is its revision.
 func TestBoundsNeverOverstateALease(t *testing.T) {
 	for seed := range uint64(50) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			tables := []*Table{NewTable(), NewTable(), NewTable()}
 			applied := make([]int, len(tables))
-			var deadlines []time.Time // of the replica added by revision index+1
+			var deadlines, loggedDeadlines []time.Time // of the replica added by revision index+1
+			drawDeadline := func() time.Time { return time.Now().Add(time.Duration(1+random.IntN(60)) * time.Second) }
+			var finishRefresh func()
 			for range 200 {
 				time.Sleep(time.Duration(random.IntN(3)) * time.Second)
 				index := random.IntN(len(tables))
-				table, granted := tables[index], time.Now().Add(time.Duration(1+random.IntN(60))*time.Second)
-				switch random.IntN(6) {
+				table, granted := tables[index], drawDeadline()
+				switch random.IntN(8) {
 				case 0:
-					deadlines = append(deadlines, granted)
-					table.RecordConfirmation(testDepot, exnode.Version(len(deadlines)), granted)
+					for range random.IntN(maxRangeCount) {
+						deadlines = append(deadlines, drawDeadline())
+						loggedDeadlines = append(loggedDeadlines, deadlines[len(deadlines)-1])
+					}
 				case 1, 2:
-					applied[index] = min(applied[index]+1, len(deadlines))
-					table.ObserveAddition(testDepot, exnode.Version(applied[index]))
+					for end := applied[index] + random.IntN(len(deadlines)-applied[index]+1); applied[index] < end; applied[index]++ {
+						if revision := exnode.Version(applied[index] + 1); random.IntN(10) == 0 {
+							table.ObserveAddition(testDepot, revision, time.Time{}, []exnode.ManageKey{{byte(revision), byte(revision >> 8)}})
+						} else {
+							table.ObserveAddition(testDepot, revision, loggedDeadlines[revision-1], nil)
+						}
+					}
 				case 3:
 					extendDeadlines(deadlines[:applied[index]], granted)
 					table.RecordSweep(testDepot, Sweep{Revision: exnode.Version(applied[index]), StartedAt: time.Now(), Deadline: granted})
 				case 4:
-					for _, observation := range tables[random.IntN(len(tables))].ListObservations(0) {
-						table.MergeObservation(observation)
+					peer := tables[random.IntN(len(tables))]
+					for _, observation := range append(peer.ListObservations(0), peer.ListIndirectObservations()...) {
+						if random.IntN(4) > 0 {
+							table.MergeObservation(observation)
+						}
 					}
 				case 5:
-					applied[index] += random.IntN(len(deadlines) - applied[index] + 1)
+					applied[index] += random.IntN(len(deadlines)-applied[index]+1) * random.IntN(2)
 					table.ObserveLoad(testDepot, exnode.Version(applied[index]))
+				case 6:
+					if keys, revision, isComplete := table.ListUnknownKeys(testDepot); isComplete && len(keys) > 0 {
+						for _, key := range keys {
+							extendDeadlines(deadlines[int(key[0])+int(key[1])<<8-1:][:1], granted)
+						}
+						finishRefresh = func() { table.RecordRefresh(testDepot, Sweep{Revision: revision, Deadline: granted}) }
+					}
+				case 7:
+					if finishRefresh != nil {
+						finishRefresh()
+						finishRefresh = nil
+					}
 				}
 				requireLowerBounds(t, table, deadlines[:applied[index]])
+				require.LessOrEqual(t, len(table.findDepot(testDepot).additions), maxRangeCount)
 			}
 		})
 	}
@@ -75,16 +100,23 @@ func TestSweepReplacesEarlierObservations(t *testing.T) {
 	table, now := NewTable(), time.Now()
 	absent := exnode.NewManageKey()
 	for revision := exnode.Version(1); revision <= 3; revision++ {
-		table.ObserveAddition(testDepot, revision)
-		table.RecordConfirmation(testDepot, revision, now.Add(time.Minute))
+		table.ObserveAddition(testDepot, revision, now.Add(time.Minute), nil)
 	}
 	table.RecordSweep(testDepot, Sweep{Revision: 2, StartedAt: now, Deadline: now.Add(time.Hour), Absent: []exnode.ManageKey{absent}})
 
 	require.Equal(t, Status{Deadline: now.Add(time.Hour)}, table.GetStatus(testDepot, Replica{Added: 2, ListedAt: 3}))
 	require.Equal(t, Status{Absent: true}, table.GetStatus(testDepot, Replica{Key: absent, Added: 2, ListedAt: 3}))
-	require.Equal(t, Coverage{EarliestDeadline: now.Add(time.Minute), SweptAt: now, AdditionCount: 1}, table.GetCoverage(testDepot))
-	require.Len(t, table.ListObservations(0), 2)
-	require.Len(t, table.ListObservations(3), 1)
+	require.Equal(t, Coverage{EarliestDeadline: now.Add(time.Minute), SweptAt: now}, table.GetCoverage(testDepot))
+	require.Len(t, table.ListObservations(0), 1)
+	require.Empty(t, table.ListObservations(1))
+}
+
+func TestTooManyUnknownLeasesNeedASweep(t *testing.T) {
+	table := NewTable()
+	table.ObserveAddition(testDepot, 1, time.Time{}, make([]exnode.ManageKey, maxUnknownKeyCount))
+	require.True(t, table.GetCoverage(testDepot).HasUnknownKeys)
+	table.ObserveAddition(testDepot, 2, time.Time{}, make([]exnode.ManageKey, 1))
+	require.False(t, table.GetCoverage(testDepot).HasUnknownKeys)
 }
 
 func TestNewEpochMakesLeasesUnknown(t *testing.T) {

@@ -39,8 +39,8 @@ const (
 
 // LeaseServiceClient is a client for the depotfs.v1.LeaseService service.
 type LeaseServiceClient interface {
-	// PollLeases returns the sweeps and confirmations that this manager made after a cursor.
-	// A caller without a cursor has just started, and also gets the sweeps of the other managers.
+	// PollLeases returns the leases that this manager has renewed after a cursor.
+	// A caller that has no cursor of this process gets all that this manager knows.
 	PollLeases(context.Context, *pb.PollLeasesRequest) (*pb.PollLeasesResponse, error)
 }
 
@@ -80,8 +80,8 @@ func (c *leaseServiceClient) PollLeases(ctx context.Context, req *pb.PollLeasesR
 
 // LeaseServiceHandler is an implementation of the depotfs.v1.LeaseService service.
 type LeaseServiceHandler interface {
-	// PollLeases returns the sweeps and confirmations that this manager made after a cursor.
-	// A caller without a cursor has just started, and also gets the sweeps of the other managers.
+	// PollLeases returns the leases that this manager has renewed after a cursor.
+	// A caller that has no cursor of this process gets all that this manager knows.
 	PollLeases(context.Context, *pb.PollLeasesRequest) (*pb.PollLeasesResponse, error)
 }
 
