@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -79,10 +80,14 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	transfer := s.traffic.beginTransfer(ctx, request.Background, s.metrics.readBytes)
 	defer transfer.end()
 	stop := transfer.reportProgress(func(progress *pb.DepotProgress) { _ = stream.Send(&pb.VerifyResponse{Progress: progress}) })
-	if request.Idle {
+	reader := s.store.NewReader()
+	defer reader.Close()
+	reader.Requester = transfer.newDiskRequester()
+	if reader.Requester.Class = diskqueue.ClassVerification; request.Idle {
+		reader.Requester.Class = diskqueue.ClassIdle
 		defer platform.EnterIdleIOPriority()()
 	}
-	allocations, err := s.verifyAllocations(ids, time.Duration(request.MaxAgeNanos), transfer)
+	allocations, err := s.verifyAllocations(reader, ids, time.Duration(request.MaxAgeNanos), transfer)
 	stop()
 	if err != nil {
 		return err
@@ -90,9 +95,8 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	return stream.Send(&pb.VerifyResponse{Allocations: encodeAllocations(allocations, receivedAt)})
 }
 
-func (s *Server) verifyAllocations(ids []exnode.AllocationID, maxAge time.Duration, transfer *transfer) ([]store.Allocation, error) {
-	reader := s.store.NewReader()
-	defer reader.Close()
+func (s *Server) verifyAllocations(reader *store.Reader, ids []exnode.AllocationID, maxAge time.Duration, transfer *transfer,
+) ([]store.Allocation, error) {
 	failures := make([]error, len(ids))
 	for index, id := range ids {
 		err := reader.Verify(id, maxAge, transfer.recordBytes)

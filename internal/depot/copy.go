@@ -171,8 +171,9 @@ func (c *copySource) Read(buffer []byte) (int, error) {
 
 func (c *copySource) readFull(buffer []byte) error {
 	if c.data == nil {
+		c.reader.Requester = c.transfer.newDiskRequester()
 		content, err := c.reader.Open(c.id)
-		if err != nil {
+		if err := cmp.Or(err, c.reader.Prefetch(store.Range{ID: c.id, Length: content.Length})); err != nil {
 			return err
 		}
 		c.data = content.GetData(0, content.Length)

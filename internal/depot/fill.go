@@ -270,6 +270,7 @@ func (c *fillCall) getFetcher() *fetch.Fetcher {
 // sealItems commits the batch, and returns the last message.
 func (c *fillCall) sealItems(receivedAt time.Time) *pb.FillResponse {
 	c.transfer.setActivity(depotclient.ActivityDisk)
+	c.batch.Requester = c.transfer.newDiskRequester()
 	outcomes, deadline := c.server.commitBatch(c.batch, time.Duration(c.request.LeaseNanos))
 	c.leaveQueue()
 	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.getLoad()}

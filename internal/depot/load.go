@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
@@ -19,6 +20,8 @@ import (
 const (
 	binaryContentType   = "application/octet-stream"
 	maxLoadRequestBytes = wire.MaxBatchItems * wire.LoadItemSize
+	// maxPrefetchBytes ends the items of a load that are read into the page cache together.
+	maxPrefetchBytes = exnode.MaxExtentSize
 )
 
 // serveLoad streams byte ranges. It does not verify them: the reader does, against a digest that it trusts.
@@ -56,13 +59,35 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 			return request.Context().Err()
 		}
 	}
-	writer.Header().Set("Content-Type", binaryContentType)
-	for _, item := range items {
-		if load.writeItem(item) != nil {
-			break // the caller is gone, or a read failed
-		}
+	load.reader.Requester = load.transfer.newDiskRequester()
+	if request.Header.Get(wire.QueueHeader) != "" {
+		load.reader.Requester.OnWait = func(time.Duration) { writer.WriteHeader(http.StatusProcessing) }
 	}
+	writer.Header().Set("Content-Type", binaryContentType)
+	_ = load.writeItems(items) // the caller is gone, or a read failed
 	declareBufferedLength(writer, load.output)
+	return nil
+}
+
+func (l loadResponse) writeItems(items []wire.LoadItem) error {
+	for len(items) > 0 {
+		var ranges []store.Range
+		for byteCount := int64(0); len(ranges) < len(items) && byteCount < maxPrefetchBytes; {
+			item := items[len(ranges)]
+			ranges = append(ranges, store.Range{ID: item.Key.AllocationID(), Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes})
+			byteCount += item.Length
+		}
+		if err := l.reader.Prefetch(ranges...); err != nil {
+			return err
+		}
+		l.reader.Requester.OnWait = nil // no interim response can follow the first byte
+		for index, prefetched := range ranges {
+			if err := l.writeItem(prefetched.ID, items[index]); err != nil {
+				return err
+			}
+		}
+		items = items[len(ranges):]
+	}
 	return nil
 }
 
@@ -107,8 +132,8 @@ func (l loadResponse) close() {
 	l.transfer.end()
 }
 
-func (l loadResponse) writeItem(item wire.LoadItem) error {
-	content, itemErr := l.reader.Open(item.Key.AllocationID())
+func (l loadResponse) writeItem(id exnode.AllocationID, item wire.LoadItem) error {
+	content, itemErr := l.reader.Open(id)
 	if itemErr == nil && content.Length != item.AllocationLength {
 		itemErr = depoterr.ErrConflict
 	}

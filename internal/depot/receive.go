@@ -107,6 +107,7 @@ func (h *storeHop) receiveItems() error {
 	var commit sync.WaitGroup
 	for {
 		batch := h.server.store.NewBatch(h.options.Tag)
+		batch.Requester = h.transfer.newDiskRequester()
 		err := h.fillBatch(batch, body)
 		commit.Wait()
 		if err == nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch"
@@ -54,6 +55,7 @@ type Server struct {
 	config    Config
 	id        exnode.DepotID
 	store     *store.Store
+	diskQueue *diskqueue.Queue
 	cache     *cache.Cache
 	stopCache func()
 	peers     *depotclient.Client
@@ -78,10 +80,11 @@ func Open(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
 	s := &Server{config: config, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
+	s.diskQueue = diskqueue.New(cmp.Or(config.FileSystem, disk.OS))
 	s.cache = s.newCache()
 	allocations, err := store.Open(store.Config{
 		Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger, FileSystem: config.FileSystem,
-		Cache: s.cache,
+		Cache: s.cache, Queue: s.diskQueue,
 	})
 	if err != nil {
 		return nil, err

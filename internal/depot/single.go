@@ -13,6 +13,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -63,6 +64,7 @@ func (s *Server) servePut(writer http.ResponseWriter, request *http.Request) err
 	defer body.Release()
 
 	batch := s.store.NewBatch(0)
+	batch.Requester = transfer.newDiskRequester()
 	waitForSlot := s.beginUpload(request.Context())
 	err := batch.Add(id, request.ContentLength, body)
 	waitForSlot(func() {})
@@ -96,6 +98,12 @@ func (s *Server) serveGet(writer http.ResponseWriter, request *http.Request) err
 	defer transfer.end()
 	writer.Header().Set("Content-Type", binaryContentType)
 	writer.Header().Set("ETag", `"`+content.Digest.String()+`"`)
+	if request.Header.Get("Range") == "" && request.Method == http.MethodGet {
+		reader.Requester = transfer.newDiskRequester()
+		if err := reader.Prefetch(store.Range{ID: id, Length: content.Length}); err != nil {
+			return err
+		}
+	}
 	data := content.GetData(0, content.Length)
 	http.ServeContent(newExchange(writer, request), request, "", time.Time{}, struct {
 		io.Reader

@@ -10,9 +10,15 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
+
+// minReportedDiskWait is the shortest wait in the disk's queue that a progress report shows. Any busy disk causes shorter ones.
+const minReportedDiskWait = time.Second
 
 // transfer tracks the progress of one request that moves data, and paces it.
 type transfer struct {
@@ -25,7 +31,8 @@ type transfer struct {
 	processedBytes atomic.Int64
 	activity       atomic.Int32
 	bandwidthClass bandwidthClass
-	copyLink       siteLink // see markAsCopy
+	copyLink       siteLink                  // see markAsCopy
+	queuedAt       atomic.Pointer[time.Time] // of the last report that it waits in the disk's queue
 }
 
 // beginTransfer returns a transfer, which the caller must end.
@@ -51,6 +58,34 @@ func (t *transfer) getBandwidthClass() bandwidthClass {
 		return classUrgent
 	}
 	return t.bandwidthClass
+}
+
+// newDiskRequester describes t to the disk's queue. The depots of a site count as one user, since they act for users whom they do not name.
+func (t *transfer) newDiskRequester() diskqueue.Requester {
+	peer := transport.GetPeer(t.ctx)
+	requester := diskqueue.Requester{Context: t.ctx, User: peer.Name, OnWait: func(elapsed time.Duration) {
+		if elapsed >= minReportedDiskWait {
+			t.queuedAt.Store(new(time.Now()))
+		}
+	}}
+	if peer.Role == identity.RoleDepot {
+		requester.User = "site " + string(peer.Site)
+	}
+	if t.getBandwidthClass() == classUrgent {
+		requester.Class = diskqueue.ClassUrgent
+	} else if t.isBackground {
+		requester.Class = diskqueue.ClassBackground
+	}
+	return requester
+}
+
+// getActivity replaces a wait for the disk by a wait in its queue, which callers count as progress.
+func (t *transfer) getActivity() depotclient.Activity {
+	activity, queuedAt := depotclient.Activity(t.activity.Load()), t.queuedAt.Load()
+	if activity == depotclient.ActivityDisk && queuedAt != nil && time.Since(*queuedAt) < wire.QueueReportInterval {
+		return depotclient.ActivityQueued
+	}
+	return activity
 }
 
 func (t *transfer) end() {
@@ -88,6 +123,6 @@ func (t *transfer) recordBytes(byteCount int) error {
 // reportProgress calls send periodically, on another goroutine, until stop returns.
 func (t *transfer) reportProgress(send func(*pb.DepotProgress)) (stop func()) {
 	return wait.RunPeriodically(wire.ProgressInterval, func() {
-		send(&pb.DepotProgress{ProcessedBytes: t.processedBytes.Load(), Activity: pb.DepotActivity(t.activity.Load())})
+		send(&pb.DepotProgress{ProcessedBytes: t.processedBytes.Load(), Activity: t.getActivity()})
 	})
 }

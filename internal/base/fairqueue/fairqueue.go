@@ -41,8 +41,8 @@ type flow struct {
 }
 
 type request struct {
-	cost, finishTime, arrivalNumber int64
-	granted                         chan struct{}
+	cost, charge, finishTime, arrivalNumber int64
+	granted                                 chan struct{}
 }
 
 // New returns an empty queue.
@@ -53,7 +53,12 @@ func New[Key comparable](limits Limits) *Queue[Key] {
 // Acquire waits until the flow with key holds cost, or FlowCapacity if that is less. It fails
 // with ErrFull or the cause of ctx. Otherwise the caller must call release exactly once.
 func (q *Queue[Key]) Acquire(ctx context.Context, key Key, cost int64) (release func(), err error) {
-	added := q.addRequest(key, cost)
+	return q.AcquireWithCharge(ctx, key, cost, q.clampCost(cost))
+}
+
+// AcquireWithCharge is Acquire, but charge replaces cost in the order of the requests. A flow that is charged half as much gets twice the share.
+func (q *Queue[Key]) AcquireWithCharge(ctx context.Context, key Key, cost, charge int64) (release func(), err error) {
+	added := q.addRequest(key, cost, charge)
 	if added == nil {
 		return nil, ErrFull
 	}
@@ -68,7 +73,7 @@ func (q *Queue[Key]) Acquire(ctx context.Context, key Key, cost int64) (release 
 
 // TryAcquire is Acquire without waiting. It returns nil if the flow cannot hold cost at once.
 func (q *Queue[Key]) TryAcquire(key Key, cost int64) (release func()) {
-	added := q.addRequest(key, cost)
+	added := q.addRequest(key, cost, q.clampCost(cost))
 	if added == nil {
 		return nil
 	}
@@ -82,9 +87,18 @@ func (q *Queue[Key]) TryAcquire(key Key, cost int64) (release func()) {
 	}
 }
 
+// SetCapacity replaces Limits.Capacity. A request whose cost exceeds it is granted once nothing is held.
+func (q *Queue[Key]) SetCapacity(capacity int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.limits.Capacity = capacity
+	q.grantRequests()
+}
+
+func (q *Queue[Key]) clampCost(cost int64) int64 { return min(max(cost, 1), q.limits.FlowCapacity) }
+
 // addRequest returns nil if the flow's queue is full.
-func (q *Queue[Key]) addRequest(key Key, cost int64) *request {
-	cost = min(max(cost, 1), q.limits.FlowCapacity)
+func (q *Queue[Key]) addRequest(key Key, cost, charge int64) *request {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.flows[key] == nil {
@@ -96,8 +110,8 @@ func (q *Queue[Key]) addRequest(key Key, cost int64) *request {
 	}
 	q.waiterCount++
 	q.arrivalCount++
-	owner.finishTime = max(owner.finishTime, q.virtualTime) + cost
-	added := &request{cost: cost, finishTime: owner.finishTime, arrivalNumber: q.arrivalCount, granted: make(chan struct{})}
+	owner.finishTime = max(owner.finishTime, q.virtualTime) + charge
+	added := &request{cost: q.clampCost(cost), charge: charge, finishTime: owner.finishTime, arrivalNumber: q.arrivalCount, granted: make(chan struct{})}
 	owner.waiters = append(owner.waiters, added)
 	q.grantRequests()
 	return added
@@ -114,7 +128,7 @@ func (q *Queue[Key]) removeRequest(key Key, removed *request) {
 		q.heldCost -= removed.cost
 	default:
 		owner.waiters = slices.DeleteFunc(owner.waiters, func(other *request) bool { return other == removed })
-		owner.finishTime -= removed.cost
+		owner.finishTime -= removed.charge
 		q.waiterCount--
 	}
 	if owner.heldCost == 0 && len(owner.waiters) == 0 {
@@ -127,7 +141,7 @@ func (q *Queue[Key]) removeRequest(key Key, removed *request) {
 func (q *Queue[Key]) grantRequests() {
 	for q.waiterCount > 0 {
 		next := q.findNextFlow()
-		if next == nil || q.heldCost+next.waiters[0].cost > q.limits.Capacity {
+		if next == nil || q.heldCost > 0 && q.heldCost+next.waiters[0].cost > q.limits.Capacity {
 			return
 		}
 		granted := next.waiters[0]

@@ -23,16 +23,6 @@ func SyncData(file *os.File) error {
 	}
 }
 
-// StartWriteback hints that a range should go to disk now, so that a later sync has less to wait for.
-func StartWriteback(file *os.File, offset, length int64) {
-	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
-}
-
-// DropCache hints that the next read of a range should come from the disk.
-func DropCache(file *os.File, offset, length int64) {
-	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
-}
-
 var readBootID = sync.OnceValue(func() BootID { return computeBootID(os.DirFS("/proc")) })
 
 // computeBootID includes the offsets of the time namespace, because uptimes with different offsets cannot be compared.

@@ -17,6 +17,15 @@ func SyncData(file *os.File) error { return file.Sync() }
 // StartWriteback is a hint that only Linux takes.
 func StartWriteback(*os.File, int64, int64) {}
 
+// WriteBack leaves the write to the next sync, except on Linux.
+func WriteBack(*os.File, int64, int64) error { return nil }
+
+// IsCached reports every range as cached, except on Linux.
+func IsCached(*os.File, int64, int64) bool { return true }
+
+// StartPrefetch is a hint that only Linux takes.
+func StartPrefetch(*os.File, int64, int64) (wait func()) { return func() {} }
+
 // DropCache is a hint that only Linux takes.
 func DropCache(*os.File, int64, int64) {}
 

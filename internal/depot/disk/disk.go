@@ -41,6 +41,12 @@ type File interface {
 	SyncData() error
 	// StartWriteback hints that a range should go to disk now, so that a later sync has less to wait for.
 	StartWriteback(offset, length int64)
+	// WriteBack waits until the disk has a range, which does not make it durable. A later sync does not repeat its error.
+	WriteBack(offset, length int64) error
+	// IsCached reports whether a range can be read without the disk.
+	IsCached(offset, length int64) bool
+	// StartPrefetch starts to read a range into the page cache, in large requests. wait returns once that has ended or failed.
+	StartPrefetch(offset, length int64) (wait func())
 	// DropCache hints that the next read of a range should come from the disk.
 	DropCache(offset, length int64)
 }

@@ -57,7 +57,14 @@ type osFile struct{ *os.File }
 func (f osFile) Stat() (Info, error)                 { return convertInfo(f.File.Stat()) }
 func (f osFile) SyncData() error                     { return platform.SyncData(f.File) }
 func (f osFile) StartWriteback(offset, length int64) { platform.StartWriteback(f.File, offset, length) }
-func (f osFile) DropCache(offset, length int64)      { platform.DropCache(f.File, offset, length) }
+func (f osFile) WriteBack(offset, length int64) error {
+	return platform.WriteBack(f.File, offset, length)
+}
+func (f osFile) IsCached(offset, length int64) bool { return platform.IsCached(f.File, offset, length) }
+func (f osFile) StartPrefetch(offset, length int64) func() {
+	return platform.StartPrefetch(f.File, offset, length)
+}
+func (f osFile) DropCache(offset, length int64) { platform.DropCache(f.File, offset, length) }
 
 func convertInfo(info fs.FileInfo, err error) (Info, error) {
 	if err != nil {

@@ -1,16 +1,14 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 // A batch is full at any of these limits. They bound its memory, its open
@@ -33,12 +31,14 @@ type Source interface {
 // Batch writes allocations that share one round of syncs. They are invisible
 // until Commit, which must be called exactly once. It is not safe for concurrent use.
 type Batch struct {
+	// Requester is for the turns of Commit, which its context does not cancel.
+	Requester diskqueue.Requester
+
 	store     *Store
 	tag       uint64
 	items     []*batchItem
 	segments  *segmentWriter // nil until the first small item
 	hashes    exnode.BlockHashes
-	syncs     sync.WaitGroup
 	fileCount int
 	byteCount int64
 }
@@ -72,9 +72,6 @@ func (b *Batch) Add(id exnode.AllocationID, length int64, source Source) error {
 		return err
 	}
 	b.items, b.byteCount = append(b.items, item), b.byteCount+length
-	if item.file != nil && item.err == nil {
-		b.syncs.Go(func() { item.err = item.file.sync() })
-	}
 	return nil
 }
 
@@ -112,57 +109,6 @@ func (b *Batch) openDestination(item *batchItem) io.Writer {
 	}
 	item.location = b.segments.getNextLocation()
 	return b.segments
-}
-
-// Commit makes the items durable and visible. It returns one result per item,
-// and a deadline that every successful item reaches.
-func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time) {
-	b.sealFills()
-	if b.segments != nil {
-		defer b.segments.close()
-	}
-	defer b.store.releaseItems(b.items)
-	syncedCount := b.syncData()
-	b.readBackItems()
-
-	s := b.store
-	journalErr := s.addEntries(syncedCount, func() {
-		now := s.clock.getTime()
-		end := s.computeDeadline(now, lease)
-		deadline = s.clock.toTime(end)
-		for _, item := range b.items {
-			s.releaseReservationLocked(item)
-			if item.err == nil {
-				item.deadline, item.verifiedAt = end, now
-				item.err = s.mergeLocked(item.entry, now)
-				item.isListed = item.err == nil
-			}
-		}
-	})
-	results = make([]error, len(b.items))
-	for index, item := range b.items {
-		results[index] = classifyWriteError(cmp.Or(item.err, journalErr))
-		s.recordWriteResult(item.getStoredSize(), results[index])
-	}
-	return results, deadline
-}
-
-// syncData waits until the items' bytes and file names are durable, and counts the items that have not failed.
-func (b *Batch) syncData() (syncedCount int) {
-	var errorByKind [inSegment + 1]error
-	if b.segments != nil {
-		errorByKind[inSegment] = b.segments.sync()
-	}
-	if b.fileCount > 0 {
-		errorByKind[inOwnFile] = b.store.directory.syncSubdirectory(allocationsName)
-	}
-	b.syncs.Wait()
-	for _, item := range b.items {
-		if item.err = cmp.Or(item.err, errorByKind[item.kind]); item.err == nil {
-			syncedCount++
-		}
-	}
-	return syncedCount
 }
 
 // reserveSpace sets capacity aside for an item, and names its file if it is large.

@@ -6,7 +6,11 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
+
+var compactionRequester = diskqueue.Requester{Class: diskqueue.ClassBackground, User: "compaction"}
 
 // relocation is the move of one allocation out of a sparse segment.
 type relocation struct {
@@ -59,6 +63,7 @@ func (s *Store) relocateEntries(relocations []relocation) (firstReadErr error) {
 		writer := newSegmentWriter(s, &s.compactionReserve)
 		count := countUntilFull(relocations, s.segments.fullSize-writer.size)
 		copies, readErr := s.copyEntries(writer, relocations[:count])
+		writer.writeBack(compactionRequester)
 		err := writer.sync()
 		if err == nil {
 			s.indexCopies(copies)
@@ -100,6 +105,12 @@ func (s *Store) indexCopies(copies []relocation) {
 func (s *Store) copyEntries(writer *segmentWriter, relocations []relocation) (copies []relocation, readErr error) {
 	reader := s.NewReader()
 	defer reader.Close()
+	reader.Requester = compactionRequester
+	ranges := make([]Range, len(relocations))
+	for index, moved := range relocations {
+		ranges[index] = Range{ID: moved.id, Length: int64(moved.length), WithHashes: true}
+	}
+	_ = reader.Prefetch(ranges...) // its context does not end
 	var buffer []byte
 	for _, moved := range relocations {
 		buffer = slices.Grow(buffer[:0], int(moved.getStoredSize()))[:moved.getStoredSize()]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 const (
@@ -34,6 +35,7 @@ type manifest struct {
 type dataDirectory struct {
 	disk.FileSystem
 	path   string
+	queue  *diskqueue.Queue
 	secret exnode.DepotSecret // zero until the directory is initialised
 	lock   io.Closer
 

@@ -4,6 +4,7 @@ import (
 	"os"
 
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 // writebackSize is the unit in which the kernel is told to write a file out while it is still growing.
@@ -47,9 +48,24 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	unitStart := w.offset - w.offset%writebackSize
 	w.offset += int64(len(data))
 	if w.offset >= unitStart+writebackSize {
-		w.file.StartWriteback(unitStart, writebackSize)
+		w.startWriteback(unitStart)
 	}
 	return len(data), nil
+}
+
+// startWriteback leaves a slow disk alone, because it would seek between the units of concurrent files.
+func (w *fileWriter) startWriteback(unitStart int64) {
+	if !w.reserve.directory.queue.IsSlow() {
+		w.file.StartWriteback(unitStart, writebackSize)
+	}
+}
+
+// writeBack waits until the disk has the bytes from offset to end.
+func (w *fileWriter) writeBack(requester diskqueue.Requester, offset, end int64) {
+	if w.err == nil {
+		requester.OnTurn = w.reserve.directory.watchWrite
+		w.err = w.reserve.directory.queue.WriteBack(requester, w.file, offset, end-offset)
+	}
 }
 
 func (w *fileWriter) sync() error {

@@ -95,7 +95,7 @@ func (f *Fill) WriteVerified(offset int64, data []byte, hashes exnode.BlockHashe
 	}
 	addedBytes, completesUnit := f.recordWrite(offset, data, hashes, err)
 	if completesUnit && f.file != nil {
-		f.file.file.StartWriteback(offset-offset%writebackSize, writebackSize)
+		f.file.startWriteback(offset - offset%writebackSize)
 	}
 	if addedBytes > 0 {
 		f.onBlock(addedBytes)
@@ -170,7 +170,7 @@ func (b *Batch) sealFills() {
 		switch item.err = item.fill.endWrites(); {
 		case item.err != nil:
 		case item.file != nil:
-			b.syncs.Go(func() { item.err = cmp.Or(item.file.writeAt(item.fill.hashes, int64(item.length)), item.file.sync()) })
+			item.err = item.file.writeAt(item.fill.hashes, int64(item.length))
 		default:
 			destination := b.openDestination(item) // its errors surface when it is synced
 			_, _ = destination.Write(item.fill.memory)

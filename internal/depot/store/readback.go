@@ -30,7 +30,7 @@ func (b *Batch) readBackItems() {
 		}
 		content, err := reader.openEntry(&item.entry)
 		if err == nil {
-			err = content.verifyBytes(func(int) error { return nil })
+			err = content.verifyBytes(b.Requester, func(int) error { return nil })
 		}
 		item.err = newReadBackError(err)
 	}

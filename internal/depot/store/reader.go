@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 // Reader opens allocations one after another, and keeps a segment open between
@@ -19,6 +20,8 @@ type Reader struct {
 	// Wait, if set, lets the Reader open an allocation that is being filled. A read of bytes that
 	// have not arrived calls it, and it must block until changed is closed or return an error.
 	Wait func(changed <-chan struct{}) error
+	// Requester is for the turns of Prefetch and Verify.
+	Requester diskqueue.Requester
 
 	store   *Store
 	file    disk.File
@@ -52,7 +55,7 @@ func (r *Reader) Close() {
 func (r *Reader) Open(id exnode.AllocationID) (Content, error) {
 	content, err := r.openCurrent(id)
 	if err == nil && content.data.condition == unreadable {
-		err = content.verify(func(int) error { return nil })
+		err = content.verify(r.Requester, func(int) error { return nil })
 	}
 	return content, err
 }
@@ -71,6 +74,41 @@ func (r *Reader) openCurrent(id exnode.AllocationID) (Content, error) {
 			return content, err
 		}
 	}
+}
+
+// Range is Length bytes of an allocation from Offset, and with WithHashes its block hashes.
+type Range struct {
+	ID             exnode.AllocationID
+	Offset, Length int64
+	WithHashes     bool
+}
+
+// Prefetch waits until ranges can be read without the disk. It skips what is not stored, and leaves I/O errors to the reads.
+// It fails only if the context of the Requester ends.
+func (r *Reader) Prefetch(ranges ...Range) error {
+	fileRanges := make([]diskqueue.Range, 0, len(ranges))
+	var previous entry
+	var path string
+	for _, requested := range ranges {
+		found, err := r.store.getStoredEntry(requested.ID)
+		if err != nil || requested.Offset+requested.Length > int64(found.length) {
+			continue
+		}
+		if found.kind != inSegment || previous.kind != inSegment || found.number != previous.number {
+			previous, path = found, r.store.directory.getDataPath(&found)
+		}
+		start, length := int64(found.offset), int64(found.length)
+		fileRanges = append(fileRanges, diskqueue.Range{Path: path, Offset: start + requested.Offset, Length: requested.Length})
+		if requested.WithHashes {
+			fileRanges = append(fileRanges, diskqueue.Range{Path: path, Offset: start + length, Length: found.getStoredSize() - length})
+		}
+	}
+	return r.store.prefetchRanges(r.Requester, fileRanges...)
+}
+
+func (s *Store) prefetchRanges(requester diskqueue.Requester, ranges ...diskqueue.Range) error {
+	requester.OnTurn = s.watchRead
+	return s.directory.queue.Prefetch(requester, ranges...)
 }
 
 // Locate returns the file and offset of an allocation's bytes.

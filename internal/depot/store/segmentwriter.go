@@ -5,6 +5,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 // segmentWriter appends small allocations to one segment, many to a write.
@@ -58,6 +59,13 @@ func (w *segmentWriter) getNextLocation() location {
 func (w *segmentWriter) Write(data []byte) (int, error) {
 	w.size += int64(len(data))
 	return w.buffer.Write(data)
+}
+
+// writeBack must precede sync, which reports its error.
+func (w *segmentWriter) writeBack(requester diskqueue.Requester) {
+	if w.buffer.Flush() == nil {
+		w.file.writeBack(requester, w.startSize, w.size)
+	}
 }
 
 func (w *segmentWriter) sync() error {

@@ -29,6 +29,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/journal"
 )
 
@@ -48,9 +49,10 @@ type Config struct {
 	Directory  string
 	Capacity   int64 // limit on the sum of the allocations' lengths
 	MaxLease   time.Duration
-	Logger     *slog.Logger    // defaults to slog.Default()
-	FileSystem disk.FileSystem // defaults to disk.OS
-	Cache      Cache           // optional
+	Logger     *slog.Logger     // defaults to slog.Default()
+	FileSystem disk.FileSystem  // defaults to disk.OS
+	Cache      Cache            // optional
+	Queue      *diskqueue.Queue // of the disk; defaults to a new one
 }
 
 // Cache is data on the same disk whose space counts as free.
@@ -72,6 +74,7 @@ type Store struct {
 
 	reserve, compactionReserve diskReserve
 	writeCheck                 writeCheck
+	commits                    commitGroups
 	stalledReadCount           atomic.Int64
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
@@ -120,7 +123,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, disk.OS)
-	directory := &dataDirectory{FileSystem: config.FileSystem, path: config.Directory}
+	directory := &dataDirectory{FileSystem: config.FileSystem, path: config.Directory, queue: cmp.Or(config.Queue, diskqueue.New(config.FileSystem))}
 	s := &Store{
 		config: config, directory: directory, readMachineTime: readMachineTime,
 		expiries:          expiryLog{fileSystem: config.FileSystem, path: directory.getPath(expiryLogName)},

@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 )
 
 // Verify reads an allocation from disk, and returns depoterr.ErrCorrupt if its
@@ -28,7 +29,7 @@ func (r *Reader) Verify(id exnode.AllocationID, maxAge time.Duration, onRead fun
 	if age := time.Duration(r.store.clock.getTime() - verifiedAt); verifiedAt != 0 && age < maxAge && content.data.isUnchangedFor(age) {
 		return nil
 	}
-	return content.verify(onRead)
+	return content.verify(r.Requester, onRead)
 }
 
 // isUnchangedFor reports whether the file covers the allocation, and was last modified at least age ago.
@@ -38,10 +39,10 @@ func (f *dataFile) isUnchangedFor(age time.Duration) bool {
 }
 
 // verify reads the allocation, and records the result in the index.
-func (c Content) verify(onRead func(byteCount int) error) error {
+func (c Content) verify(requester diskqueue.Requester, onRead func(byteCount int) error) error {
 	store := c.data.store
 	startedAt := store.clock.getTime()
-	err := c.verifyBytes(onRead)
+	err := c.verifyBytes(requester, onRead)
 	if err == nil {
 		store.recordVerification(&c.data.entry, startedAt)
 	} else if errors.Is(err, depoterr.ErrCorrupt) {
@@ -50,9 +51,13 @@ func (c Content) verify(onRead func(byteCount int) error) error {
 	return err
 }
 
-func (c Content) verifyBytes(onRead func(byteCount int) error) error {
+func (c Content) verifyBytes(requester diskqueue.Requester, onRead func(byteCount int) error) error {
 	storedSize := c.data.getStoredSize()
 	c.data.file.DropCache(int64(c.data.offset), storedSize)
+	stored := diskqueue.Range{Path: c.data.store.directory.getDataPath(&c.data.entry), Offset: int64(c.data.offset), Length: storedSize}
+	if err := c.data.store.prefetchRanges(requester, stored); err != nil {
+		return err
+	}
 	input := chunk.NewReader(io.NewSectionReader(c.data, 0, storedSize))
 	defer input.Release()
 	var hashes exnode.BlockHashes

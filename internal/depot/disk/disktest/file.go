@@ -85,6 +85,9 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) SyncData() error { return f.fileSystem.intercept(Sync, f.path, f.memory.SyncData) }
 
-func (*file) Close() error              { return nil }
-func (*file) StartWriteback(_, _ int64) {}
-func (*file) DropCache(_, _ int64)      {}
+func (*file) Close() error                    { return nil }
+func (*file) StartWriteback(_, _ int64)       {}
+func (*file) WriteBack(_, _ int64) error      { return nil }
+func (*file) IsCached(_, _ int64) bool        { return true }
+func (*file) StartPrefetch(_, _ int64) func() { return func() {} }
+func (*file) DropCache(_, _ int64)            {}
