@@ -5,6 +5,8 @@ package localcluster
 
 import (
 	"cmp"
+	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,7 +31,7 @@ const (
 
 const manifestVersion = 1
 
-// Cluster is a handle on a cluster directory. It is safe for concurrent use.
+// Cluster is a handle on a cluster directory. It is safe for concurrent use, apart from MoveNode.
 type Cluster struct {
 	options  Options // with an absolute Directory, and Binary and Timeout set
 	manifest manifest
@@ -95,6 +97,19 @@ func (c *Cluster) loadManifest() error {
 }
 
 func (c *Cluster) saveManifest() error { return jsonfile.Write(c.joinPath(manifestFile), c.manifest) }
+
+// MoveNode makes a stopped node listen on host and connect from it.
+func (c *Cluster) MoveNode(member *Node, host netip.Addr) error {
+	config, configErr := member.Directory.LoadConfig()
+	address, err := netip.ParseAddrPort(member.Address)
+	if err := errors.Join(configErr, err); err != nil {
+		return err
+	}
+	entry := &c.manifest.Nodes[slices.Index(c.manifest.Nodes, *member)]
+	member.Address = netip.AddrPortFrom(host, address.Port()).String()
+	entry.Address, config.Address, config.SourceAddress = member.Address, member.Address, host
+	return errors.Join(member.Directory.SaveConfig(config), c.saveManifest())
+}
 
 // Directory returns the absolute path of the cluster directory.
 func (c *Cluster) Directory() string { return c.options.Directory }

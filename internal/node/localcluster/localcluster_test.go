@@ -84,3 +84,14 @@ func TestPortBlockIsReservedUntilItsOwnerIsDeleted(t *testing.T) {
 	require.NoError(t, os.Remove(first.owner))
 	require.True(t, second.reserveBlock(7))
 }
+
+func TestDepotAddressReplacesThatOfItsSite(t *testing.T) {
+	siteAddress, depotAddress := netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.1.2")
+	p, err := Options{Topology: &Topology{Sites: []Site{{Name: "a", Address: siteAddress, Depots: []Depot{{Address: depotAddress}, {}}}}}}.buildPlan()
+	require.NoError(t, err)
+	var addresses []netip.Addr
+	for _, member := range new(Cluster).listPlannedNodes(p) {
+		addresses = append(addresses, member.config.SourceAddress)
+	}
+	require.Equal(t, []netip.Addr{siteAddress, depotAddress, siteAddress}, addresses)
+}

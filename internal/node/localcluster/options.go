@@ -67,6 +67,8 @@ type Site struct {
 
 // Depot is one depot of a Site.
 type Depot struct {
+	// Address, if set, replaces that of the site.
+	Address  netip.Addr     `json:"address,omitzero"`
 	Capacity units.Size     `json:"capacity,omitempty"`
 	MaxLease units.Duration `json:"max_lease,omitempty"`
 }
@@ -151,6 +153,7 @@ func (o Options) listSites() []Site {
 		sites[index].Depots = nil
 		for _, depot := range site.Depots {
 			sites[index].Depots = append(sites[index].Depots, Depot{
+				Address:  cmp.Or(depot.Address, site.Address),
 				Capacity: cmp.Or(depot.Capacity, units.Size(o.Capacity), DefaultCapacity),
 				MaxLease: cmp.Or(depot.MaxLease, units.Duration(o.MaxLease), node.DefaultMaxLease),
 			})

@@ -149,16 +149,16 @@ func (c *Cluster) createCluster(ctx context.Context) error {
 func (c *Cluster) listPlannedNodes(p plan) []plannedNode {
 	var nodes []plannedNode
 	addNode := func(name string, site Site, config node.Config) {
-		config.SourceAddress, config.DataDirectory = site.Address, node.DefaultDataDirectory
+		config.DataDirectory = node.DefaultDataDirectory
 		nodes = append(nodes, plannedNode{Node{Name: name, Role: config.Role, Site: site.Name, Directory: c.getNodeDirectory(name)}, config})
 	}
 	for index, site := range p.managers {
-		addNode(fmt.Sprintf("manager-%02d", index+1), site, node.Config{Role: identity.RoleManager})
+		addNode(fmt.Sprintf("manager-%02d", index+1), site, node.Config{Role: identity.RoleManager, SourceAddress: site.Address})
 	}
 	for _, site := range p.sites {
 		for _, depot := range site.Depots {
 			name := fmt.Sprintf("depot-%03d", len(nodes)-len(p.managers)+1)
-			addNode(name, site, node.Config{Role: identity.RoleDepot, Capacity: depot.Capacity, MaxLease: depot.MaxLease})
+			addNode(name, site, node.Config{Role: identity.RoleDepot, SourceAddress: depot.Address, Capacity: depot.Capacity, MaxLease: depot.MaxLease})
 		}
 	}
 	return nodes
