@@ -92,9 +92,8 @@ func selectScenarios(names []string) (selected []scenario, err error) {
 
 func buildMissingBinaries(ctx context.Context, directory string) (err error) {
 	if *wanBinary == "" {
-		*wanBinary = filepath.Join(directory, "wan")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", *wanBinary, "github.com/suvela/depotfs/bench/wan").CombinedOutput(); err != nil {
-			return fmt.Errorf("build bench/wan: %w\n%s", err, output)
+		if *wanBinary, err = testbed.BuildEmulator(ctx, directory); err != nil {
+			return err
 		}
 	}
 	if *binaryList == "" {

@@ -13,8 +13,8 @@ const (
 	ipOffset              = 10
 	ipLengthOffset        = ipOffset + 2
 	ipChecksumOffset      = ipOffset + 10
-	sourceSiteOffset      = ipOffset + 15
-	destinationSiteOffset = ipOffset + 19
+	sourceOffset          = ipOffset + 12
+	destinationOffset     = ipOffset + 16
 	tcpOffset             = ipOffset + 20
 	tcpSequenceOffset     = tcpOffset + 4
 	tcpHeaderLengthOffset = tcpOffset + 12
@@ -26,6 +26,8 @@ const (
 type burst []byte
 
 func (b burst) isIPv4() bool { return b[ipOffset]>>4 == 4 }
+
+func (b burst) getAddress(offset int) [4]byte { return [4]byte(b[offset:]) }
 
 func (b burst) getSegmentSize() int { return int(binary.NativeEndian.Uint16(b[segmentSizeOffset:])) }
 

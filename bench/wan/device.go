@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/bench/internal/wan"
 )
 
 const (
@@ -38,19 +40,23 @@ func openDevice() (queues []int, err error) {
 	return queues, unix.IoctlSetInt(queues[0], unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 }
 
-// configureRoutes sends traffic between sites to the device, although both addresses are local.
-func configureRoutes(mtu int, congestion string) error {
+// configureRoutes sends traffic between hosts to the device, although both addresses are local.
+func configureRoutes(layout wan.Layout, mtu int, congestion string) error {
 	var script strings.Builder
 	fmt.Fprintf(&script, `link set lo up
 link set %[1]s mtu %[2]d txqueuelen 20000 up
-route add 192.0.2.0/24 dev %[1]s table 100 congctl lock %[3]s
 rule add pref 10 iif %[1]s lookup local
-rule add pref 20 to 192.0.2.0/24 lookup 100
 rule add pref 40 lookup local
 rule delete pref 0
-`, deviceName, mtu, congestion)
-	for site := 1; site <= siteCount; site++ {
-		fmt.Fprintf(&script, "address add 192.0.2.%[1]d/32 dev %[2]s\nrule add pref 15 from 192.0.2.%[1]d to 192.0.2.%[1]d lookup local\n", site, deviceName)
+`, deviceName, mtu)
+	for _, prefix := range wan.Networks {
+		fmt.Fprintf(&script, "route add %[1]s dev %[2]s table 100 congctl lock %[3]s\n", prefix, deviceName, congestion)
+		fmt.Fprintf(&script, "rule add pref 20 to %s lookup 100\n", prefix)
+	}
+	for _, site := range layout.Sites {
+		for _, host := range site.Hosts {
+			fmt.Fprintf(&script, "address add %[1]s/32 dev %[2]s\nrule add pref 15 from %[1]s to %[1]s lookup local\n", host.Address, deviceName)
+		}
 	}
 	command := exec.Command("ip", "-batch", "-")
 	command.Stdin = strings.NewReader(script.String())

@@ -6,12 +6,17 @@
 // a delay, so the kernel's real TCP is measured. It needs iproute2.
 //
 //	go run ./bench/wan -rtt 80ms -loss 0.001 -mbit 400 -site 5:40 -site 6:20:150ms COMMAND [ARGUMENT...]
+//
+// With -layout, a site has many hosts, each with a link and a hard disk of its own. The command can then change
+// their rates and read their usage through package bench/internal/wan. Disks need root.
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -21,6 +26,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/bench/internal/wan"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
 )
 
 const (
@@ -35,6 +43,7 @@ type options struct {
 	queueDepth time.Duration
 	mtu        int
 	congestion string
+	layoutPath string
 }
 
 // siteConfig describes one site's links. The round trip between two sites is the mean of their values.
@@ -52,6 +61,7 @@ func main() {
 	flag.DurationVar(&o.queueDepth, "queue", 50*time.Millisecond, "depth of each link's queue")
 	flag.IntVar(&o.mtu, "mtu", 1500, "largest packet, in bytes")
 	flag.StringVar(&o.congestion, "congestion", "cubic", "TCP congestion control")
+	flag.StringVar(&o.layoutPath, "layout", "", "JSON `file` with the sites and their hosts, in place of -rtt, -mbit and -site")
 	flag.Parse()
 	if err := runInNetwork(o, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "wan:", err)
@@ -74,24 +84,62 @@ func (o options) parseOverride(text string) error {
 	return err
 }
 
-func runInNetwork(o options, arguments []string) error {
+func (o options) loadLayout() (layout wan.Layout, err error) {
+	if o.layoutPath != "" {
+		err = jsonfile.Read(o.layoutPath, &layout)
+		return layout, err
+	}
+	for number := 1; number <= siteCount; number++ {
+		layout.Sites = append(layout.Sites, wan.Site{
+			Megabits:  cmp.Or(o.overrides[number].megabits, o.defaults.megabits),
+			RoundTrip: cmp.Or(o.overrides[number].roundTrip, o.defaults.roundTrip),
+			Hosts:     []wan.Host{{Address: netip.AddrFrom4([4]byte{192, 0, 2, byte(number)})}},
+		})
+	}
+	return layout, nil
+}
+
+func runInNetwork(o options, arguments []string) (err error) {
 	if len(arguments) == 0 {
 		return errors.New("expected a command to run")
 	}
-	// Only this thread, and the processes that it starts, enter the namespace.
+	layout, err := o.loadLayout()
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "depotfs-wan-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	// Only this thread, and the processes that it starts, enter the namespaces.
 	runtime.LockOSThread()
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+	if err := unix.Unshare(unix.CLONE_NEWNET | unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf(`create a network namespace (run as root or under "unshare -r"): %w`, err)
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make the mounts private: %w", err)
 	}
 	queues, err := openDevice()
 	if err != nil {
 		return fmt.Errorf("create a TUN device: %w", err)
 	}
-	if err := configureRoutes(o.mtu, o.congestion); err != nil {
+	if err := configureRoutes(layout, o.mtu, o.congestion); err != nil {
 		return err
 	}
-	network := startNetwork(o, queues)
-	defer network.printTraffic(os.Stderr)
+	resources := Resources{}
+	startNetwork(o, layout, queues, resources)
+	if o.layoutPath == "" {
+		defer printTraffic(os.Stderr, layout, resources)
+	}
+	stopDisks, err := resources.startDisks(layout, directory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stopDisks()) }()
+	if err := resources.startControl(directory); err != nil {
+		return err
+	}
 
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt) // the command needs the network while it cleans up
 	// The command inherits this thread's nice value. Many busy processes would otherwise delay the packets, which looks like a queue.
@@ -100,5 +148,7 @@ func runInNetwork(o options, arguments []string) error {
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.Env = append(os.Environ(), wan.DirectoryVariable+"="+directory)
+	command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWNS} // its mounts end with it, while the disks are still served
 	return command.Run()
 }

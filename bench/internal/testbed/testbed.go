@@ -69,3 +69,12 @@ func CreateCluster(ctx context.Context, directory, binary string, topology *loca
 	}
 	return localcluster.Open(localcluster.Options{Directory: clusterDirectory, Binary: binary})
 }
+
+// BuildEmulator compiles bench/wan into directory, and returns its path.
+func BuildEmulator(ctx context.Context, directory string) (string, error) {
+	path := filepath.Join(directory, "wan")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", path, "github.com/suvela/depotfs/bench/wan").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build bench/wan: %w\n%s", err, output)
+	}
+	return path, nil
+}
