@@ -32,6 +32,7 @@ type Content struct {
 	name        string
 	tailOrigin  tailOrigin
 	pendingMode uint32        // the mode that a pending content's file will have
+	piece       *pb.Piece     // set if a pending content is a shard's whole share of its file
 	charged     contentCharge // as of the stored record; writeContent charges the difference
 }
 
@@ -56,6 +57,7 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		directory:     DirectoryID(record.GetDirectoryId()),
 		name:          string(record.GetName()),
 		pendingMode:   record.GetPendingMode(),
+		piece:         record.GetPiece(),
 		tailOrigin:    tailOrigin{record.GetTailOffset(), exnode.ContentID(record.GetTailContentId())},
 	}
 	content.charged = content.getCharge()
@@ -118,7 +120,7 @@ func (t *transaction) writeContent(content *Content) {
 		TailContentId: uint64(content.tailOrigin.content),
 	}
 	if content.IsPending() {
-		record.Path, record.PendingMode = []byte(content.Path), content.pendingMode
+		record.Path, record.PendingMode, record.Piece = []byte(content.Path), content.pendingMode, content.piece
 	}
 	t.setMessage(newKey(tableContent).withContent(content.ID), record)
 }

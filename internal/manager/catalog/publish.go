@@ -106,6 +106,9 @@ func (s *fileSaver) sealWhole(path string, own *Entry, seal *pb.Seal) (*pb.SealR
 	if err := s.checkSealedTotals(path, own, seal); err != nil {
 		return nil, err
 	} else if own != nil {
+		if version, err := s.getTreeVersion(*own); err != nil || seal.GetIfVersion() != 0 && version > Revision(seal.GetIfVersion()) {
+			return nil, cmp.Or(err, reject(connect.CodeAborted, "the staged version of %q has changed since its comparison", path))
+		}
 		return s.publishOutput(*own, path, own.LinkRevision)
 	}
 	if published, _, err := s.access.GetEntry(path); !published.output.GetIsPublished() {

@@ -61,8 +61,15 @@ func (t *transaction) finishRun(request *pb.FinishRunRequest) (*pb.FinishRunResp
 		return nil, err
 	}
 	t.saving.upload = upload
-	mayClose, err := t.recordSuccess(run)
 	response := &pb.FinishRunResponse{Closure: &pb.RunClosure{}}
+	if end := request.GetShardEnd(); end != nil {
+		if response.Shard, err = t.endShard(upload, end); errors.Is(err, errStepFull) {
+			return &pb.FinishRunResponse{HasMore: true}, nil
+		} else if err != nil || response.GetShard().GetState() != pb.ShardState_SHARD_STATE_COMPLETED {
+			return response, err
+		}
+	}
+	mayClose, err := t.recordSuccess(run)
 	if mayClose && err == nil {
 		err = (&runCloser{transaction: t, closure: response.GetClosure(), succeeded: run}).closeRun()
 	}

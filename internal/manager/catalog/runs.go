@@ -267,7 +267,11 @@ func (r uploadRun) findRequestedAttempt(request *pb.RunRequest) (*pb.AttemptReco
 			return nil, reject(connect.CodeAborted, "the run %q was aborted or continued by a later attempt while this one was silent",
 				r.upload.Root)
 		}
-	} else if attempt = r.findAttemptWithID(request.GetAttemptId()); attempt == nil || request.GetPartCount() == 0 {
+	} else if attempt = r.findAttemptWithID(request.GetAttemptId()); r.upload.Shard != nil {
+		if attempt == nil || attempt != r.getLastAttempt() || attempt.GetIsContested() {
+			return nil, nil
+		}
+	} else if attempt == nil || request.GetPartCount() == 0 {
 		return nil, nil // nothing else tells a client without a part from a second host
 	} else if hasSucceeded := attempt.GetPartCount() > 1 && countUnfinishedParts(attempt) == 0; !r.isCurrent(attempt) && !hasSucceeded {
 		return nil, nil
@@ -309,12 +313,12 @@ func (t *transaction) beginAttempt(run uploadRun, request *pb.RunRequest) (*pb.A
 	return attempt, err
 }
 
-// continueAttempt ends any other upload of the same part, so that each staging directory has one writer.
+// continueAttempt ends any other upload of the same part, so that only shards share a staging directory.
 func (t *transaction) continueAttempt(run uploadRun, request *pb.RunRequest) error {
 	run.attempt.StartTimeUnixNanos = min(run.attempt.GetStartTimeUnixNanos(), request.GetStartTimeUnixNanos())
 	run.contestLastAttempt()
 	uploads, err := t.listRunUploads(run, func(other Upload) bool {
-		return other.Run.GetAttemptRevision() == run.attempt.GetRevision() && other.Run.GetPart() == request.GetPart()
+		return other.Run.GetAttemptRevision() == run.attempt.GetRevision() && other.Run.GetPart() == request.GetPart() && other.Shard == nil
 	})
 	for _, other := range uploads {
 		err = cmp.Or(err, t.abortUpload(other))

@@ -183,9 +183,12 @@ func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error
 }
 
 // saveEntry registers the extents of an update, and applies its commit.
-func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) error {
+func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) (err error) {
 	path, commit := string(update.GetPath()), update.GetCommit()
-	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
+	if update.GetPiece() != nil {
+		result.Join, err = s.joinPieces(path, update.GetPiece())
+		return err
+	} else if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)
 	}
 	if len(extents) > 0 {
@@ -253,7 +256,7 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 	if isNew {
 		content = Content{ID: s.allocateContentID(), Path: path, Owner: s.upload.Owner, Upload: s.upload.ID}
 	}
-	content.Policy = s.upload.getFilePolicy(update)
+	content.Policy, content.piece = s.upload.getFilePolicy(update), nil
 	if update.PendingMode != nil {
 		if content.pendingMode, err = s.restrictPendingMode(path, update.GetPendingMode()&modeMask&^update.GetClosedBits()); err != nil {
 			return Content{}, false, err

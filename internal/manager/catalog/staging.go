@@ -12,7 +12,8 @@ import (
 )
 
 // A staged output is an ordinary entry in a staging directory beside its final path. That directory is named after one
-// upload or attempt, which alone may write there, and is indexed under a scope: the run, or else the upload, whose end clears it.
+// upload, attempt or sharded transfer, which alone may write there, and is indexed under a scope: the run, or else
+// the upload, whose end clears it.
 
 // wholeVersion selects the staging directory into which the sealed parts are merged. A lone part stages there directly.
 const wholeVersion = -1
@@ -24,13 +25,13 @@ func (u Upload) getStagingScope() []byte {
 	if u.Run != nil {
 		return encodeRunScope(u.Run.GetRunId())
 	}
-	return encodeUploadScope(u.ID)
+	return encodeUploadScope(UploadID(u.getStagingVersion()))
 }
 
 func (u Upload) hasParts() bool { return u.Run.GetPartCount() > 1 }
 
 func (u Upload) formatStagingName(part int) string {
-	return exnode.FormatStagingName(cmp.Or(u.Run.GetStagingVersion(), uint64(u.ID)), part)
+	return exnode.FormatStagingName(cmp.Or(u.Run.GetStagingVersion(), u.getStagingVersion()), part)
 }
 
 // getStagingName returns the name of the staging directories that the upload may write.
@@ -220,8 +221,10 @@ func (t *transaction) purgeStagingDirectory(directory stagingDirectory) error {
 func (t *transaction) discardStagedOutputs(upload Upload) error {
 	if t.predatesFormat(5) || !upload.isTree() {
 		return nil
+	} else if isShared, err := t.sharesStagedOutputs(upload); isShared || err != nil {
+		return err
 	}
-	for directory, err := range t.scanStagingDirectories(encodeUploadScope(upload.ID), "", nil) {
+	for directory, err := range t.scanStagingDirectories(encodeUploadScope(UploadID(upload.getStagingVersion())), "", nil) {
 		if err == nil && t.caller == nil && t.isBatchFull() {
 			err = errBatchFull
 		}

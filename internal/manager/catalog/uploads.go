@@ -53,6 +53,7 @@ type Upload struct {
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
 	WriterSite        exnode.Site
 	Run               *pb.UploadRun // nil if it has none; it must not be modified
+	Shard             *pb.Shard     // the same
 
 	ancestors []*pb.Ancestor // the private directories that were above Root when one was moved or removed
 }
@@ -118,6 +119,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		WriterSite:        exnode.Site(record.GetWriterSite()),
 		ancestors:         record.GetAncestors(),
 		Run:               record.GetRun(),
+		Shard:             record.GetShard(),
 	}, err
 }
 
@@ -147,6 +149,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		WriterSite:        string(upload.WriterSite),
 		Ancestors:         upload.ancestors,
 		Run:               upload.Run,
+		Shard:             upload.Shard,
 	})
 }
 
@@ -235,7 +238,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	} else if err == nil && (upload.isFile() || upload.isUnmarkedFile() && !t.predatesFormat(5)) {
 		err = t.abandonEarlierStreams(upload)
 	}
-	err = cmp.Or(err, t.recordSupersededAncestors(&upload))
+	err = cmp.Or(err, t.recordSupersededAncestors(&upload), t.joinShards(&upload, previous, request.GetShard()))
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	for _, info := range response.GetUploads() {
 		upload, _, uploadErr := view.GetUpload(catalog.UploadID(info.GetId()))
 		run, runErr := view.DescribeAttempt(upload)
-		info.Run, err = run, cmp.Or(err, uploadErr, runErr)
+		info.Run, info.Shard, err = run, upload.Shard, cmp.Or(err, uploadErr, runErr)
 	}
 	return response, cmp.Or(err, access.TruncateHiddenRoots(response.GetUploads(), string(request.GetPath())))
 }

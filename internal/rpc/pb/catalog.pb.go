@@ -3469,6 +3469,7 @@ type ContentRecord struct {
 	// No content with an ID below tail_content_id had an extent from tail_offset on. Zero stands for the content's own ID.
 	TailOffset    int64  `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
 	TailContentId uint64 `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
+	Piece         *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3615,6 +3616,13 @@ func (x *ContentRecord) GetTailContentId() uint64 {
 	return 0
 }
 
+func (x *ContentRecord) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
 type UploadRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Token             *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -3637,6 +3645,7 @@ type UploadRecord struct {
 	Progress          *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
 	Run               *UploadRun             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
+	Shard             *Shard                 `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3807,6 +3816,13 @@ func (x *UploadRecord) GetAncestors() []*Ancestor {
 func (x *UploadRecord) GetRun() *UploadRun {
 	if x != nil {
 		return x.Run
+	}
+	return nil
+}
+
+func (x *UploadRecord) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -4716,7 +4732,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xb0\x04\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xda\x04\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4736,7 +4752,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\x12 \n" +
 	"\vtail_offset\x18\xaa\x01 \x01(\x03R\n" +
 	"tailOffset\x12'\n" +
-	"\x0ftail_content_id\x18\xab\x01 \x01(\x04R\rtailContentId\"\x81\x06\n" +
+	"\x0ftail_content_id\x18\xab\x01 \x01(\x04R\rtailContentId\x12(\n" +
+	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\"\xab\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4759,7 +4776,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x122\n" +
 	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12'\n" +
-	"\x03run\x18d \x01(\v2\x15.depotfs.v1.UploadRunR\x03runJ\x04\b\n" +
+	"\x03run\x18d \x01(\v2\x15.depotfs.v1.UploadRunR\x03run\x12(\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shardJ\x04\b\n" +
 	"\x10\v\"\xdb\x01\n" +
 	"\rRestoreRecord\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
@@ -4889,10 +4907,12 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*OutputRecord)(nil),                    // 98: depotfs.v1.OutputRecord
 	(*Policy)(nil),                          // 99: depotfs.v1.Policy
 	(*Checksums)(nil),                       // 100: depotfs.v1.Checksums
-	(UploadKind)(0),                         // 101: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 102: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 103: depotfs.v1.UploadRun
-	(*TreeRestore)(nil),                     // 104: depotfs.v1.TreeRestore
+	(*Piece)(nil),                           // 101: depotfs.v1.Piece
+	(UploadKind)(0),                         // 102: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                  // 103: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                       // 104: depotfs.v1.UploadRun
+	(*Shard)(nil),                           // 105: depotfs.v1.Shard
+	(*TreeRestore)(nil),                     // 106: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -4994,18 +5014,20 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	99,  // 96: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
 	100, // 97: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
 	22,  // 98: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	90,  // 99: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	99,  // 100: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	101, // 101: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	102, // 102: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	32,  // 103: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	103, // 104: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	104, // 105: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	101, // 99: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	90,  // 100: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	99,  // 101: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	102, // 102: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	103, // 103: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	32,  // 104: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	104, // 105: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	105, // 106: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	106, // 107: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

@@ -142,6 +142,58 @@ func (OutputState) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{1}
 }
 
+type ShardState int32
+
+const (
+	ShardState_SHARD_STATE_UNSPECIFIED ShardState = 0
+	ShardState_SHARD_STATE_SHARE_SAVED ShardState = 1 // another shard will complete the transfer
+	ShardState_SHARD_STATE_LAST        ShardState = 2 // no other shard is unfinished, so the client must compare the whole source and repeat its request
+	ShardState_SHARD_STATE_COMPLETED   ShardState = 3 // the uploads of the other shards have ended
+)
+
+// Enum value maps for ShardState.
+var (
+	ShardState_name = map[int32]string{
+		0: "SHARD_STATE_UNSPECIFIED",
+		1: "SHARD_STATE_SHARE_SAVED",
+		2: "SHARD_STATE_LAST",
+		3: "SHARD_STATE_COMPLETED",
+	}
+	ShardState_value = map[string]int32{
+		"SHARD_STATE_UNSPECIFIED": 0,
+		"SHARD_STATE_SHARE_SAVED": 1,
+		"SHARD_STATE_LAST":        2,
+		"SHARD_STATE_COMPLETED":   3,
+	}
+)
+
+func (x ShardState) Enum() *ShardState {
+	p := new(ShardState)
+	*p = x
+	return p
+}
+
+func (x ShardState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardState) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_outputs_proto_enumTypes[2].Descriptor()
+}
+
+func (ShardState) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_outputs_proto_enumTypes[2]
+}
+
+func (x ShardState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardState.Descriptor instead.
+func (ShardState) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{2}
+}
+
 // RunRequest makes a tree upload open the caller's run at its root, and create that root.
 type RunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -332,8 +384,10 @@ type Seal struct {
 	IsIdentical       bool   `protobuf:"varint,4,opt,name=is_identical,json=isIdentical,proto3" json:"is_identical,omitempty"`
 	// The previous attempt has written the part, and may have had others on disks that are gone. So every part must be such a one.
 	NeedsEveryPart bool `protobuf:"varint,5,opt,name=needs_every_part,json=needsEveryPart,proto3" json:"needs_every_part,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the seal is aborted if the staged output has changed after this revision, as by another shard.
+	IfVersion     uint64 `protobuf:"varint,260,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -399,6 +453,13 @@ func (x *Seal) GetNeedsEveryPart() bool {
 		return x.NeedsEveryPart
 	}
 	return false
+}
+
+func (x *Seal) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
 }
 
 type SealResult struct {
@@ -1019,6 +1080,313 @@ func (x *OutputRecord) GetStagingName() []byte {
 	return nil
 }
 
+// Shard makes an upload one of several that read the same source, and that each send a share of it. The shards of one
+// transfer have the same owner, root, kind, selection and count, and the same attempt if they have a run. They write one
+// staging directory. The upload of a shard that has saved its share stays interrupted until the last one ends them all.
+type Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // from 0
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Only the catalog sets these.
+	StagingVersion uint64 `protobuf:"varint,3,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"` // names the staging directories of shards without a run
+	HasSavedShare  bool   `protobuf:"varint,4,opt,name=has_saved_share,json=hasSavedShare,proto3" json:"has_saved_share,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Shard) Reset() {
+	*x = Shard{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shard) ProtoMessage() {}
+
+func (x *Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
+func (*Shard) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Shard) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Shard) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Shard) GetStagingVersion() uint64 {
+	if x != nil {
+		return x.StagingVersion
+	}
+	return 0
+}
+
+func (x *Shard) GetHasSavedShare() bool {
+	if x != nil {
+		return x.HasSavedShare
+	}
+	return false
+}
+
+// Piece states that a shard's pending file has all of its share of one version of the source.
+type Piece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceVersion []byte                 `protobuf:"bytes,1,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	FileSize      int64                  `protobuf:"varint,2,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
+	NeedsReread   bool                   `protobuf:"varint,3,opt,name=needs_reread,json=needsReread,proto3" json:"needs_reread,omitempty"` // the source could have changed without a change of its version
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Piece) GetSourceVersion() []byte {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return nil
+}
+
+func (x *Piece) GetFileSize() int64 {
+	if x != nil {
+		return x.FileSize
+	}
+	return 0
+}
+
+func (x *Piece) GetNeedsReread() bool {
+	if x != nil {
+		return x.NeedsReread
+	}
+	return false
+}
+
+type JoinResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsJoined      bool                   `protobuf:"varint,1,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`          // the upload's pending file has taken over the extents of all other pieces, and awaits its commit
+	NeedsReread   bool                   `protobuf:"varint,2,opt,name=needs_reread,json=needsReread,proto3" json:"needs_reread,omitempty"` // as in any of the pieces
+	MustRepeat    bool                   `protobuf:"varint,3,opt,name=must_repeat,json=mustRepeat,proto3" json:"must_repeat,omitempty"`    // the command's step was full
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinResult) Reset() {
+	*x = JoinResult{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinResult) ProtoMessage() {}
+
+func (x *JoinResult) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
+func (*JoinResult) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *JoinResult) GetIsJoined() bool {
+	if x != nil {
+		return x.IsJoined
+	}
+	return false
+}
+
+func (x *JoinResult) GetNeedsReread() bool {
+	if x != nil {
+		return x.NeedsReread
+	}
+	return false
+}
+
+func (x *JoinResult) GetMustRepeat() bool {
+	if x != nil {
+		return x.MustRepeat
+	}
+	return false
+}
+
+// ShardEnd states that a shard has saved its share.
+type ShardEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last ShardStatus. The client has since compared the whole source with the destination, and is_whole is the result.
+	ComparedRevision uint64 `protobuf:"varint,1,opt,name=compared_revision,json=comparedRevision,proto3" json:"compared_revision,omitempty"`
+	IsWhole          bool   `protobuf:"varint,2,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ShardEnd) Reset() {
+	*x = ShardEnd{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardEnd) ProtoMessage() {}
+
+func (x *ShardEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardEnd.ProtoReflect.Descriptor instead.
+func (*ShardEnd) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ShardEnd) GetComparedRevision() uint64 {
+	if x != nil {
+		return x.ComparedRevision
+	}
+	return 0
+}
+
+func (x *ShardEnd) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
+type ShardStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	State          ShardState             `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.ShardState" json:"state,omitempty"`
+	Revision       uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	UnsavedIndexes []uint32               `protobuf:"varint,3,rep,packed,name=unsaved_indexes,json=unsavedIndexes,proto3" json:"unsaved_indexes,omitempty"` // of the other shards that have not saved their shares
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ShardStatus) Reset() {
+	*x = ShardStatus{}
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus) ProtoMessage() {}
+
+func (x *ShardStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_outputs_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
+func (*ShardStatus) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_outputs_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShardStatus) GetState() ShardState {
+	if x != nil {
+		return x.State
+	}
+	return ShardState_SHARD_STATE_UNSPECIFIED
+}
+
+func (x *ShardStatus) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetUnsavedIndexes() []uint32 {
+	if x != nil {
+		return x.UnsavedIndexes
+	}
+	return nil
+}
+
 var File_depotfs_v1_outputs_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_outputs_proto_rawDesc = "" +
@@ -1043,7 +1411,7 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\rhas_succeeded\x18\x03 \x01(\bR\fhasSucceeded\x122\n" +
 	"\x15unfinished_part_count\x18\x04 \x01(\rR\x13unfinishedPartCount\x12)\n" +
 	"\x10attempt_revision\x18\x05 \x01(\x04R\x0fattemptRevision\x12B\n" +
-	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\xc3\x01\n" +
+	"\x1eprevious_start_time_unix_nanos\x18\x06 \x01(\x10R\x1apreviousStartTimeUnixNanos\"\xe3\x01\n" +
 	"\x04Seal\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x03R\n" +
 	"entryCount\x12\x1d\n" +
@@ -1051,7 +1419,9 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12.\n" +
 	"\x13compared_content_id\x18\x03 \x01(\x04R\x11comparedContentId\x12!\n" +
 	"\fis_identical\x18\x04 \x01(\bR\visIdentical\x12(\n" +
-	"\x10needs_every_part\x18\x05 \x01(\bR\x0eneedsEveryPart\"\xfa\x01\n" +
+	"\x10needs_every_part\x18\x05 \x01(\bR\x0eneedsEveryPart\x12\x1e\n" +
+	"\n" +
+	"if_version\x18\x84\x02 \x01(\x04R\tifVersion\"\xfa\x01\n" +
 	"\n" +
 	"SealResult\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.depotfs.v1.OutputStateR\x05state\x12\x18\n" +
@@ -1110,7 +1480,29 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	" \x01(\bR\x0eneedsEveryPart\x12*\n" +
 	"\x11has_ordinary_part\x18\v \x01(\bR\x0fhasOrdinaryPart\x12#\n" +
 	"\rstaging_scope\x18\b \x01(\fR\fstagingScope\x12!\n" +
-	"\fstaging_name\x18\f \x01(\fR\vstagingName*\x7f\n" +
+	"\fstaging_name\x18\f \x01(\fR\vstagingName\"\x84\x01\n" +
+	"\x05Shard\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
+	"\x0fstaging_version\x18\x03 \x01(\x04R\x0estagingVersion\x12&\n" +
+	"\x0fhas_saved_share\x18\x04 \x01(\bR\rhasSavedShare\"n\n" +
+	"\x05Piece\x12%\n" +
+	"\x0esource_version\x18\x01 \x01(\fR\rsourceVersion\x12\x1b\n" +
+	"\tfile_size\x18\x02 \x01(\x03R\bfileSize\x12!\n" +
+	"\fneeds_reread\x18\x03 \x01(\bR\vneedsReread\"m\n" +
+	"\n" +
+	"JoinResult\x12\x1b\n" +
+	"\tis_joined\x18\x01 \x01(\bR\bisJoined\x12!\n" +
+	"\fneeds_reread\x18\x02 \x01(\bR\vneedsReread\x12\x1f\n" +
+	"\vmust_repeat\x18\x03 \x01(\bR\n" +
+	"mustRepeat\"R\n" +
+	"\bShardEnd\x12+\n" +
+	"\x11compared_revision\x18\x01 \x01(\x04R\x10comparedRevision\x12\x19\n" +
+	"\bis_whole\x18\x02 \x01(\bR\aisWhole\"\x80\x01\n" +
+	"\vShardStatus\x12,\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x16.depotfs.v1.ShardStateR\x05state\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12'\n" +
+	"\x0funsaved_indexes\x18\x03 \x03(\rR\x0eunsavedIndexes*\x7f\n" +
 	"\bRunState\x12\x19\n" +
 	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRUN_STATE_OPEN\x10\x01\x12\x15\n" +
@@ -1125,7 +1517,13 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	"\x16OUTPUT_STATE_PUBLISHED\x10\x04\x12\x17\n" +
 	"\x13OUTPUT_STATE_FAILED\x10\x05\x12\x17\n" +
 	"\x13OUTPUT_STATE_SUBSET\x10\x06\x12\x18\n" +
-	"\x14OUTPUT_STATE_BLOCKED\x10\aB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x14OUTPUT_STATE_BLOCKED\x10\a*w\n" +
+	"\n" +
+	"ShardState\x12\x1b\n" +
+	"\x17SHARD_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17SHARD_STATE_SHARE_SAVED\x10\x01\x12\x14\n" +
+	"\x10SHARD_STATE_LAST\x10\x02\x12\x19\n" +
+	"\x15SHARD_STATE_COMPLETED\x10\x03B+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_outputs_proto_rawDescOnce sync.Once
@@ -1139,33 +1537,40 @@ func file_depotfs_v1_outputs_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_outputs_proto_rawDescData
 }
 
-var file_depotfs_v1_outputs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_depotfs_v1_outputs_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_depotfs_v1_outputs_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_depotfs_v1_outputs_proto_goTypes = []any{
 	(RunState)(0),         // 0: depotfs.v1.RunState
 	(OutputState)(0),      // 1: depotfs.v1.OutputState
-	(*RunRequest)(nil),    // 2: depotfs.v1.RunRequest
-	(*RunStatus)(nil),     // 3: depotfs.v1.RunStatus
-	(*Seal)(nil),          // 4: depotfs.v1.Seal
-	(*SealResult)(nil),    // 5: depotfs.v1.SealResult
-	(*StagedOutput)(nil),  // 6: depotfs.v1.StagedOutput
-	(*RunClosure)(nil),    // 7: depotfs.v1.RunClosure
-	(*RunRecord)(nil),     // 8: depotfs.v1.RunRecord
-	(*AttemptRecord)(nil), // 9: depotfs.v1.AttemptRecord
-	(*UploadRun)(nil),     // 10: depotfs.v1.UploadRun
-	(*OutputRecord)(nil),  // 11: depotfs.v1.OutputRecord
+	(ShardState)(0),       // 2: depotfs.v1.ShardState
+	(*RunRequest)(nil),    // 3: depotfs.v1.RunRequest
+	(*RunStatus)(nil),     // 4: depotfs.v1.RunStatus
+	(*Seal)(nil),          // 5: depotfs.v1.Seal
+	(*SealResult)(nil),    // 6: depotfs.v1.SealResult
+	(*StagedOutput)(nil),  // 7: depotfs.v1.StagedOutput
+	(*RunClosure)(nil),    // 8: depotfs.v1.RunClosure
+	(*RunRecord)(nil),     // 9: depotfs.v1.RunRecord
+	(*AttemptRecord)(nil), // 10: depotfs.v1.AttemptRecord
+	(*UploadRun)(nil),     // 11: depotfs.v1.UploadRun
+	(*OutputRecord)(nil),  // 12: depotfs.v1.OutputRecord
+	(*Shard)(nil),         // 13: depotfs.v1.Shard
+	(*Piece)(nil),         // 14: depotfs.v1.Piece
+	(*JoinResult)(nil),    // 15: depotfs.v1.JoinResult
+	(*ShardEnd)(nil),      // 16: depotfs.v1.ShardEnd
+	(*ShardStatus)(nil),   // 17: depotfs.v1.ShardStatus
 }
 var file_depotfs_v1_outputs_proto_depIdxs = []int32{
-	0, // 0: depotfs.v1.RunStatus.state:type_name -> depotfs.v1.RunState
-	1, // 1: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
-	0, // 2: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
-	1, // 3: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
-	9, // 4: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: depotfs.v1.RunStatus.state:type_name -> depotfs.v1.RunState
+	1,  // 1: depotfs.v1.SealResult.state:type_name -> depotfs.v1.OutputState
+	0,  // 2: depotfs.v1.SealResult.run_state:type_name -> depotfs.v1.RunState
+	1,  // 3: depotfs.v1.StagedOutput.state:type_name -> depotfs.v1.OutputState
+	10, // 4: depotfs.v1.RunRecord.attempts:type_name -> depotfs.v1.AttemptRecord
+	2,  // 5: depotfs.v1.ShardStatus.state:type_name -> depotfs.v1.ShardState
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_outputs_proto_init() }
@@ -1178,8 +1583,8 @@ func file_depotfs_v1_outputs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_outputs_proto_rawDesc), len(file_depotfs_v1_outputs_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

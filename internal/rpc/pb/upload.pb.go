@@ -263,6 +263,7 @@ type OpenUploadRequest struct {
 	// and the upload closes only the directories that an upload with the same selection has opened.
 	Selection     []byte      `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
 	Run           *RunRequest `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
+	Shard         *Shard      `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +378,13 @@ func (x *OpenUploadRequest) GetSelection() []byte {
 func (x *OpenUploadRequest) GetRun() *RunRequest {
 	if x != nil {
 		return x.Run
+	}
+	return nil
+}
+
+func (x *OpenUploadRequest) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -847,8 +855,10 @@ type FileUpdate struct {
 	Seal *Seal `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
 	// If set, the update only deletes the staged file or tree at path, if there is one.
 	DiscardsStaged bool `protobuf:"varint,101,opt,name=discards_staged,json=discardsStaged,proto3" json:"discards_staged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the update only joins the pending file with those of the other shards, if they have the rest of that version.
+	Piece         *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileUpdate) Reset() {
@@ -970,6 +980,13 @@ func (x *FileUpdate) GetDiscardsStaged() bool {
 		return x.DiscardsStaged
 	}
 	return false
+}
+
+func (x *FileUpdate) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
 }
 
 // Declaration states what an upload is going to save in one directory. The directory, and its ancestors up to the
@@ -1455,6 +1472,7 @@ type FileResult struct {
 	InheritedPolicy *Policy     `protobuf:"bytes,6,opt,name=inherited_policy,json=inheritedPolicy,proto3" json:"inherited_policy,omitempty"`
 	Mode            *uint32     `protobuf:"varint,20,opt,name=mode,proto3,oneof" json:"mode,omitempty"` // set if the entry got a stricter mode than the commit's, which would have opened it to more users
 	Seal            *SealResult `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
+	Join            *JoinResult `protobuf:"bytes,260,opt,name=join,proto3" json:"join,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1541,6 +1559,13 @@ func (x *FileResult) GetMode() uint32 {
 func (x *FileResult) GetSeal() *SealResult {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *FileResult) GetJoin() *JoinResult {
+	if x != nil {
+		return x.Join
 	}
 	return nil
 }
@@ -1656,6 +1681,7 @@ type FinishRunRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Token         *UploadToken           `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	ShardEnd      *ShardEnd              `protobuf:"bytes,260,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"` // if set, the request acts on a run only once the shards have completed their transfer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,11 +1730,19 @@ func (x *FinishRunRequest) GetToken() *UploadToken {
 	return nil
 }
 
+func (x *FinishRunRequest) GetShardEnd() *ShardEnd {
+	if x != nil {
+		return x.ShardEnd
+	}
+	return nil
+}
+
 type FinishRunResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *RunStatus             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Closure       *RunClosure            `protobuf:"bytes,3,opt,name=closure,proto3" json:"closure,omitempty"` // of this step
+	Shard         *ShardStatus           `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1794,13 @@ func (x *FinishRunResponse) GetHasMore() bool {
 func (x *FinishRunResponse) GetClosure() *RunClosure {
 	if x != nil {
 		return x.Closure
+	}
+	return nil
+}
+
+func (x *FinishRunResponse) GetShard() *ShardStatus {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -1995,6 +2036,7 @@ type UploadInfo struct {
 	Progress        *UploadProgress        `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`                                       // unset if no client has reported any, or it has ended
 	HasOpenRoot     bool                   `protobuf:"varint,9,opt,name=has_open_root,json=hasOpenRoot,proto3" json:"has_open_root,omitempty"`            // only if it has ended: no upload has completed its root since; only in results of catalog format 4
 	Run             *RunRequest            `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`                                                // its attempt and part, if it belongs to an open run; only from ListUploads
+	Shard           *Shard                 `protobuf:"bytes,260,opt,name=shard,proto3" json:"shard,omitempty"`                                            // only from ListUploads
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2109,6 +2151,13 @@ func (x *UploadInfo) GetHasOpenRoot() bool {
 func (x *UploadInfo) GetRun() *RunRequest {
 	if x != nil {
 		return x.Run
+	}
+	return nil
+}
+
+func (x *UploadInfo) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -2417,7 +2466,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc6\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x03\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2433,7 +2482,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x12sends_declarations\x18\n" +
 	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
 	"\tselection\x18\v \x01(\fR\tselection\x12(\n" +
-	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\"\xf0\x02\n" +
+	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\xf0\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -2472,7 +2522,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xae\x04\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xd8\x04\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -2489,7 +2539,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\vclosed_bits\x18\x14 \x01(\rR\n" +
 	"closedBits\x12$\n" +
 	"\x04seal\x18d \x01(\v2\x10.depotfs.v1.SealR\x04seal\x12'\n" +
-	"\x0fdiscards_staged\x18e \x01(\bR\x0ediscardsStagedB\x0f\n" +
+	"\x0fdiscards_staged\x18e \x01(\bR\x0ediscardsStaged\x12(\n" +
+	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05pieceB\x0f\n" +
 	"\r_pending_mode\"\xda\x01\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
@@ -2538,7 +2589,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12H\n" +
 	"\x12confirmation_clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x11confirmationClock\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
-	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xd7\x02\n" +
+	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\x84\x03\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2550,22 +2601,25 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12=\n" +
 	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\x12\x17\n" +
 	"\x04mode\x18\x14 \x01(\rH\x00R\x04mode\x88\x01\x01\x12*\n" +
-	"\x04seal\x18d \x01(\v2\x16.depotfs.v1.SealResultR\x04sealB\a\n" +
+	"\x04seal\x18d \x01(\v2\x16.depotfs.v1.SealResultR\x04seal\x12+\n" +
+	"\x04join\x18\x84\x02 \x01(\v2\x16.depotfs.v1.JoinResultR\x04joinB\a\n" +
 	"\x05_mode\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"`\n" +
+	"\x13CloseUploadResponse\"\x94\x01\n" +
 	"\x10FinishRunRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
-	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\"\x89\x01\n" +
+	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x122\n" +
+	"\tshard_end\x18\x84\x02 \x01(\v2\x14.depotfs.v1.ShardEndR\bshardEnd\"\xb9\x01\n" +
 	"\x11FinishRunResponse\x12'\n" +
 	"\x03run\x18\x01 \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x120\n" +
-	"\aclosure\x18\x03 \x01(\v2\x16.depotfs.v1.RunClosureR\aclosure\"a\n" +
+	"\aclosure\x18\x03 \x01(\v2\x16.depotfs.v1.RunClosureR\aclosure\x12.\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x17.depotfs.v1.ShardStatusR\x05shard\"a\n" +
 	"\x18ListStagedOutputsRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x99\x01\n" +
@@ -2579,7 +2633,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xb8\x03\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xe2\x03\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2595,7 +2649,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x126\n" +
 	"\bprogress\x18\x1f \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12\"\n" +
 	"\rhas_open_root\x18\t \x01(\bR\vhasOpenRoot\x12(\n" +
-	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03runJ\x04\b\n" +
+	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shardJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
@@ -2697,89 +2752,100 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*ConcatenateRequest_Source)(nil), // 31: depotfs.v1.ConcatenateRequest.Source
 	(*Policy)(nil),                    // 32: depotfs.v1.Policy
 	(*RunRequest)(nil),                // 33: depotfs.v1.RunRequest
-	(*Settings)(nil),                  // 34: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 35: depotfs.v1.DepotInfo
-	(*RunStatus)(nil),                 // 36: depotfs.v1.RunStatus
-	(*Seal)(nil),                      // 37: depotfs.v1.Seal
-	(*Attributes)(nil),                // 38: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 39: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 40: depotfs.v1.Depot
-	(*ClockReading)(nil),              // 41: depotfs.v1.ClockReading
-	(*Extent)(nil),                    // 42: depotfs.v1.Extent
-	(*SealResult)(nil),                // 43: depotfs.v1.SealResult
-	(*RunClosure)(nil),                // 44: depotfs.v1.RunClosure
-	(*StagedOutput)(nil),              // 45: depotfs.v1.StagedOutput
-	(UploadState)(0),                  // 46: depotfs.v1.UploadState
+	(*Shard)(nil),                     // 34: depotfs.v1.Shard
+	(*Settings)(nil),                  // 35: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 36: depotfs.v1.DepotInfo
+	(*RunStatus)(nil),                 // 37: depotfs.v1.RunStatus
+	(*Seal)(nil),                      // 38: depotfs.v1.Seal
+	(*Piece)(nil),                     // 39: depotfs.v1.Piece
+	(*Attributes)(nil),                // 40: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 41: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 42: depotfs.v1.Depot
+	(*ClockReading)(nil),              // 43: depotfs.v1.ClockReading
+	(*Extent)(nil),                    // 44: depotfs.v1.Extent
+	(*SealResult)(nil),                // 45: depotfs.v1.SealResult
+	(*JoinResult)(nil),                // 46: depotfs.v1.JoinResult
+	(*ShardEnd)(nil),                  // 47: depotfs.v1.ShardEnd
+	(*RunClosure)(nil),                // 48: depotfs.v1.RunClosure
+	(*ShardStatus)(nil),               // 49: depotfs.v1.ShardStatus
+	(*StagedOutput)(nil),              // 50: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 51: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
 	33, // 2: depotfs.v1.OpenUploadRequest.run:type_name -> depotfs.v1.RunRequest
-	3,  // 3: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	32, // 4: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	34, // 5: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	35, // 6: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	36, // 7: depotfs.v1.OpenUploadResponse.run:type_name -> depotfs.v1.RunStatus
-	3,  // 8: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	7,  // 9: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
-	35, // 10: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	36, // 11: depotfs.v1.UpdateUploadResponse.run:type_name -> depotfs.v1.RunStatus
-	3,  // 12: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	11, // 13: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	10, // 14: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	13, // 15: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	15, // 16: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	2,  // 17: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	12, // 18: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
-	37, // 19: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
-	1,  // 20: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	14, // 21: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	38, // 22: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	39, // 23: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	17, // 24: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	40, // 25: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	41, // 26: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
-	42, // 27: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	32, // 28: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	43, // 29: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
-	3,  // 30: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	3,  // 31: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
-	36, // 32: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	44, // 33: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	3,  // 34: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	45, // 35: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	36, // 36: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 37: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	46, // 38: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 39: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 40: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	26, // 41: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	44, // 42: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 43: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 44: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 45: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 46: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 47: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 48: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 49: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 50: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 51: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 52: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 53: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 54: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 55: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 56: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 57: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 58: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 59: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 60: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 61: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 62: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	54, // [54:63] is the sub-list for method output_type
-	45, // [45:54] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	34, // 3: depotfs.v1.OpenUploadRequest.shard:type_name -> depotfs.v1.Shard
+	3,  // 4: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
+	32, // 5: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	35, // 6: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	36, // 7: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	37, // 8: depotfs.v1.OpenUploadResponse.run:type_name -> depotfs.v1.RunStatus
+	3,  // 9: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	7,  // 10: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
+	36, // 11: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	37, // 12: depotfs.v1.UpdateUploadResponse.run:type_name -> depotfs.v1.RunStatus
+	3,  // 13: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	11, // 14: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	10, // 15: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	13, // 16: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	15, // 17: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 18: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	12, // 19: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	38, // 20: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
+	39, // 21: depotfs.v1.FileUpdate.piece:type_name -> depotfs.v1.Piece
+	1,  // 22: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	14, // 23: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	40, // 24: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	41, // 25: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	17, // 26: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	42, // 27: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	43, // 28: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
+	44, // 29: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	32, // 30: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	45, // 31: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
+	46, // 32: depotfs.v1.FileResult.join:type_name -> depotfs.v1.JoinResult
+	3,  // 33: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	3,  // 34: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
+	47, // 35: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
+	37, // 36: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	48, // 37: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	49, // 38: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
+	3,  // 39: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	50, // 40: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	37, // 41: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 42: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	51, // 43: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 44: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 45: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	34, // 46: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
+	26, // 47: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	48, // 48: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 49: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 50: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 51: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 52: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 53: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 54: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 55: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 56: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 57: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 58: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 59: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 60: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 61: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 62: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 63: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 64: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 65: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 66: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 67: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 68: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	60, // [60:69] is the sub-list for method output_type
+	51, // [51:60] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }

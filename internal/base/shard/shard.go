@@ -1,0 +1,80 @@
+// Package shard divides the bytes of a transfer among hosts that do not talk to each other.
+//
+// The owner of a byte depends only on its file's path and size, its offset, and the number of shards.
+// All hosts of one transfer must compute the same owners, so a change to the rule breaks transfers between releases.
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// MaxCount bounds the uploads that one command of the catalog visits for a shard.
+	MaxCount = 1 << 10
+	// minPieceSize is the least size of an automatic extent. Smaller pieces would cost rows in the catalog.
+	minPieceSize = 4 << 20
+)
+
+// Shard is number Index, from 0, of Count hosts. With a Count below 2, it owns everything.
+type Shard struct{ Index, Count int }
+
+// Parse takes a text of the form I/N.
+func Parse(text string) (Shard, error) {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || count < 1 {
+		return Shard{}, fmt.Errorf("shard %q is malformed, expected I/N with I from 0 to N-1, such as 0/4", text)
+	}
+	return Shard{index, count}, Shard{index, count}.Validate()
+}
+
+// Validate accepts the zero value.
+func (s Shard) Validate() error {
+	if s.Count < 0 || s.Count > MaxCount || s.Index < 0 || s.Index >= max(s.Count, 1) {
+		return fmt.Errorf("shard %v is out of range, expected I/N with I from 0 to N-1 and N up to %d", s, MaxCount)
+	}
+	return nil
+}
+
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
+
+// IsDivided reports whether there are other shards.
+func (s Shard) IsDivided() bool { return s.Count > 1 }
+
+// Owns reports whether the shard does what only one may do for path. That one has the first piece of a file.
+func (s Shard) Owns(path string) bool { return s.getPieceIndex(path) == 0 }
+
+func (s Shard) getPieceIndex(path string) int64 {
+	if !s.IsDivided() {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(path))
+	return int64((binary.BigEndian.Uint64(sum[:])>>1 + uint64(s.Index)) % uint64(s.Count))
+}
+
+// Piece is the bytes in [Start, End) of a file that is cut into Count pieces, of which this is number Index, from 0.
+type Piece struct {
+	Start, End   int64
+	Index, Count int
+}
+
+// GetLength returns the number of bytes.
+func (p Piece) GetLength() int64 { return p.End - p.Start }
+
+// FindPiece reports false if the shard has no share of the file. Each shard has at most one piece, and all are about equally long.
+func (s Shard) FindPiece(path string, size int64) (_ Piece, found bool) {
+	index, count := s.getPieceIndex(path), max(1, min(size/minPieceSize, int64(s.Count)))
+	if index >= count {
+		return Piece{}, false
+	}
+	blockCount := (size + exnode.BlockSize - 1) / exnode.BlockSize
+	getOffset := func(index int64) int64 { return min(size, blockCount*index/count*exnode.BlockSize) }
+	return Piece{Start: getOffset(index), End: getOffset(index + 1), Index: int(index), Count: int(count)}, true
+}

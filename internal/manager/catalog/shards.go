@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/base/shard"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// The uploads of one transfer's shards are all of its state. Each keeps its marks and pending files after it has saved
+// its share. The last one compares the whole source with the destination, and only then ends the others.
+
+// listShardUploads returns the other uploads that match, of the shards of any count with the destination of upload.
+func (r *reader) listShardUploads(upload Upload, matches func(Upload) bool) (uploads []Upload, _ error) {
+	for other, err := range r.scanUploadsWithin(upload.Root) {
+		if err != nil {
+			return nil, err
+		}
+		if other.Shard != nil && other.ID != upload.ID && other.Owner == upload.Owner && other.Root == upload.Root &&
+			other.Kind == upload.Kind && bytes.Equal(other.Selection, upload.Selection) && matches(other) {
+			uploads = append(uploads, other)
+		}
+	}
+	return uploads, nil
+}
+
+// hasSameAttempt is also true of two uploads without a run.
+func (u Upload) hasSameAttempt(other Upload) bool {
+	return u.Run.GetAttemptRevision() == other.Run.GetAttemptRevision()
+}
+
+// isShardOf reports whether two results of listShardUploads divide the source in the same way.
+func (u Upload) isShardOf(other Upload) bool {
+	return u.hasSameAttempt(other) && u.Shard.GetCount() == other.Shard.GetCount()
+}
+
+// joinShards sets the Shard of a new or resumed upload. previous is the one that it resumes, or the zero value.
+func (t *transaction) joinShards(upload *Upload, previous Upload, request *pb.Shard) error {
+	if request == nil {
+		return nil
+	} else if request.GetCount() > shard.MaxCount || request.GetIndex() >= request.GetCount() || !upload.IsResumable() {
+		return reject(connect.CodeInvalidArgument, "invalid shard %d/%d: it needs a source, shards count from 0, and there can be at most %d",
+			request.GetIndex(), request.GetCount(), shard.MaxCount)
+	}
+	others, err := t.listShardUploads(*upload, func(Upload) bool { return true })
+	stagingVersion := previous.Shard.GetStagingVersion()
+	for _, other := range others {
+		if !other.Interrupted && !other.Shard.GetHasSavedShare() && other.Shard.GetCount() != request.GetCount() {
+			return reject(connect.CodeAborted, "shard %d/%d of %q is running, so this one cannot be %d/%d; a killed shard counts as running for %v",
+				other.Shard.GetIndex(), other.Shard.GetCount(), upload.Root, request.GetIndex(), request.GetCount(), interruptTimeout)
+		}
+		stagingVersion = cmp.Or(stagingVersion, other.Shard.GetStagingVersion())
+	}
+	upload.Shard = &pb.Shard{Index: request.GetIndex(), Count: request.GetCount(), StagingVersion: cmp.Or(stagingVersion, uint64(upload.ID))}
+	return err
+}
+
+// getStagingVersion names the staging directories of an upload without a run.
+func (u Upload) getStagingVersion() uint64 { return cmp.Or(u.Shard.GetStagingVersion(), uint64(u.ID)) }
+
+// sharesStagedOutputs reports whether another shard still needs what an upload without a run has staged.
+func (r *reader) sharesStagedOutputs(upload Upload) (bool, error) {
+	if upload.Shard == nil {
+		return false, nil
+	}
+	others, err := r.listShardUploads(upload, func(other Upload) bool { return other.getStagingVersion() == upload.getStagingVersion() })
+	return len(others) > 0, err
+}
+
+// endShard applies a [pb.ShardEnd]. It can fail with errStepFull.
+func (t *transaction) endShard(upload Upload, end *pb.ShardEnd) (*pb.ShardStatus, error) {
+	if upload.Shard == nil {
+		return nil, reject(connect.CodeInvalidArgument, "the upload of %q is no shard", upload.Root)
+	}
+	others, err := t.listShardUploads(upload, upload.hasSameAttempt)
+	if err != nil {
+		return nil, err
+	}
+	status := &pb.ShardStatus{Revision: uint64(t.revision), UnsavedIndexes: listUnsavedIndexes(upload, others)}
+	isUnfinished := func(other Upload) bool {
+		return !other.Shard.GetHasSavedShare() && (upload.isShardOf(other) || !other.Interrupted)
+	}
+	hasJoinedSince := func(other Upload) bool { return other.Epoch > end.GetComparedRevision() }
+	switch {
+	case slices.ContainsFunc(others, isUnfinished):
+	case end.GetComparedRevision() == 0 || slices.ContainsFunc(others, hasJoinedSince):
+		status.State = pb.ShardState_SHARD_STATE_LAST
+		return status, nil
+	case end.GetIsWhole():
+		status.State = pb.ShardState_SHARD_STATE_COMPLETED
+		return status, t.dropShardUploads(others)
+	}
+	status.State, upload.Shard = pb.ShardState_SHARD_STATE_SHARE_SAVED, proto.CloneOf(upload.Shard)
+	upload.Shard.HasSavedShare = true
+	t.writeUpload(upload)
+	return status, nil
+}
+
+func listUnsavedIndexes(upload Upload, others []Upload) (indexes []uint32) {
+	saved := partSet(nil).with(upload.Shard.GetIndex())
+	for _, other := range others {
+		if upload.isShardOf(other) && other.Shard.GetHasSavedShare() {
+			saved = saved.with(other.Shard.GetIndex())
+		}
+	}
+	for index := range upload.Shard.GetCount() {
+		if !saved.has(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (t *transaction) dropShardUploads(uploads []Upload) (err error) {
+	for _, upload := range uploads {
+		if t.isBatchFull() {
+			return errStepFull
+		} else if err = t.chargeStep(abortRowCount + len(uploads)/extentsPerStepEntry); err == nil && upload.isFile() {
+			err = t.clearMarksWithin(upload.ID, "")
+		}
+		if err == nil {
+			err = t.supersedeUpload(upload.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinPieces applies a [pb.Piece]. The extents stay listed throughout, so nothing is copied or freed.
+func (s *fileSaver) joinPieces(path string, piece *pb.Piece) (*pb.JoinResult, error) {
+	if s.upload.Shard == nil || len(piece.GetSourceVersion()) > maxSourceLength {
+		return nil, reject(connect.CodeInvalidArgument, "the piece of %q needs a shard's upload, and a source_version of at most %d bytes",
+			path, maxSourceLength)
+	} else if s.chargeStep(int(s.upload.Shard.GetCount())/extentsPerStepEntry) != nil {
+		return &pb.JoinResult{MustRepeat: true}, nil
+	}
+	own, found, err := s.getPendingContent(s.upload.ID, path)
+	if !found { // another shard has taken it over
+		return &pb.JoinResult{}, err
+	}
+	own.piece = piece
+	others, err := s.findOtherPieces(own)
+	if err != nil {
+		return nil, err
+	}
+	extents, isWhole, err := s.listPieceExtents(append(others, own), piece.GetFileSize())
+	if err != nil {
+		return nil, err
+	}
+	result := &pb.JoinResult{IsJoined: isWhole, NeedsReread: piece.GetNeedsReread()}
+	if isWhole {
+		s.stepEntryCount += len(extents) / extentsPerStepEntry
+		insertedBytes := s.insertedBytes
+		for _, extent := range slices.DeleteFunc(extents, func(extent Extent) bool { return extent.Content == own.ID }) {
+			s.deleteExtent(extent)
+			extent.Content = own.ID
+			s.insertExtent(&own, extent)
+		}
+		for _, other := range others {
+			own.tailOrigin.content = min(own.getFirstContentID(0), other.getFirstContentID(0))
+			result.NeedsReread = result.GetNeedsReread() || other.piece.GetNeedsReread()
+			s.deleteContent(other)
+		}
+		own.piece, s.insertedBytes = nil, insertedBytes // the other shards had reserved their space
+	}
+	s.writeContent(&own)
+	return result, nil
+}
+
+// findOtherPieces returns the pending files of the other shards that have the path and source version of own.
+func (s *fileSaver) findOtherPieces(own Content) (pieces []Content, _ error) {
+	uploads, err := s.listShardUploads(s.upload, s.upload.isShardOf)
+	for _, upload := range uploads {
+		other, _, getErr := s.getPendingContent(upload.ID, own.Path)
+		if err = cmp.Or(err, getErr); other.piece != nil && bytes.Equal(other.piece.GetSourceVersion(), own.piece.GetSourceVersion()) {
+			pieces = append(pieces, other)
+		}
+	}
+	return pieces, err
+}
+
+// listPieceExtents reports whether the extents of pieces have each byte of a file of fileSize bytes once, and if so returns them.
+func (r *reader) listPieceExtents(pieces []Content, fileSize int64) (extents []Extent, isWhole bool, _ error) {
+	var byteCount, extentCount int64
+	for _, piece := range pieces {
+		byteCount, extentCount = byteCount+piece.Size, extentCount+piece.ExtentCount
+	}
+	if byteCount != fileSize {
+		return nil, false, nil
+	} else if extentCount > maxConcatenatedExtents {
+		return nil, false, reject(connect.CodeInvalidArgument, "the pieces of %q have more than %d extents",
+			pieces[0].Path, maxConcatenatedExtents)
+	}
+	for _, piece := range pieces {
+		listed, _, err := Collect(r.ScanExtents(piece.ID, 0), -1)
+		if err != nil {
+			return nil, false, err
+		}
+		extents = append(extents, listed...)
+	}
+	slices.SortFunc(extents, func(a, b Extent) int { return cmp.Compare(a.Offset, b.Offset) })
+	var end int64
+	for _, extent := range extents {
+		if extent.Offset != end {
+			return nil, false, nil
+		}
+		end = extent.End()
+	}
+	return extents, true, nil
+}
