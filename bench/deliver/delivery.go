@@ -39,7 +39,9 @@ type delivery struct {
 // cost is what one phase took.
 type cost struct {
 	elapsed, cpu time.Duration
-	clients      []clientRun
+	// storageCPU is the part of cpu that the servers with the bytes took.
+	storageCPU time.Duration
+	clients    []clientRun
 }
 
 // clientRun is the outcome of one client command.
@@ -148,7 +150,14 @@ func (d delivery) runPhase(ctx context.Context, target system, phase string, com
 	if cluster, ok := target.(*depotCluster); ok && d.pauseDuring == phase {
 		stopFault = cluster.pauseBusiestDepot()
 	}
+	storagePIDs := pids
+	if cluster, ok := target.(*depotCluster); ok {
+		if storagePIDs, err = measure.ListPIDs(cluster.Depots()...); err != nil {
+			return cost{}, err
+		}
+	}
 	cpuBefore, beforeErr := measure.SumCPUTime(pids)
+	storageBefore, _ := measure.SumCPUTime(storagePIDs) // they are among pids
 	start := time.Now()
 	clients := make([]clientRun, len(commands))
 	group, ctx := errgroup.WithContext(ctx)
@@ -161,7 +170,8 @@ func (d delivery) runPhase(ctx context.Context, target system, phase string, com
 	err = group.Wait()
 	result := cost{elapsed: time.Since(start), clients: clients}
 	cpuAfter, afterErr := measure.SumCPUTime(pids)
-	result.cpu = cpuAfter - cpuBefore
+	storageAfter, _ := measure.SumCPUTime(storagePIDs)
+	result.cpu, result.storageCPU = cpuAfter-cpuBefore, storageAfter-storageBefore
 	for _, run := range clients {
 		result.cpu += run.cpu
 	}

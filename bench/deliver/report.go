@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
@@ -19,6 +20,14 @@ func (r *report) addTransfer(phase string, taken cost, files []sampledata.File) 
 	r.AddValue(phase+" rate, MB/s", byteCount/1e6/seconds)
 	r.AddValue(phase+" files/s", float64(len(files))/seconds)
 	r.AddValue(phase+" CPU, s/GB", taken.cpu.Seconds()/(byteCount/1e9))
+	if len(taken.clients) > 0 {
+		var clientCPU time.Duration
+		for _, run := range taken.clients {
+			clientCPU += run.cpu
+		}
+		r.AddValue(phase+" client CPU, s/GB", clientCPU.Seconds()/(byteCount/1e9))
+		r.AddValue(phase+" storage CPU, s/GB", taken.storageCPU.Seconds()/(byteCount/1e9))
+	}
 }
 
 // addSentBytes adds how much a depotfs writer sent, as a percentage of what it saved.

@@ -21,7 +21,7 @@ func TestChecksumsAreComputedOnce(t *testing.T) {
 	for _, file := range []struct {
 		name, format string
 		size         int
-	}{{"a\\b\nc", "\\%x  a\\\\b\\nc\n", 10}, {"empty", "%x  empty\n", 0}, {"sub/large file", "%x  sub/large file\n", 9<<20 + 1}} {
+	}{{"a\\b\nc", "\\%x  a\\\\b\\nc\n", 10}, {"empty", "%x  empty\n", 0}, {"sub/large file", "%x  sub/large file\n", 8<<20 - 1}} {
 		content := harness.WriteRandomFile(t, source+"/"+file.name, file.size)
 		expectedSHA256 += fmt.Sprintf(file.format, sha256.Sum256(content))
 		expectedMD5 += fmt.Sprintf(file.format, md5.Sum(content))

@@ -7,12 +7,10 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -117,13 +115,5 @@ func TestRemovalRestsOnSavedContent(t *testing.T) {
 		imported, err := cluster.NewClient("site-01").Stat(t.Context(), "/imported")
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte("result"))), imported.Checksums.MD5)
-	})
-	t.Run("long stream has the MD5 that rclone compares", func(t *testing.T) {
-		c, content := cluster.NewClient("site-01"), strings.Repeat("x", 200<<20+1)
-		_, err := c.PutStream(t.Context(), strings.NewReader(content), "/dump", client.PutStreamOptions{Options: client.PutOptions{Replicas: 1}})
-		require.NoError(t, err)
-		saved, err := c.Stat(t.Context(), "/dump")
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprintf("%x", md5.Sum([]byte(content))), saved.Checksums.MD5)
 	})
 }

@@ -17,7 +17,13 @@ func testMD5OfOtherFiles(t *testing.T, f fixture) {
 	f.cli.Command("put", "-", directory+"/stream").WithStdin(strings.NewReader(content)).Run().RequireExitCode(0)
 	require.Equal(t, computeETag(content), c.mustSend("HEAD", "stream", "").header.Get("ETag"))
 
-	_, err := f.client.PutStream(t.Context(), strings.NewReader(content), directory+"/earlier", client.PutStreamOptions{SkipMD5: true})
+	longContent := strings.Repeat("x", 200<<20+1) // its upload may give up the MD5
+	options := client.PutStreamOptions{Options: client.PutOptions{Replicas: 1}}
+	_, err := f.client.PutStream(t.Context(), strings.NewReader(longContent), directory+"/long", options)
+	require.NoError(t, err)
+	require.Equal(t, computeETag(longContent), c.mustSend("HEAD", "long", "").header.Get("ETag"))
+
+	_, err = f.client.PutStream(t.Context(), strings.NewReader(content), directory+"/earlier", client.PutStreamOptions{SkipMD5: true})
 	require.NoError(t, err)
 	earlierETag := c.listPage("").Contents[0].ETag
 	require.Regexp(t, `^"[0-9a-f]{32}-1"$`, earlierETag, "clients must not take the ETag for an MD5")

@@ -141,11 +141,12 @@ func (p *pipeline) trustsTimes(entry *localsource.Entry) bool {
 }
 
 func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.Entry) (c comparison, err error) {
-	entry := t.Entry
+	entry, file := t.Entry, t.NewReader()
+	defer file.Close()
 	// An output that repeats itself is no new version.
 	if c = newMismatch(&remote.File); t.output == nil && p.isSuccessorOfRemoved(entry, remote) {
 		return c, nil
-	} else if c.prefix, err = p.findPrefix(ctx, entry, entry, remote); c.prefix == nil || remote.Size < entry.Size() {
+	} else if c.prefix, err = p.findPrefix(ctx, entry, file, remote); c.prefix == nil || remote.Size < entry.Size() {
 		return c, err
 	} else if entry.CheckUnchanged() != nil {
 		return newMismatch(&remote.File), nil //nolint:nilerr // the send stage saves the new version

@@ -103,6 +103,7 @@ type Engine struct {
 	reader  listing.Reader
 	cancel  context.CancelFunc
 	shared  *sessionPool
+	md5s    *md5Budget
 }
 
 // NewEngine returns an engine, which the caller must close.
@@ -110,7 +111,7 @@ func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Engine{
 		cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
-		shared: newSessionPool(ctx, cluster),
+		shared: newSessionPool(ctx, cluster), md5s: newMD5Budget(),
 	}
 }
 

@@ -8,45 +8,79 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
-// zeroFile counts the bytes that are read from it.
-type zeroFile struct{ readBytes atomic.Int64 }
-
-func (z *zeroFile) ReadAt(buffer []byte, _ int64) (int, error) {
-	clear(buffer)
-	z.readBytes.Add(int64(len(buffer)))
-	return len(buffer), nil
+// countingReader counts the bytes that are read from it.
+type countingReader struct {
+	io.ReaderAt
+	readBytes atomic.Int64
 }
 
-func TestMD5FollowsASlowUploadAndOutlastsAFastOne(t *testing.T) {
-	const size = maxMD5LagBytes + 10<<20
-	expected := md5.New()
-	_, err := io.Copy(expected, io.NewSectionReader(&zeroFile{}, 0, size))
-	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
-		var file zeroFile
-		var uploadedBytes atomic.Int64
-		slow := startTrailingMD5(t.Context(), &file, size, &uploadedBytes)
-		synctest.Wait()
-		require.InDelta(t, maxMD5LagBytes, file.readBytes.Load(), 1<<20)
-		uploadedBytes.Store(size)
-		slow.notifyProgress()
-		checksums, err := slow.waitForResult()
-		require.NoError(t, err)
-		require.Equal(t, expected.Sum(nil), checksums.GetMd5())
+func (r *countingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	r.readBytes.Add(int64(len(buffer)))
+	return r.ReaderAt.ReadAt(buffer, offset)
+}
 
-		checksums, err = startTrailingMD5(t.Context(), &file, size, &uploadedBytes).waitForResult()
-		require.NoError(t, err)
-		require.Equal(t, expected.Sum(nil), checksums.GetMd5())
+func TestMD5OfASlowUploadIsFinished(t *testing.T) {
+	content := sampledata.GenerateBytes("md5", 3*maxMD5WaitBytes+1)
+	expected, size := md5.Sum(content), int64(len(content))
+	synctest.Test(t, func(t *testing.T) {
+		sum := newBackgroundMD5(newMD5Budget())
+		for offset := int64(0); offset < size; offset += 1 << 20 {
+			end := min(offset+1<<20, size)
+			sum.extendInput(bytes.NewReader(content[:end]), end)
+			time.Sleep(5 * time.Millisecond)
+			sum.budget.recordUpload(end - offset)
+			require.Equal(t, end, sum.hashedBytes.Load())
+		}
+		require.Equal(t, expected[:], sum.finishChecksums(size).GetMd5())
 	})
-	checksums, err := computeMD5(t.Context(), &zeroFile{}, size)
-	require.NoError(t, err)
-	require.Equal(t, expected.Sum(nil), checksums.GetMd5())
+}
+
+func TestFastUploadHashesOnlySmallFiles(t *testing.T) {
+	content := sampledata.GenerateBytes("md5", maxMD5WaitBytes+1)
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMD5Budget()
+		computeSum := func(size int64) (sum []byte, readBytes int64) {
+			hasher, input := newBackgroundMD5(budget), &countingReader{ReaderAt: bytes.NewReader(content)}
+			hasher.extendInput(input, size)
+			synctest.Wait()
+			return hasher.finishChecksums(size).GetMd5(), input.readBytes.Load()
+		}
+		budget.recordUpload(maxMD5BurstBytes)
+		budget.recordUpload(1)
+		sum, readBytes := computeSum(maxMD5WaitBytes + 1)
+		require.Nil(t, sum)
+		require.Zero(t, readBytes)
+		sum, _ = computeSum(maxMD5WaitBytes)
+		require.Equal(t, md5.Sum(content[:maxMD5WaitBytes]), [md5.Size]byte(sum))
+
+		time.Sleep(md5PauseTime)
+		sum, _ = computeSum(maxMD5WaitBytes + 1)
+		require.Equal(t, md5.Sum(content), [md5.Size]byte(sum))
+	})
+}
+
+func TestUploadDoesNotWaitForALateMD5(t *testing.T) {
+	content := sampledata.GenerateBytes("md5", maxMD5WaitBytes+1)
+	synctest.Test(t, func(t *testing.T) {
+		budget, input := newMD5Budget(), &countingReader{ReaderAt: bytes.NewReader(content)}
+		for range maxLargeMD5Cores {
+			budget.cores <- struct{}{}
+		}
+		sum := newBackgroundMD5(budget)
+		sum.extendInput(input, int64(len(content)))
+		require.Nil(t, sum.finishChecksums(int64(len(content))))
+		<-budget.cores
+		synctest.Wait()
+		require.Zero(t, input.readBytes.Load(), "a stream recycles the buffers that it has released")
+	})
 }
 
 func TestInlineMD5IsExactForAnyOrderOfReads(t *testing.T) {
@@ -58,7 +92,7 @@ func TestInlineMD5IsExactForAnyOrderOfReads(t *testing.T) {
 		for range random.IntN(8) {
 			_, _ = inline.ReadAt(make([]byte, 16*random.IntN(3)), 16*random.Int64N(4)) // the last part ends with io.EOF
 		}
-		checksums, err := inline.finishChecksums(t.Context(), int64(len(content)))
+		checksums, err := inline.finishChecksums(int64(len(content)))
 		require.NoError(t, err)
 		require.Equal(t, expected[:], checksums.GetMd5())
 	}

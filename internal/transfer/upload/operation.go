@@ -41,6 +41,7 @@ type operation struct {
 	reporter
 	cluster session.Cluster
 	reader  listing.Reader
+	md5s    *md5Budget
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 
@@ -60,7 +61,7 @@ type operation struct {
 
 // newOperation returns an operation without a root or a session. The caller must call its cancel function.
 func (e *Engine) newOperation(ctx context.Context, options Options) *operation {
-	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader}
+	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader, md5s: e.md5s}
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	return o
 }
@@ -139,10 +140,11 @@ func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, err
 
 // queueFile queues a file's extents. The caller must call commit, which waits for them and saves the file.
 func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved, error)) {
-	var hasher *trailingMD5
 	countBytes := func(byteCount int64) {
 		source.countedBytes.Add(byteCount)
-		hasher.notifyProgress()
+		if source.size > maxMD5WaitBytes {
+			o.md5s.recordUpload(byteCount)
+		}
 		o.addBytes(byteCount)
 	}
 	if source.saved != nil {
@@ -157,25 +159,21 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	if source.replacedPolicy != nil {
 		file.SetPolicy(o.session.GetInheritedPolicy(*source.replacedPolicy))
 	}
-	if source.hasTrailingMD5 && source.saved == nil {
-		hasher = startTrailingMD5(file.Context(), source.data, source.size, &source.countedBytes)
-	}
 	if source.extents != nil {
 		if err := source.addExtents(file, countBytes); err != nil {
 			file.Abort()
+			source.reader.close()
 			return func() (session.Saved, error) { return session.Saved{}, err }
 		}
 	}
 	return func() (session.Saved, error) {
+		defer source.reader.close()
 		message := o.encodeCommit(source)
 		return file.Commit(message, func() (err error) {
 			if source.declaration != nil {
 				_, _ = source.declaration.Wait() // the commit meets the same failure
 			}
-			if hasher != nil {
-				source.checksums, err = hasher.waitForResult()
-			}
-			if err == nil && source.checkSource != nil {
+			if source.checkSource != nil {
 				err = source.checkSource()
 			}
 			message.Checksums, message.Attributes.SourceFingerprint = source.checksums, source.attributes.SourceFingerprint

@@ -88,7 +88,9 @@ func (p *pipeline) comparePendingFile(remotePath string, content exnode.ContentI
 		return resumedFile{}, errMismatch
 	}
 	file := resumedFile{entry: local, content: content}
-	if file.missing, err = findMissingRanges(p.ctx, local, local.Size(), p.listPendingExtents(content)); err != nil {
+	reader := local.NewReader()
+	defer reader.Close()
+	if file.missing, err = findMissingRanges(p.ctx, reader, local.Size(), p.listPendingExtents(content)); err != nil {
 		return file, err
 	}
 	file.damaged, err = p.findDamagedExtents(content)

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +17,7 @@ import (
 
 // A file whose times do not show a change is read a second time before its commit. Every byte has
 // then been read twice with the same result, so the file held them all between the two reads.
+// The kernel can give that proof for a file in memory.
 
 // hashedRange is all that the second read needs of an extent.
 type hashedRange struct {
@@ -64,9 +67,9 @@ func (s *sentExtents) listExtents(yield func(exnode.Extent, error) bool) {
 	}
 }
 
-// rereadAndHash is rereadFile for all extents of source: those that were sent, those of its prefix, and those
-// of resumedContent unless that is zero. It returns the MD5 of the same bytes.
-func (p *pipeline) rereadAndHash(source *sourceFile, entry *localsource.Entry, resumedContent exnode.ContentID) (*pb.Checksums, error) {
+// proveUnchanged is rereadFile for all extents of source: those that were sent, those of its prefix, and those
+// of resumedContent unless that is zero. It leaves source only an MD5 of the same bytes.
+func (p *pipeline) proveUnchanged(source *sourceFile, entry *localsource.Entry, resumedContent exnode.ContentID) (err error) {
 	lists := []iter.Seq2[exnode.Extent, error]{source.sent.listExtents}
 	if source.prefix != nil {
 		lists = append(lists, p.reader.Extents(p.ctx, source.prefix.remote))
@@ -74,15 +77,45 @@ func (p *pipeline) rereadAndHash(source *sourceFile, entry *localsource.Entry, r
 	if resumedContent != 0 {
 		lists = append(lists, p.listPendingExtents(resumedContent))
 	}
-	if len(lists) == 1 && entry.Size() <= maxSmallFileSize {
-		checksums, err := rereadSmallFile(p.ctx, entry, entry.Size(), lists[0])
-		return checksums, explainMismatch(entry.Path, err)
+	switch {
+	case len(lists) == 1 && source.reader == nil:
+		source.checksums, err = rereadSmallFile(p.ctx, entry, entry.Size(), lists[0])
+		return explainMismatch(entry.Path, err)
+	case len(lists) == 1 && source.reader != nil && source.reader.file.IsProvenUnchanged():
+		return nil
 	}
-	checksums, err := computeMD5(p.ctx, entry, entry.Size()) // between two reads that must agree
-	if err != nil {
+	file := entry.NewReader() // a network filesystem revalidates its cache at an open
+	defer file.Close()
+	if source.reader == nil || !source.reader.hasReadOnce() {
+		if source.checksums, err = computeSmallMD5(file, entry.Size()); err != nil { // between two reads that must agree
+			return err
+		}
+	}
+	return p.rereadFile(entry.Path, file, lists...)
+}
+
+// rereadSmallFile returns the MD5 of a small file whose reads do not detect a change, or errMismatch
+// unless one more read finds the digests of sent. Those extents must cover the file.
+func rereadSmallFile(ctx context.Context, data io.ReaderAt, size int64, sent iter.Seq2[exnode.Extent, error]) (*pb.Checksums, error) {
+	if getHashSlots().Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer getHashSlots().Release(1)
+	buffer, _ := hashBuffers.Get().(*hashBuffer)
+	defer hashBuffers.Put(buffer)
+	content := buffer[:size]
+	if byteCount, err := data.ReadAt(content, 0); byteCount < len(content) {
 		return nil, err
 	}
-	return checksums, p.rereadFile(entry.Path, entry, lists...)
+	for extent, err := range sent {
+		if err != nil {
+			return nil, err
+		} else if exnode.BlockHashes(nil).AppendBlocks(content[extent.Offset:][:extent.Length]).Digest() != extent.Digest {
+			return nil, errMismatch
+		}
+	}
+	sum := md5.Sum(content)
+	return &pb.Checksums{Md5: sum[:]}, nil
 }
 
 // rereadFile returns ErrChanged unless data still has the bytes of all extents in lists.

@@ -96,21 +96,23 @@ func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, require
 	var inlineHash *inlineMD5
 	source.data, source.skippedBytes = entry, entry.Size()-remainder.getUnsentBytes()
 	source.sent = &sentExtents{} // the first read may find a writer, and the times are then unreliable too
-	switch {
-	case !entry.HasReliableTimes():
-	case entry.Size() <= maxSmallFileSize:
+	if entry.Size() > maxSmallFileSize {
+		source.reader = newSourceReader(entry, source.skippedBytes == 0, p.md5s)
+		source.data = source.reader
+	} else if entry.HasReliableTimes() {
 		inlineHash = &inlineMD5{data: entry, sum: md5.New()}
 		source.data = inlineHash
-	default:
-		source.hasTrailingMD5 = true
 	}
 	source.extents = withoutErrors(p.listRemainingExtents(source.data, remainder))
 	source.checkSource = func() (err error) {
+		if source.reader != nil {
+			source.checksums = source.reader.finishChecksums()
+		}
 		if !entry.HasReliableTimes() {
 			source.attributes.SourceFingerprint = entry.Fingerprint()
-			source.checksums, err = p.rereadAndHash(source, entry, remainder.content)
+			err = p.proveUnchanged(source, entry, remainder.content)
 		} else if inlineHash != nil {
-			source.checksums, err = inlineHash.finishChecksums(p.ctx, entry.Size())
+			source.checksums, err = inlineHash.finishChecksums(entry.Size())
 		}
 		if err != nil {
 			return err

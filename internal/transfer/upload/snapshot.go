@@ -145,7 +145,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string
 		path: remotePath, comparison: comparisons[0],
 		size: taken.size, data: taken.data, extents: taken.listExtents, skippedBytes: prefix.getLength(),
 	}
-	if source.checksums, err = computeMD5(p.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree
+	if source.checksums, err = computeSmallMD5(taken.data, taken.size); err != nil { // between the two passes, which must agree
 		return nil, err
 	}
 	if prefix != nil { // nothing sends these bytes, so they get their second pass here

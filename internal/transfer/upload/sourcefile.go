@@ -30,8 +30,8 @@ type sourceFile struct {
 	// checkSource is called when the extents are stored, and may set checksums.
 	checkSource func() error
 	checksums   *pb.Checksums
-	// hasTrailingMD5 has the MD5 computed beside the upload. A read of data must then fail once the file has changed.
-	hasTrailingMD5 bool
+	// reader, if set, is data. It is closed after the commit.
+	reader *sourceReader
 
 	queuedBytes  int64
 	countedBytes atomic.Int64 // in the progress
@@ -60,8 +60,14 @@ func (s *sourceFile) addExtents(file *session.File, onProgress func(byteCount in
 
 func (s *sourceFile) newBatch(extents []*replicate.Extent, onProgress func(byteCount int64)) session.Batch {
 	batch := session.Batch{Extents: extents, OnProgress: onProgress}
-	if s.sent != nil {
-		batch.OnRegistered = s.sent.addBatch(extents)
+	if s.sent == nil || len(extents) == 0 {
+		return batch
+	}
+	onRegistered, last := s.sent.addBatch(extents), extents[len(extents)-1]
+	batch.OnRegistered = func() {
+		if onRegistered(); s.reader != nil {
+			s.reader.releaseRange(byteRange{extents[0].Offset, last.Offset + last.Length})
+		}
 	}
 	return batch
 }

@@ -3,9 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
-	"hash"
 	"io"
 	"io/fs"
 	"slices"
@@ -60,6 +58,7 @@ type streamUpload struct {
 	path   string
 	input  io.Reader
 	quota  *bufferQuota
+	md5    *backgroundMD5
 	size   int64 // read so far
 }
 
@@ -85,9 +84,10 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
 	u := &streamUpload{
 		reporter: reporter{options: options.Options}, StreamOptions: options, engine: e,
-		path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers),
+		path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers), md5: newBackgroundMD5(e.md5s),
 	}
 	defer u.quota.close()
+	defer u.md5.giveUp()
 	isShort := options.SizeHint <= maxSharedStreamBytes
 	if options.SizeHint < maxHeadBytes {
 		head, isWhole, err := readBuffer(input, 0, maxHeadBytes)
@@ -164,10 +164,8 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	if u.GetAttributes == nil {
 		file.SetPendingMode(defaultStreamMode)
 	}
-	var sum hash.Hash
-	if !u.SkipMD5 {
-		sum = md5.New()
-		u.input = io.TeeReader(u.input, sum)
+	if u.SkipMD5 {
+		u.md5.giveUp()
 	}
 	var err error
 	for isLast := false; !isLast && err == nil; {
@@ -186,8 +184,13 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	}
 	attributes.Type = exnode.TypeFile
 	commit := u.newCommit(attributes, u.size)
-	commit.Checksums, commit.KeepsMode = encodeMD5(sum), u.KeepMode || u.GetAttributes == nil
-	saved, err := file.Commit(commit, nil)
+	commit.KeepsMode = u.KeepMode || u.GetAttributes == nil
+	saved, err := file.Commit(commit, func() error {
+		if !u.SkipMD5 {
+			commit.Checksums = u.md5.finishChecksums(u.size)
+		}
+		return nil
+	})
 	if err != nil {
 		return Result{}, err
 	}
@@ -217,8 +220,15 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 	}
 	u.size = buffer.end
 	u.warnOfTinyExtents(u.size)
+	u.md5.extendInput(buffer, buffer.end)
 
-	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnProgress: u.addBytes, OnRegistered: func() {
+	countBytes := func(byteCount int64) {
+		if u.addBytes(byteCount); buffer.end > maxMD5WaitBytes {
+			u.md5.budget.recordUpload(byteCount)
+		}
+	}
+	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnProgress: countBytes, OnRegistered: func() {
+		u.md5.releaseInput(buffer.end)
 		buffer.release()
 		releaseQuota()
 	}}

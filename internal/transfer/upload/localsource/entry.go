@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -176,34 +175,6 @@ func (e *Entry) prepareRead(file *os.File) {
 		time.Sleep(time.Until(e.readableAt))
 		e.protectOnce.Do(func() { e.mayHaveHadWriter.Store(protectMappedPages(file, e.getFilesystem(), e.isRecent)) })
 	}
-}
-
-// ReadAt implements io.ReaderAt for a regular file. It returns ErrChanged unless the file is still
-// the entry's version after the read. It holds no descriptor between calls, so the number of files
-// in flight is independent of the process's descriptor limit.
-func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
-	if e.HasReliableTimes() {
-		time.Sleep(time.Until(e.readableAt)) // before a descriptor is held
-	}
-	file, err := e.openFile()
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	e.prepareRead(file)
-	byteCount, readErr := file.ReadAt(buffer, offset)
-	excessCount := 0
-	if offset+int64(byteCount) >= e.Size() {
-		excessCount, _ = file.ReadAt(make([]byte, 1), e.Size())
-	}
-	if err := e.checkVersion(file.Stat()); err != nil {
-		return 0, err
-	}
-	// The files of /proc and /sys, and those with a cached status, do not have their stated size.
-	if excessCount > 0 || errors.Is(readErr, io.EOF) && offset+int64(byteCount) < e.Size() {
-		return 0, fmt.Errorf("%s does not have its stated %d bytes: %w", e.Path, e.Size(), ErrChanged)
-	}
-	return byteCount, readErr
 }
 
 // CheckUnchanged returns ErrChanged if the regular file no longer has the entry's status.

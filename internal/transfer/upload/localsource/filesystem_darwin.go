@@ -19,6 +19,12 @@ func protectMappedPages(*os.File, filesystem, bool) (mayHaveWriter bool) { retur
 
 func acquireReadLease(*os.File, filesystem) error { return errors.ErrUnsupported }
 
+type writerWatch struct{}
+
+func startWriterWatch(*os.File) *writerWatch { return nil }
+
+func (*writerWatch) stop(*os.File) bool { return false }
+
 func refreshStatus(*os.File) {}
 
 // The access control lists of macOS leave the mode as it is.

@@ -44,7 +44,9 @@ func classifyFilesystem(magic uint32) filesystem {
 		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true, isShared: true}
 	case unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
 		return filesystem{cachesStatus: true, refusesLeases: true, isShared: true}
-	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC:
+		return filesystem{isInMemory: true}
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1:
 		return filesystem{}
 	default: // FUSE, and cluster filesystems such as GFS2, PanFS and WekaFS
 		return filesystem{isShared: true}

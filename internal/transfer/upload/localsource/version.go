@@ -65,6 +65,8 @@ type filesystem struct {
 	refusesLeases bool
 	// hidesMappings means that a lease is granted although the file has a writable mapping.
 	hidesMappings bool
+	// isInMemory means that this kernel has the only copy of each file, and so sees every writer.
+	isInMemory bool
 	// isShared means that other hosts may write its files.
 	isShared bool
 }
