@@ -20,7 +20,7 @@ import (
 const (
 	loadRoot     = "/load"
 	replicaCount = 3
-	// The uploads come from all sites. Placement fills one depot of each site at a time, so most depots get no allocation.
+	// The uploads come from all sites.
 	treeCount         = 1000
 	concurrentUploads = 6
 )

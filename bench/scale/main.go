@@ -1,10 +1,13 @@
-// Command scale measures lease renewal on a large, uneven cluster of real
+// Command scale measures the managers on a large, uneven cluster of real
 // processes that hold real allocations of 64 bytes. It needs Linux.
 //
 //	go run ./bench/scale startup    time to start 1,000 depots, and their idle cost
 //	go run ./bench/scale storm      5 million allocations on 60 s leases, with users and faults
 //	go run ./bench/scale cpu        CPU time per million renewals
 //	go run ./bench/scale catalog    50 million allocations in 10 million files
+//	go run ./bench/scale ingest     the renewals that saving 12 million replicas causes, while none is due
+//	go run ./bench/scale uploads    the leader's work for 300 idle uploads, and for a tenth
+//	go run ./bench/scale ranks      2,000 processes each put a file into one directory and get it; -faults kills the leader's site
 //
 // Flags after the scenario override its parameters. The exit status is 1 if a
 // lease lapsed, a request failed or a read returned wrong bytes.
@@ -14,6 +17,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -37,6 +41,9 @@ type scenario struct {
 	leaseSpread         int
 	duration            time.Duration
 	hasUsers, hasFaults bool
+	// runJob, if set, replaces the load and its observation. It starts clientCount processes.
+	runJob      func(job, context.Context) error
+	clientCount int
 }
 
 var scenarios = map[string]scenario{
@@ -44,21 +51,25 @@ var scenarios = map[string]scenario{
 	"storm":   {maxLease: time.Minute, leaseSpread: 1, fileCount: 1e5, allocationCount: 5e6, duration: 10 * time.Minute, hasUsers: true, hasFaults: true},
 	"cpu":     {maxLease: time.Minute, leaseSpread: 1, fileCount: 1e5, allocationCount: 5e6, duration: time.Minute},
 	"catalog": {maxLease: 10 * time.Minute, leaseSpread: 1, fileCount: 1e7, allocationCount: 5e7, duration: 11 * time.Minute, hasUsers: true},
+	"ingest":  {maxLease: 72 * time.Hour, leaseSpread: 1, fileCount: 4e6, allocationCount: 12e6},
+	"uploads": {maxLease: 72 * time.Hour, leaseSpread: 1, runJob: job.measureIdleUploads, clientCount: 300, duration: 15 * time.Second},
+	"ranks":   {maxLease: 72 * time.Hour, leaseSpread: 1, runJob: job.measureRanks, clientCount: 2000, depotCount: 200},
 }
 
 func main() {
 	log.SetFlags(log.Ltime)
 	log.SetOutput(os.Stdout)
-	if len(os.Args) < 2 || scenarios[os.Args[1]] == (scenario{}) {
-		fmt.Fprintln(os.Stderr, "usage: scale startup|storm|cpu|catalog [flags]")
+	if len(os.Args) < 2 || scenarios[os.Args[1]].maxLease == 0 {
+		fmt.Fprintln(os.Stderr, "usage: scale startup|storm|cpu|catalog|ingest|uploads|ranks [flags]")
 		os.Exit(2)
 	}
 	s := scenarios[os.Args[1]]
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
 	flags.IntVar(&s.siteCount, "sites", 40, "number of sites")
-	flags.IntVar(&s.depotCount, "depots", 1000, "number of depots")
+	flags.IntVar(&s.depotCount, "depots", cmp.Or(s.depotCount, 1000), "number of depots")
 	flags.IntVar(&s.fileCount, "files", s.fileCount, "number of files to save")
 	flags.IntVar(&s.allocationCount, "allocations", s.allocationCount, "number of allocations to create")
+	flags.IntVar(&s.clientCount, "clients", s.clientCount, "number of client processes")
 	flags.DurationVar(&s.maxLease, "max-lease", s.maxLease, "L, the shortest maximum lease of any depot")
 	flags.IntVar(&s.leaseSpread, "lease-spread", s.leaseSpread, "ratio of the longest maximum lease to L")
 	flags.DurationVar(&s.duration, "duration", s.duration, "how long to observe the loaded cluster")
@@ -94,6 +105,11 @@ func (s scenario) runScenario(ctx context.Context, binary, configPath string) (e
 		return err
 	}
 	defer cluster.Admin.Close()
+	if s.runJob != nil && local == nil {
+		return errors.New("this scenario cannot use an existing cluster")
+	} else if s.runJob != nil {
+		return s.runJob(job{s, cluster, directory}, ctx)
+	}
 	return s.runPhases(ctx, cluster, filepath.Join(directory, "source"))
 }
 

@@ -29,7 +29,7 @@ func (s scenario) runPhases(ctx context.Context, cluster *testbed.Target, source
 		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.Local)); err != nil || s.fileCount == 0 {
 			return err
 		}
-		err = errors.Join(s.loadFiles(ctx, cluster, sourceDirectory), reportTotalCPU(cluster.Local))
+		err = errors.Join(s.loadFiles(ctx, cluster, sourceDirectory), reportTotalUsage(ctx, cluster.Local))
 	}
 	if err != nil || s.duration == 0 {
 		return err

@@ -47,14 +47,13 @@ func reportCPU(ctx context.Context, cluster *localcluster.Cluster, duration time
 	return nil
 }
 
-func reportTotalCPU(cluster *localcluster.Cluster) error {
+func reportTotalUsage(ctx context.Context, cluster *localcluster.Cluster) error {
 	if cluster == nil {
 		return nil
 	}
-	managerTime, managerErr := sumCPUTime(cluster.Managers())
-	depotTime, depotErr := sumCPUTime(cluster.Depots())
-	log.Printf("  CPU seconds so far: managers %.0f, depots %.0f", managerTime.Seconds(), depotTime.Seconds())
-	return errors.Join(managerErr, depotErr)
+	total, err := readUsage(ctx, cluster)
+	log.Printf("  so far: %.0f renewals; CPU seconds: managers %.0f, depots %.0f", total.renewalCount, total.managerTime.Seconds(), total.depotTime.Seconds())
+	return err
 }
 
 func reportMemory(cluster *localcluster.Cluster) error {
