@@ -79,6 +79,8 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
 	case *pb.Command_UpdateUpload:
 		return &pb.CommandResult{}, cmp.Or(t.updateUpload(operation.UpdateUpload), t.recordContest(operation.UpdateUpload.GetRequest()))
+	case *pb.Command_RecordHeartbeats:
+		return &pb.CommandResult{}, t.recordHeartbeats(operation.RecordHeartbeats)
 	case *pb.Command_SaveFiles:
 		value, err := t.saveFiles(operation.SaveFiles)
 		return &pb.CommandResult{Value: &pb.CommandResult_SaveFiles{SaveFiles: value}}, err

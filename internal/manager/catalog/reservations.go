@@ -139,14 +139,11 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 	if err != nil {
 		return err
 	}
-	remainingBytes := command.GetRequest().GetRemainingBytes()
 	reservedBytes := upload.getReservedBytes()
 	if t.isFormat1Command {
 		reservedBytes = upload.RemainingBytes
 	}
-	if totalBytes := command.GetRequest().GetTotalBytes(); totalBytes > 0 {
-		remainingBytes = min(remainingBytes, max(reservedBytes, totalBytes-upload.RegisteredBytes))
-	}
+	remainingBytes := upload.limitRemainingBytes(command.GetRequest(), reservedBytes)
 	if remainingBytes < 0 || remainingBytes > reservedBytes {
 		if err := t.admitUpload(upload, remainingBytes); err != nil {
 			return err
@@ -157,6 +154,14 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 	}
 	t.recordHeartbeat(upload, remainingBytes)
 	return nil
+}
+
+// limitRemainingBytes keeps a request that a SaveFiles has overtaken from reserving the registered bytes again.
+func (u Upload) limitRemainingBytes(request *pb.UpdateUploadRequest, reservedBytes int64) int64 {
+	if totalBytes := request.GetTotalBytes(); totalBytes > 0 {
+		return min(request.GetRemainingBytes(), max(reservedBytes, totalBytes-u.RegisteredBytes))
+	}
+	return request.GetRemainingBytes()
 }
 
 // consumeReservation takes the extents that the command has registered out of an upload's

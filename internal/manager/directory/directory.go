@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -67,6 +68,8 @@ type Directory struct {
 	revocations *identity.Revocations
 	startedAt   time.Time
 	arrivals    chan struct{}
+	// transitionCount rises whenever a depot goes online or offline.
+	transitionCount atomic.Uint64
 
 	mutex   sync.RWMutex
 	records map[exnode.DepotID]*record
@@ -132,6 +135,9 @@ func (d *Directory) ListReported() []Entry {
 // Arrivals returns a channel for one receiver. It has a value after a depot has
 // come online, or has changed its site, address or maximum lease.
 func (d *Directory) Arrivals() <-chan struct{} { return d.arrivals }
+
+// GetTransitionCount returns how often a depot has gone online or offline.
+func (d *Directory) GetTransitionCount() uint64 { return d.transitionCount.Load() }
 
 // ReportUnreachable marks a depot offline until its next heartbeat or grant. Call it
 // when a request to the depot has failed for a reason other than slowness.
@@ -239,12 +245,16 @@ func (d *Directory) markOnline(id exnode.DepotID) {
 		}
 		d.logger.Info("depot is online", "depot", id, "name", record.NodeName, "address", record.Address)
 	}
+	if record.IsOffline() || !record.Online && record.HeartbeatCount > 0 {
+		d.transitionCount.Add(1)
+	}
 	record.Online, record.OfflineSince = record.HeartbeatCount > 0, time.Time{}
 }
 
 func (d *Directory) markOffline(id exnode.DepotID, reason string) {
 	if record := d.ensureRecord(id); !record.IsOffline() {
 		record.Online, record.OfflineSince, record.EarlierDowntime = false, time.Now(), record.outages.startOutage()
+		d.transitionCount.Add(1)
 		d.logger.Warn("depot is offline", "depot", id, "name", record.NodeName, "address", record.Address, "reason", reason)
 	}
 }

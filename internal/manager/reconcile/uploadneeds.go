@@ -13,7 +13,8 @@ import (
 // Only a client knows, so the credit ends once a client that cannot store has reported what it has left to store.
 
 // freshHeartbeatCount heartbeats in a row include one that the client has sent after the first was applied.
-const freshHeartbeatCount = 2
+// The reply to a heartbeat waits for the one before it to be applied.
+const freshHeartbeatCount = 3
 
 // uploadStall follows an upload that registers nothing while too few sites have room.
 type uploadStall struct {

@@ -35,7 +35,7 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 		return nil, err
 	}
 	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message, Completion: request.GetCompletion()}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.estimateSpace(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.depotLists.getList().space, Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 		return nil, err
 	}
 	command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.estimateSpace(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.depotLists.getList().space, Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
 	return result.GetConcatenate(), err
 }
 

@@ -33,6 +33,8 @@ type Service struct {
 	resolver *renewal.Resolver
 	depots   *depotclient.Client
 
+	depotLists        *depotListCache
+	heartbeats        *heartbeatQueue
 	probes, refreshes batcher[exnode.ManageKey, depotclient.Allocation]
 	livenessChecks    batcher[struct{}, struct{}]
 
@@ -42,11 +44,12 @@ type Service struct {
 
 var _ pbconnect.UploadServiceHandler = (*Service)(nil)
 
-// New returns a Service.
+// New returns a Service. The caller must call Run.
 func New(config Config) *Service {
 	metrics := promauto.With(config.Registerer)
 	s := &Service{
 		catalog: config.Catalog, resolver: config.Resolver, depots: config.Depots,
+		depotLists: newDepotListCache(config.Catalog, config.Resolver), heartbeats: newHeartbeatQueue(config.Catalog),
 		savedFiles: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "depotfs_upload_saved_files_total", Help: "Entries committed through this manager.",
 		}),
@@ -58,10 +61,13 @@ func New(config Config) *Service {
 	return s
 }
 
+// Run commits the uploads' heartbeats until ctx ends.
+func (s *Service) Run(ctx context.Context) { s.heartbeats.run(ctx) }
+
 // OpenUpload reserves space for a new or resumed upload.
 func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest) (*pb.OpenUploadResponse, error) {
-	directory := s.readDirectory()
-	policy, err := directory.settings.ResolvePolicy(request.GetPolicy())
+	list := s.depotLists.getList()
+	policy, err := list.source.settings.ResolvePolicy(request.GetPolicy())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -69,57 +75,57 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites}
-	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: directory.space, Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+	operation := &pb.Command_OpenUpload{OpenUpload: &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites}}
+	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: list.space, Operation: operation})
 	if err != nil {
 		return nil, s.classifyRefusal(err, policy, request.GetRemainingBytes())
 	}
 	response := result.GetOpenUpload()
-	response.Depots = directory.depots
+	response.Depots, response.DepotsVersion = list.depots, list.version
 	return response, nil
 }
 
 // UpdateUpload records a heartbeat and adjusts the reservation.
 func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error) {
-	directory := s.readDirectory()
-	command := &pb.UpdateUploadCommand{Request: request}
-	if _, err := s.catalog.Propose(ctx, &pb.Command{Space: directory.space, Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
-		view := s.catalog.OpenLocalView()
-		defer view.Close()
-		if upload, found, _ := view.GetUpload(catalog.UploadID(request.GetToken().GetId())); found {
-			err = s.classifyRefusal(err, upload.Policy, request.GetRemainingBytes())
-		}
-		return nil, err
+	list := s.depotLists.getList()
+	response := &pb.UpdateUploadResponse{DepotsVersion: list.version}
+	response.Depots, response.HasOnlyChangedDepots = list.listChanges(request.GetDepotsVersion())
+	var err error
+	if heartbeat := s.encodePlainHeartbeat(ctx, request); heartbeat != nil {
+		err = s.heartbeats.addHeartbeat(ctx, heartbeat)
+	} else {
+		s.heartbeats.dropProgress(request.GetToken())
+		operation := &pb.Command_UpdateUpload{UpdateUpload: &pb.UpdateUploadCommand{Request: request}}
+		_, err = s.catalog.Propose(ctx, &pb.Command{Space: list.space, Operation: operation})
 	}
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
-	upload, _, uploadErr := view.GetUpload(catalog.UploadID(request.GetToken().GetId()))
-	status, err := view.GetRunStatus(upload)
-	return &pb.UpdateUploadResponse{Depots: directory.depots, Run: status}, cmp.Or(uploadErr, err)
+	upload, found, uploadErr := view.GetUpload(catalog.UploadID(request.GetToken().GetId()))
+	if err != nil && found {
+		return nil, s.classifyRefusal(err, upload.Policy, request.GetRemainingBytes())
+	} else if err != nil {
+		return nil, err
+	}
+	response.Run, err = view.GetRunStatus(upload)
+	return response, cmp.Or(uploadErr, err)
+}
+
+// encodePlainHeartbeat returns nil if request needs a command of its own. Only that can reject it, because the local view may be stale.
+func (s *Service) encodePlainHeartbeat(ctx context.Context, request *pb.UpdateUploadRequest) *pb.RecordHeartbeatsCommand_Heartbeat {
+	view, err := s.catalog.OpenStaleView(ctx)
+	if err != nil {
+		return nil
+	}
+	defer view.Close()
+	upload, err := view.RequireUpload(request.GetToken(), catalog.GetCaller(ctx).GetName())
+	if err != nil {
+		return nil
+	}
+	return upload.EncodePlainHeartbeat(request)
 }
 
 // CloseUpload ends an upload, or marks it interrupted.
 func (s *Service) CloseUpload(ctx context.Context, request *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
 	_, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: request}})
 	return &pb.CloseUploadResponse{}, err
-}
-
-func (s *Service) estimateSpace() *pb.ClusterSpace {
-	view := s.catalog.OpenLocalView()
-	defer view.Close()
-	return s.resolver.EstimateSpace(view)
-}
-
-// directorySummary is what this manager knows about the depots.
-type directorySummary struct {
-	settings catalog.Settings
-	depots   []*pb.DepotInfo
-	space    *pb.ClusterSpace
-}
-
-func (s *Service) readDirectory() directorySummary {
-	view := s.catalog.OpenLocalView()
-	defer view.Close()
-	depots := s.resolver.ListDepots(view)
-	return directorySummary{settings: view.Settings(), depots: depots, space: s.resolver.EstimateSpace(view)}
 }

@@ -55,6 +55,7 @@ type Command struct {
 	//	*Command_Concatenate
 	//	*Command_AbortUploads
 	//	*Command_FinishRun
+	//	*Command_RecordHeartbeats
 	//	*Command_MarkReplicas
 	//	*Command_AddReplicas
 	//	*Command_RemoveReplicas
@@ -359,6 +360,15 @@ func (x *Command) GetFinishRun() *FinishRunRequest {
 	return nil
 }
 
+func (x *Command) GetRecordHeartbeats() *RecordHeartbeatsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordHeartbeats); ok {
+			return x.RecordHeartbeats
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMarkReplicas() *MarkReplicasCommand {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_MarkReplicas); ok {
@@ -635,6 +645,10 @@ type Command_FinishRun struct {
 	FinishRun *FinishRunRequest `protobuf:"bytes,100,opt,name=finish_run,json=finishRun,proto3,oneof"`
 }
 
+type Command_RecordHeartbeats struct {
+	RecordHeartbeats *RecordHeartbeatsCommand `protobuf:"bytes,270,opt,name=record_heartbeats,json=recordHeartbeats,proto3,oneof"`
+}
+
 type Command_MarkReplicas struct {
 	MarkReplicas *MarkReplicasCommand `protobuf:"bytes,40,opt,name=mark_replicas,json=markReplicas,proto3,oneof"`
 }
@@ -760,6 +774,8 @@ func (*Command_Concatenate) isCommand_Operation() {}
 func (*Command_AbortUploads) isCommand_Operation() {}
 
 func (*Command_FinishRun) isCommand_Operation() {}
+
+func (*Command_RecordHeartbeats) isCommand_Operation() {}
 
 func (*Command_MarkReplicas) isCommand_Operation() {}
 
@@ -1975,6 +1991,51 @@ func (x *UpdateUploadCommand) GetFormat1Space() *Format1Space {
 	return nil
 }
 
+// RecordHeartbeatsCommand keeps active uploads active. Its proposer has checked each token's owner.
+type RecordHeartbeatsCommand struct {
+	state         protoimpl.MessageState               `protogen:"open.v1"`
+	Heartbeats    []*RecordHeartbeatsCommand_Heartbeat `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordHeartbeatsCommand) Reset() {
+	*x = RecordHeartbeatsCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordHeartbeatsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordHeartbeatsCommand) ProtoMessage() {}
+
+func (x *RecordHeartbeatsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordHeartbeatsCommand.ProtoReflect.Descriptor instead.
+func (*RecordHeartbeatsCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecordHeartbeatsCommand) GetHeartbeats() []*RecordHeartbeatsCommand_Heartbeat {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return nil
+}
+
 type SaveFilesCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1987,7 +2048,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2060,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2073,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -2053,7 +2114,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2126,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2139,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -2122,7 +2183,7 @@ type StateRecord struct {
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2195,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2208,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -2294,7 +2355,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2367,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2380,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ledger) GetLive() *Demand {
@@ -2348,7 +2409,7 @@ type ReplicaAddition struct {
 
 func (x *ReplicaAddition) Reset() {
 	*x = ReplicaAddition{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2421,7 @@ func (x *ReplicaAddition) String() string {
 func (*ReplicaAddition) ProtoMessage() {}
 
 func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2434,7 @@ func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
 func (*ReplicaAddition) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaAddition) GetUser() string {
@@ -2411,7 +2472,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2484,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2497,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -2505,7 +2566,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2578,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2591,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -2671,7 +2732,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2744,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2757,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryRecord) GetParentId() uint64 {
@@ -2839,7 +2900,7 @@ type GuardedTotals struct {
 
 func (x *GuardedTotals) Reset() {
 	*x = GuardedTotals{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2912,7 @@ func (x *GuardedTotals) String() string {
 func (*GuardedTotals) ProtoMessage() {}
 
 func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2925,7 @@ func (x *GuardedTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardedTotals.ProtoReflect.Descriptor instead.
 func (*GuardedTotals) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GuardedTotals) GetGuards() string {
@@ -2914,7 +2975,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +2987,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3000,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Summary) GetUsers() []*Summary_User {
@@ -2984,7 +3045,7 @@ type MarkRecord struct {
 
 func (x *MarkRecord) Reset() {
 	*x = MarkRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3057,7 @@ func (x *MarkRecord) String() string {
 func (*MarkRecord) ProtoMessage() {}
 
 func (x *MarkRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3070,7 @@ func (x *MarkRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecord.ProtoReflect.Descriptor instead.
 func (*MarkRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkRecord) GetOwner() string {
@@ -3124,7 +3185,7 @@ type TrashRecord struct {
 
 func (x *TrashRecord) Reset() {
 	*x = TrashRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3197,7 @@ func (x *TrashRecord) String() string {
 func (*TrashRecord) ProtoMessage() {}
 
 func (x *TrashRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3210,7 @@ func (x *TrashRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
 func (*TrashRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrashRecord) GetId() uint64 {
@@ -3254,7 +3315,7 @@ type FileMark struct {
 
 func (x *FileMark) Reset() {
 	*x = FileMark{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3327,7 @@ func (x *FileMark) String() string {
 func (*FileMark) ProtoMessage() {}
 
 func (x *FileMark) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3340,7 @@ func (x *FileMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileMark.ProtoReflect.Descriptor instead.
 func (*FileMark) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FileMark) GetUploadId() uint64 {
@@ -3311,7 +3372,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3384,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3397,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TombstoneRecord) GetSequence() uint64 {
@@ -3394,7 +3455,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3467,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3480,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -3476,7 +3537,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3549,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3562,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3652,7 +3713,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3725,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3738,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3842,7 +3903,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3915,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3928,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestoreRecord) GetUploadId() uint64 {
@@ -3924,7 +3985,7 @@ type RestoredPartRecord struct {
 
 func (x *RestoredPartRecord) Reset() {
 	*x = RestoredPartRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +3997,7 @@ func (x *RestoredPartRecord) String() string {
 func (*RestoredPartRecord) ProtoMessage() {}
 
 func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4010,7 @@ func (x *RestoredPartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredPartRecord.ProtoReflect.Descriptor instead.
 func (*RestoredPartRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{36}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestoredPartRecord) GetRemovedRevision() uint64 {
@@ -3983,7 +4044,7 @@ type SetAuditBacklogsCommand_Backlog struct {
 
 func (x *SetAuditBacklogsCommand_Backlog) Reset() {
 	*x = SetAuditBacklogsCommand_Backlog{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4056,7 @@ func (x *SetAuditBacklogsCommand_Backlog) String() string {
 func (*SetAuditBacklogsCommand_Backlog) ProtoMessage() {}
 
 func (x *SetAuditBacklogsCommand_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4096,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4108,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4159,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4171,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[39]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4262,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4274,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[40]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,6 +4318,58 @@ func (x *Format1Space_Site) GetListedBytes() int64 {
 	return 0
 }
 
+type RecordHeartbeatsCommand_Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Progress      *UploadProgress        `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"` // if unset, the previous one stays
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordHeartbeatsCommand_Heartbeat) Reset() {
+	*x = RecordHeartbeatsCommand_Heartbeat{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordHeartbeatsCommand_Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordHeartbeatsCommand_Heartbeat) ProtoMessage() {}
+
+func (x *RecordHeartbeatsCommand_Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordHeartbeatsCommand_Heartbeat.ProtoReflect.Descriptor instead.
+func (*RecordHeartbeatsCommand_Heartbeat) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *RecordHeartbeatsCommand_Heartbeat) GetToken() *UploadToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *RecordHeartbeatsCommand_Heartbeat) GetProgress() *UploadProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type Summary_User struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4272,7 +4385,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4397,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[41]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4410,7 @@ func (x *Summary_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_User.ProtoReflect.Descriptor instead.
 func (*Summary_User) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Summary_User) GetName() string {
@@ -4359,7 +4472,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4484,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[42]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4497,7 @@ func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary_Marks.ProtoReflect.Descriptor instead.
 func (*Summary_Marks) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27, 1}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Summary_Marks) GetUploadId() uint64 {
@@ -4406,7 +4519,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xa8\x19\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xfd\x19\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4444,7 +4557,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenate\x12F\n" +
 	"\rabort_uploads\x18# \x01(\v2\x1f.depotfs.v1.AbortUploadsRequestH\x00R\fabortUploads\x12=\n" +
 	"\n" +
-	"finish_run\x18d \x01(\v2\x1c.depotfs.v1.FinishRunRequestH\x00R\tfinishRun\x12F\n" +
+	"finish_run\x18d \x01(\v2\x1c.depotfs.v1.FinishRunRequestH\x00R\tfinishRun\x12S\n" +
+	"\x11record_heartbeats\x18\x8e\x02 \x01(\v2#.depotfs.v1.RecordHeartbeatsCommandH\x00R\x10recordHeartbeats\x12F\n" +
 	"\rmark_replicas\x18( \x01(\v2\x1f.depotfs.v1.MarkReplicasCommandH\x00R\fmarkReplicas\x12C\n" +
 	"\fadd_replicas\x18) \x01(\v2\x1e.depotfs.v1.AddReplicasCommandH\x00R\vaddReplicas\x12L\n" +
 	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
@@ -4567,7 +4681,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x8f\x01\n" +
 	"\x13UpdateUploadCommand\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12=\n" +
-	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\xeb\x01\n" +
+	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\xdc\x01\n" +
+	"\x17RecordHeartbeatsCommand\x12M\n" +
+	"\n" +
+	"heartbeats\x18\x01 \x03(\v2-.depotfs.v1.RecordHeartbeatsCommand.HeartbeatR\n" +
+	"heartbeats\x1ar\n" +
+	"\tHeartbeat\x12-\n" +
+	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x126\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\"\xeb\x01\n" +
 	"\x10SaveFilesCommand\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x02 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x12<\n" +
@@ -4804,120 +4925,122 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
-	(*Command)(nil),                         // 0: depotfs.v1.Command
-	(*CommandResult)(nil),                   // 1: depotfs.v1.CommandResult
-	(*Caller)(nil),                          // 2: depotfs.v1.Caller
-	(*AdvanceTimeCommand)(nil),              // 3: depotfs.v1.AdvanceTimeCommand
-	(*RegisterDepotsCommand)(nil),           // 4: depotfs.v1.RegisterDepotsCommand
-	(*ForgetDepotsCommand)(nil),             // 5: depotfs.v1.ForgetDepotsCommand
-	(*SetAuditBacklogsCommand)(nil),         // 6: depotfs.v1.SetAuditBacklogsCommand
-	(*CollectGarbageCommand)(nil),           // 7: depotfs.v1.CollectGarbageCommand
-	(*CollectGarbageResult)(nil),            // 8: depotfs.v1.CollectGarbageResult
-	(*ExpireFilesCommand)(nil),              // 9: depotfs.v1.ExpireFilesCommand
-	(*PurgeTrashCommand)(nil),               // 10: depotfs.v1.PurgeTrashCommand
-	(*PurgeTrashResult)(nil),                // 11: depotfs.v1.PurgeTrashResult
-	(*CollectEntriesCommand)(nil),           // 12: depotfs.v1.CollectEntriesCommand
-	(*DequeueFreesCommand)(nil),             // 13: depotfs.v1.DequeueFreesCommand
-	(*ClusterSpace)(nil),                    // 14: depotfs.v1.ClusterSpace
-	(*Format1Space)(nil),                    // 15: depotfs.v1.Format1Space
-	(*OpenUploadCommand)(nil),               // 16: depotfs.v1.OpenUploadCommand
-	(*UpdateUploadCommand)(nil),             // 17: depotfs.v1.UpdateUploadCommand
-	(*SaveFilesCommand)(nil),                // 18: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),              // 19: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),                     // 20: depotfs.v1.StateRecord
-	(*Ledger)(nil),                          // 21: depotfs.v1.Ledger
-	(*ReplicaAddition)(nil),                 // 22: depotfs.v1.ReplicaAddition
-	(*DepotRecord)(nil),                     // 23: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),                     // 24: depotfs.v1.EntryRecord
-	(*DirectoryRecord)(nil),                 // 25: depotfs.v1.DirectoryRecord
-	(*GuardedTotals)(nil),                   // 26: depotfs.v1.GuardedTotals
-	(*Summary)(nil),                         // 27: depotfs.v1.Summary
-	(*MarkRecord)(nil),                      // 28: depotfs.v1.MarkRecord
-	(*TrashRecord)(nil),                     // 29: depotfs.v1.TrashRecord
-	(*FileMark)(nil),                        // 30: depotfs.v1.FileMark
-	(*TombstoneRecord)(nil),                 // 31: depotfs.v1.TombstoneRecord
-	(*Ancestor)(nil),                        // 32: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),                   // 33: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),                    // 34: depotfs.v1.UploadRecord
-	(*RestoreRecord)(nil),                   // 35: depotfs.v1.RestoreRecord
-	(*RestoredPartRecord)(nil),              // 36: depotfs.v1.RestoredPartRecord
-	(*SetAuditBacklogsCommand_Backlog)(nil), // 37: depotfs.v1.SetAuditBacklogsCommand.Backlog
-	(*DequeueFreesCommand_Batch)(nil),       // 38: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),               // 39: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),               // 40: depotfs.v1.Format1Space.Site
-	(*Summary_User)(nil),                    // 41: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),                   // 42: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                        // 43: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),            // 44: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                     // 45: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                   // 46: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),             // 47: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),             // 48: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),             // 49: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),               // 50: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),               // 51: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),              // 52: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),             // 53: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                // 54: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),             // 55: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),              // 56: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),           // 57: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),             // 58: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),          // 59: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),              // 60: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                       // 61: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),              // 62: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                   // 63: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),          // 64: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                 // 65: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),          // 66: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),              // 67: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),             // 68: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),            // 69: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),             // 70: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),             // 71: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),        // 72: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),           // 73: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                    // 74: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                  // 75: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),            // 76: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),            // 77: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),            // 78: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),              // 79: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),           // 80: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),            // 81: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),              // 82: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),               // 83: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),             // 84: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),            // 85: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),               // 86: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),            // 87: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),               // 88: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),             // 89: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                     // 90: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                      // 91: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                    // 92: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                // 93: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),              // 94: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                          // 95: depotfs.v1.Demand
-	(*Depot)(nil),                           // 96: depotfs.v1.Depot
-	(*Attributes)(nil),                      // 97: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                    // 98: depotfs.v1.OutputRecord
-	(*Policy)(nil),                          // 99: depotfs.v1.Policy
-	(*Checksums)(nil),                       // 100: depotfs.v1.Checksums
-	(*Piece)(nil),                           // 101: depotfs.v1.Piece
-	(UploadKind)(0),                         // 102: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                  // 103: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                       // 104: depotfs.v1.UploadRun
-	(*Shard)(nil),                           // 105: depotfs.v1.Shard
-	(*TreeRestore)(nil),                     // 106: depotfs.v1.TreeRestore
+	(*Command)(nil),                           // 0: depotfs.v1.Command
+	(*CommandResult)(nil),                     // 1: depotfs.v1.CommandResult
+	(*Caller)(nil),                            // 2: depotfs.v1.Caller
+	(*AdvanceTimeCommand)(nil),                // 3: depotfs.v1.AdvanceTimeCommand
+	(*RegisterDepotsCommand)(nil),             // 4: depotfs.v1.RegisterDepotsCommand
+	(*ForgetDepotsCommand)(nil),               // 5: depotfs.v1.ForgetDepotsCommand
+	(*SetAuditBacklogsCommand)(nil),           // 6: depotfs.v1.SetAuditBacklogsCommand
+	(*CollectGarbageCommand)(nil),             // 7: depotfs.v1.CollectGarbageCommand
+	(*CollectGarbageResult)(nil),              // 8: depotfs.v1.CollectGarbageResult
+	(*ExpireFilesCommand)(nil),                // 9: depotfs.v1.ExpireFilesCommand
+	(*PurgeTrashCommand)(nil),                 // 10: depotfs.v1.PurgeTrashCommand
+	(*PurgeTrashResult)(nil),                  // 11: depotfs.v1.PurgeTrashResult
+	(*CollectEntriesCommand)(nil),             // 12: depotfs.v1.CollectEntriesCommand
+	(*DequeueFreesCommand)(nil),               // 13: depotfs.v1.DequeueFreesCommand
+	(*ClusterSpace)(nil),                      // 14: depotfs.v1.ClusterSpace
+	(*Format1Space)(nil),                      // 15: depotfs.v1.Format1Space
+	(*OpenUploadCommand)(nil),                 // 16: depotfs.v1.OpenUploadCommand
+	(*UpdateUploadCommand)(nil),               // 17: depotfs.v1.UpdateUploadCommand
+	(*RecordHeartbeatsCommand)(nil),           // 18: depotfs.v1.RecordHeartbeatsCommand
+	(*SaveFilesCommand)(nil),                  // 19: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),                // 20: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),                       // 21: depotfs.v1.StateRecord
+	(*Ledger)(nil),                            // 22: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),                   // 23: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),                       // 24: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),                       // 25: depotfs.v1.EntryRecord
+	(*DirectoryRecord)(nil),                   // 26: depotfs.v1.DirectoryRecord
+	(*GuardedTotals)(nil),                     // 27: depotfs.v1.GuardedTotals
+	(*Summary)(nil),                           // 28: depotfs.v1.Summary
+	(*MarkRecord)(nil),                        // 29: depotfs.v1.MarkRecord
+	(*TrashRecord)(nil),                       // 30: depotfs.v1.TrashRecord
+	(*FileMark)(nil),                          // 31: depotfs.v1.FileMark
+	(*TombstoneRecord)(nil),                   // 32: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                          // 33: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),                     // 34: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),                      // 35: depotfs.v1.UploadRecord
+	(*RestoreRecord)(nil),                     // 36: depotfs.v1.RestoreRecord
+	(*RestoredPartRecord)(nil),                // 37: depotfs.v1.RestoredPartRecord
+	(*SetAuditBacklogsCommand_Backlog)(nil),   // 38: depotfs.v1.SetAuditBacklogsCommand.Backlog
+	(*DequeueFreesCommand_Batch)(nil),         // 39: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),                 // 40: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),                 // 41: depotfs.v1.Format1Space.Site
+	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 42: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	(*Summary_User)(nil),                      // 43: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),                     // 44: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                          // 45: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),              // 46: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                       // 47: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                     // 48: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),               // 49: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),               // 50: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),               // 51: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),                 // 52: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),                 // 53: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),                // 54: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),               // 55: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                  // 56: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),               // 57: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),                // 58: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),             // 59: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),               // 60: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),            // 61: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),                // 62: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                         // 63: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 64: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 65: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 66: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 67: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 68: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),                // 69: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 70: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 71: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 72: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 73: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 74: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 75: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 76: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 77: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 78: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 79: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 80: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 81: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 82: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 83: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 84: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 85: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 86: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 87: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 88: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 89: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),                 // 90: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 91: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 92: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 93: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 94: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 95: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 96: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 97: depotfs.v1.Demand
+	(*Depot)(nil),                             // 98: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 99: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 100: depotfs.v1.OutputRecord
+	(*Policy)(nil),                            // 101: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 102: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 103: depotfs.v1.Piece
+	(UploadKind)(0),                           // 104: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 105: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 106: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 107: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 108: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	43,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	45,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -4925,109 +5048,113 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	44,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	45,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	46,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	47,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	48,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	49,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	50,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	51,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	46,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	47,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	48,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	49,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	50,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	51,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	52,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	53,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	18,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	52,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	19,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	53,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	54,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
-	55,  // 25: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	56,  // 26: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	57,  // 27: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	58,  // 28: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	59,  // 29: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	60,  // 30: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	5,   // 31: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	6,   // 32: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	61,  // 33: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	62,  // 34: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	63,  // 35: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	64,  // 36: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	65,  // 37: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	66,  // 38: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	67,  // 39: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	68,  // 40: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	69,  // 41: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	70,  // 42: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	71,  // 43: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	72,  // 44: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
-	8,   // 45: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 46: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	73,  // 47: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	74,  // 48: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	75,  // 49: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	76,  // 50: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	77,  // 51: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	78,  // 52: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	79,  // 53: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	80,  // 54: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	81,  // 55: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	82,  // 56: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	83,  // 57: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	84,  // 58: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	85,  // 59: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	86,  // 60: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	87,  // 61: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	61,  // 62: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	23,  // 63: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	37,  // 64: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	38,  // 65: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	38,  // 66: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 67: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	40,  // 68: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	88,  // 69: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 70: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	89,  // 71: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 72: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	90,  // 73: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	91,  // 74: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	92,  // 75: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	93,  // 76: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	94,  // 77: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	92,  // 78: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	43,  // 79: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	21,  // 80: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	95,  // 81: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	95,  // 82: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	96,  // 83: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	97,  // 84: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	98,  // 85: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	27,  // 86: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	26,  // 87: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	41,  // 88: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	95,  // 89: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	42,  // 90: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	32,  // 91: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	30,  // 92: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	28,  // 93: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	24,  // 94: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	29,  // 95: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	99,  // 96: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	100, // 97: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22,  // 98: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	101, // 99: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	90,  // 100: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	99,  // 101: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	102, // 102: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	103, // 103: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	32,  // 104: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	104, // 105: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	105, // 106: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	106, // 107: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	54,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	55,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	56,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	18,  // 25: depotfs.v1.Command.record_heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand
+	57,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	58,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	59,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	60,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	61,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	62,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
+	63,  // 34: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	64,  // 35: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	65,  // 36: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	66,  // 37: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	67,  // 38: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	68,  // 39: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	69,  // 40: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	70,  // 41: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	71,  // 42: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	72,  // 43: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	73,  // 44: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	74,  // 45: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 46: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 47: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	75,  // 48: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	76,  // 49: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	77,  // 50: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	78,  // 51: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	79,  // 52: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	80,  // 53: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	81,  // 54: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	82,  // 55: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	83,  // 56: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	84,  // 57: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	85,  // 58: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	86,  // 59: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	87,  // 60: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	88,  // 61: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	89,  // 62: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	63,  // 63: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 64: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 65: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 66: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 67: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 68: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 69: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	90,  // 70: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 71: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	91,  // 72: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 73: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 74: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	92,  // 75: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	93,  // 76: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	94,  // 77: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	95,  // 78: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	96,  // 79: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	94,  // 80: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	45,  // 81: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 82: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	97,  // 83: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	97,  // 84: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	98,  // 85: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	99,  // 86: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	100, // 87: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 88: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 89: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 90: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	97,  // 91: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 92: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	33,  // 93: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 94: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 95: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 96: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 97: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	101, // 98: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	102, // 99: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 100: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	103, // 101: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	92,  // 102: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	101, // 103: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	104, // 104: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	105, // 105: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 106: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	106, // 107: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	107, // 108: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	108, // 109: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	92,  // 110: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	105, // 111: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5069,6 +5196,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_Concatenate)(nil),
 		(*Command_AbortUploads)(nil),
 		(*Command_FinishRun)(nil),
+		(*Command_RecordHeartbeats)(nil),
 		(*Command_MarkReplicas)(nil),
 		(*Command_AddReplicas)(nil),
 		(*Command_RemoveReplicas)(nil),
@@ -5110,15 +5238,15 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
-	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[40].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

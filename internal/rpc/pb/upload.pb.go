@@ -400,6 +400,7 @@ type OpenUploadResponse struct {
 	StagingName            []byte                 `protobuf:"bytes,100,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"` // see outputs.proto
 	// Without a RunRequest, it is set if the root has a run that FinishRun would close.
 	Run           *RunStatus `protobuf:"bytes,101,opt,name=run,proto3" json:"run,omitempty"`
+	DepotsVersion uint64     `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +491,13 @@ func (x *OpenUploadResponse) GetRun() *RunStatus {
 	return nil
 }
 
+func (x *OpenUploadResponse) GetDepotsVersion() uint64 {
+	if x != nil {
+		return x.DepotsVersion
+	}
+	return 0
+}
+
 type UpdateUploadRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -498,7 +506,10 @@ type UpdateUploadRequest struct {
 	IsContested    bool                   `protobuf:"varint,100,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"` // the client has seen RUN_STATE_CONTESTED, which proves that it has outlived the start of the other attempt
 	// remaining_bytes plus the bytes that the client knows to be registered or abandoned. With it, a request
 	// that a SaveFiles has overtaken does not reserve that request's bytes again.
-	TotalBytes    int64 `protobuf:"varint,200,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	TotalBytes    int64  `protobuf:"varint,200,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	DepotsVersion uint64 `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"` // from the last response
+	// The request asks for no more space than was granted. If it changes nothing but progress, it is committed after the response.
+	IsPeriodic    bool `protobuf:"varint,271,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +579,20 @@ func (x *UpdateUploadRequest) GetTotalBytes() int64 {
 	return 0
 }
 
+func (x *UpdateUploadRequest) GetDepotsVersion() uint64 {
+	if x != nil {
+		return x.DepotsVersion
+	}
+	return 0
+}
+
+func (x *UpdateUploadRequest) GetIsPeriodic() bool {
+	if x != nil {
+		return x.IsPeriodic
+	}
+	return false
+}
+
 // UploadProgress is a client's own count, before replication.
 type UploadProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,11 +655,13 @@ func (x *UploadProgress) GetStoredBytes() int64 {
 }
 
 type UpdateUploadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depots        []*DepotInfo           `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
-	Run           *RunStatus             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Depots               []*DepotInfo           `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"` // with only the fields that placement reads
+	Run                  *RunStatus             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
+	DepotsVersion        uint64                 `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"`
+	HasOnlyChangedDepots bool                   `protobuf:"varint,271,opt,name=has_only_changed_depots,json=hasOnlyChangedDepots,proto3" json:"has_only_changed_depots,omitempty"` // since the request's depots_version
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateUploadResponse) Reset() {
@@ -679,6 +706,20 @@ func (x *UpdateUploadResponse) GetRun() *RunStatus {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *UpdateUploadResponse) GetDepotsVersion() uint64 {
+	if x != nil {
+		return x.DepotsVersion
+	}
+	return 0
+}
+
+func (x *UpdateUploadResponse) GetHasOnlyChangedDepots() bool {
+	if x != nil {
+		return x.HasOnlyChangedDepots
+	}
+	return false
 }
 
 type SaveFilesRequest struct {
@@ -2483,7 +2524,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
 	"\tselection\x18\v \x01(\fR\tselection\x12(\n" +
 	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
-	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\xf0\x02\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\x98\x03\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -2492,23 +2533,29 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06depots\x18\x05 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\x12!\n" +
 	"\fstaging_name\x18d \x01(\fR\vstagingName\x12'\n" +
-	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xea\x01\n" +
+	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12&\n" +
+	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\"\xb4\x02\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1a.depotfs.v1.UploadProgressR\bprogress\x12!\n" +
 	"\fis_contested\x18d \x01(\bR\visContested\x12 \n" +
 	"\vtotal_bytes\x18\xc8\x01 \x01(\x03R\n" +
-	"totalBytes\"s\n" +
+	"totalBytes\x12&\n" +
+	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\x12 \n" +
+	"\vis_periodic\x18\x8f\x02 \x01(\bR\n" +
+	"isPeriodic\"s\n" +
 	"\x0eUploadProgress\x12\x1d\n" +
 	"\n" +
 	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"n\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\xce\x01\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x12'\n" +
-	"\x03run\x18d \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\"\xdf\x02\n" +
+	"\x03run\x18d \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12&\n" +
+	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\x126\n" +
+	"\x17has_only_changed_depots\x18\x8f\x02 \x01(\bR\x14hasOnlyChangedDepots\"\xdf\x02\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
