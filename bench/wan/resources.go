@@ -38,6 +38,8 @@ func (r Resources) Scale(request wan.ScaleRequest, _ *int) error {
 }
 
 // ReadUsage reports every resource.
+//
+//nolint:unparam // net/rpc requires the result
 func (r Resources) ReadUsage(_ int, usage *map[string]wan.Usage) error {
 	for name, resource := range r {
 		(*usage)[name] = resource.GetUsage()

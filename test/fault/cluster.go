@@ -33,16 +33,22 @@ import (
 const diskOverhead = 16 << 20
 
 func startCluster(ctx context.Context, o options, l layout.Layout) (*localcluster.Cluster, error) {
-	environment, err := nemesis.PrepareEnvironment(o.directory)
+	environment, err := nemesis.PrepareEnvironment(o.directory, l.MaxSyncTime)
 	if err := errors.Join(err, nemesis.EnableLoopback()); err != nil {
 		return nil, err
 	}
 	topology := new(localcluster.Topology)
 	for index, site := range l.Sites {
-		depot := localcluster.Depot{Capacity: units.Size(site.DepotCapacity), MaxLease: units.Duration(site.MaxLease)}
+		depots := make([]localcluster.Depot, site.DepotCount)
+		for depotIndex := range depots {
+			depots[depotIndex] = localcluster.Depot{
+				Address:  nemesis.GetDepotAddress(index, depotIndex%site.HostCount),
+				Capacity: units.Size(site.DepotCapacity), MaxLease: units.Duration(site.MaxLease),
+			}
+		}
 		topology.Sites = append(topology.Sites, localcluster.Site{
 			Name: localcluster.FormatSiteName(index), Address: nemesis.GetSiteAddress(index),
-			Manager: index < l.ManagerCount, Depots: slices.Repeat([]localcluster.Depot{depot}, site.DepotCount),
+			Manager: index < l.ManagerCount, Depots: depots,
 		})
 	}
 	cluster, err := localcluster.Up(ctx, localcluster.Options{
@@ -56,7 +62,7 @@ func startCluster(ctx context.Context, o options, l layout.Layout) (*localcluste
 	err = cluster.Stop(depots...)
 	for _, depot := range depots {
 		capacity := l.Sites[slices.Index(cluster.Sites(), depot.Site)].DepotCapacity
-		err = errors.Join(err, nemesis.MountDisk(depot, 2*capacity+diskOverhead), nemesis.SetDepotSourceAddress(depot))
+		err = errors.Join(err, nemesis.MountDisk(depot, 2*capacity+diskOverhead))
 	}
 	return cluster, errors.Join(err, cluster.Start(ctx, depots...), cluster.WaitUntilReady(ctx))
 }

@@ -34,6 +34,7 @@ type options struct {
 	clientCount    int
 	isUniform      bool
 	isPartial      bool
+	hasManyHosts   bool
 	deadDepotCount int
 	binary         string
 	externalConfig string
@@ -47,6 +48,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "least time under load")
 	flag.IntVar(&o.clientCount, "clients", 24, "number of clients, spread over the sites")
 	flag.BoolVar(&o.isUniform, "uniform", false, "use 8 equal sites with ample space and 2 standbys, instead of drawing the cluster")
+	flag.BoolVar(&o.hasManyHosts, "many-hosts", false, "draw a few sites of many depot hosts with slow syncs")
 	flag.BoolVar(&o.isPartial, "partial-failures", false, "instead of cutting a site off, drop its large packets, exhaust its depots' inodes or stall its syncs")
 	flag.IntVar(&o.deadDepotCount, "dead-depots", 0, "kill this many depots of the uniform cluster permanently as the load starts, instead of the rounds of faults")
 	flag.StringVar(&o.binary, "binary", "", "binary of the nodes, built with -tags faults (default: build this checkout)")

@@ -40,7 +40,11 @@ type scenario struct {
 // runLocalScenario repeats rounds that stay just within the promises, and then goes past them.
 func runLocalScenario(ctx context.Context, o options, record *history.History) error {
 	random, l := rand.New(rand.NewPCG(o.seed, o.seed)), layout.NewUniform()
-	if !o.isUniform && o.deadDepotCount == 0 {
+	switch {
+	case o.isUniform || o.deadDepotCount > 0:
+	case o.hasManyHosts:
+		l = layout.DrawManyHosts(random)
+	default:
 		l = layout.Draw(random)
 	}
 	record.HasAmpleSpace = l.FillRatio == 0

@@ -10,11 +10,13 @@ import (
 	"time"
 )
 
-// DelaySync lets a fault run starve the disk of one process. It sleeps for a random time up to
-// the duration in $DEPOTFS_SYNC_DELAYS/PID, if there is one. Release builds do not include it.
+// DelaySync lets a fault run slow down the disk of one process, or of all. It sleeps for random times up to
+// the durations in $DEPOTFS_SYNC_DELAYS/PID and $DEPOTFS_SYNC_DELAYS/all, if there are any. Release builds do not include it.
 func DelaySync() {
-	text, _ := os.ReadFile(filepath.Join(os.Getenv("DEPOTFS_SYNC_DELAYS"), strconv.Itoa(os.Getpid())))
-	if maxDelay, _ := time.ParseDuration(string(text)); maxDelay > 0 {
-		time.Sleep(rand.N(maxDelay))
+	for _, name := range []string{strconv.Itoa(os.Getpid()), "all"} {
+		text, _ := os.ReadFile(filepath.Join(os.Getenv("DEPOTFS_SYNC_DELAYS"), name))
+		if maxDelay, _ := time.ParseDuration(string(text)); maxDelay > 0 {
+			time.Sleep(rand.N(maxDelay))
+		}
 	}
 }

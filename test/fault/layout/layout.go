@@ -20,6 +20,9 @@ const (
 
 const (
 	minSiteCount, maxSiteCount = 4, 40
+	maxManyHostSiteCount       = 8
+	minHostCount, maxHostCount = 6, 16
+	hardDiskSyncTime           = 30 * time.Millisecond
 	voterCount                 = 5
 	maxStandbyCount            = 2
 	maxCapacityRatio           = 10
@@ -45,24 +48,41 @@ type Layout struct {
 	TreeFileCount int
 	// HasSurplus means that other users keep adding replicas to the archive.
 	HasSurplus bool
+	// MaxSyncTime is the longest that a sync takes without a fault.
+	MaxSyncTime time.Duration
 }
 
-// Site has DepotCount equal depots.
+// Site has DepotCount equal depots, on HostCount hosts.
 type Site struct {
-	DepotCount    int
-	DepotCapacity int64
-	MaxLease      time.Duration // L
+	DepotCount, HostCount int
+	DepotCapacity         int64
+	MaxLease              time.Duration // L
 }
 
 // NewUniform returns a pool of equal sites with ample space, five voters, two standbys and a site without a manager.
 func NewUniform() Layout {
-	site := Site{DepotCount: 2, DepotCapacity: 256 << 20, MaxLease: ShortestLease}
+	site := Site{DepotCount: 2, HostCount: 1, DepotCapacity: 256 << 20, MaxLease: ShortestLease}
 	return Layout{Sites: slices.Repeat([]Site{site}, 8), ManagerCount: voterCount + maxStandbyCount, RepairWindow: ShortestLease, TreeFileCount: 100}
 }
 
 // Draw returns a layout that depends only on random.
 func Draw(random *rand.Rand) Layout {
-	siteCount := int(drawLogUniform(random, minSiteCount, maxSiteCount+1))
+	return drawSites(random, int(drawLogUniform(random, minSiteCount, maxSiteCount+1)))
+}
+
+// DrawManyHosts returns a few sites of many depots, each a host of its own with the syncs of a hard disk.
+func DrawManyHosts(random *rand.Rand) Layout {
+	l := drawSites(random, minSiteCount+random.IntN(maxManyHostSiteCount-minSiteCount+1))
+	l.MaxSyncTime = hardDiskSyncTime
+	for index, capacity := range l.ListCapacities() {
+		site := &l.Sites[index]
+		site.DepotCount = min(minHostCount+random.IntN(maxHostCount-minHostCount+1), int(capacity/minDepotCapacity))
+		site.HostCount, site.DepotCapacity = site.DepotCount, capacity/int64(site.DepotCount)+1
+	}
+	return l
+}
+
+func drawSites(random *rand.Rand, siteCount int) Layout {
 	l := Layout{
 		ManagerCount: min(siteCount, voterCount+random.IntN(maxStandbyCount+1)),
 		// A lost site can hold ten times the bytes and a hundred times the replicas of one in the uniform layout.
@@ -74,7 +94,7 @@ func Draw(random *rand.Rand) Layout {
 	for _, weight := range drawCapacityWeights(random, siteCount) {
 		depotCount := 1 + random.IntN(2)
 		l.Sites = append(l.Sites, Site{
-			DepotCount: depotCount, DepotCapacity: int64(weight*2*minDepotCapacity) / int64(depotCount),
+			DepotCount: depotCount, HostCount: 1, DepotCapacity: int64(weight*2*minDepotCapacity) / int64(depotCount),
 			MaxLease: ShortestLease * []time.Duration{1, 1, 6, maxLeaseRatio}[random.IntN(4)],
 		})
 	}

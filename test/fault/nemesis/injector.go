@@ -41,12 +41,13 @@ type Injector struct {
 const clockOffsetsVariable, syncDelaysVariable = "DEPOTFS_CLOCK_OFFSETS", "DEPOTFS_SYNC_DELAYS"
 
 // PrepareEnvironment returns the environment that makes nodes obey an Injector with directory.
-func PrepareEnvironment(directory string) (environment []string, err error) {
+// Apart from the faults, each sync of every node takes a random time up to syncTime.
+func PrepareEnvironment(directory string, syncTime time.Duration) (environment []string, err error) {
 	for _, variable := range []string{clockOffsetsVariable, syncDelaysVariable} {
 		path := filepath.Join(directory, variable)
 		environment, err = append(environment, variable+"="+path), errors.Join(err, os.Mkdir(path, 0o700))
 	}
-	return environment, err
+	return environment, errors.Join(err, os.WriteFile(filepath.Join(directory, syncDelaysVariable, "all"), []byte(syncTime.String()), 0o600))
 }
 
 // RunRound injects the faults of round, and calls check once its tracks have ended. It then heals the lasting faults.

@@ -9,12 +9,13 @@ import (
 	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
-// Site N has two addresses. Its nodes listen on 127.0.2.N, and its manager and clients connect from
-// there. Its depots connect from 127.0.3.N, so that a rule can tell their connections from a manager's.
+// The manager and the clients of site N have the address 127.0.2.N. Its depots have 127.0.3.N, or one each
+// from there to 127.0.31.N, so that a rule can tell their connections from a manager's.
 const (
 	// siteNetwork holds every site's addresses. Traffic from outside it is never cut.
-	siteNetwork  = "127.0.2.0/23"
-	depotNetwork = "127.0.3.0/24"
+	siteNetwork  = "127.0.2.0-127.0.31.255"
+	depotNetwork = "127.0.3.0-127.0.31.255"
+	maxHostCount = 29
 	// Nodes listen below firstEphemeralPort, so a packet's destination port shows who opened its connection.
 	firstEphemeralPort = 32768
 	// maxPacketBytes passes DropLargePackets. It is enough for a heartbeat.
@@ -26,26 +27,26 @@ func GetSiteAddress(index int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 0, 2, byte(index + 1)})
 }
 
-func getDepotSourceAddress(siteAddress netip.Addr) netip.Addr {
-	return netip.AddrFrom4([4]byte{127, 0, 3, siteAddress.As4()[3]})
+// GetDepotAddress returns the address of a site's depot host. Both indexes are zero-based.
+func GetDepotAddress(siteIndex, hostIndex int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, byte(3 + hostIndex), byte(siteIndex + 1)})
 }
 
-// SetDepotSourceAddress makes a stopped depot connect from the second address of its site.
-func SetDepotSourceAddress(depot localcluster.Node) error {
-	config, err := depot.Directory.LoadConfig()
-	if err != nil {
-		return err
+// formatSiteAddresses returns the set of all addresses of a node's site.
+func formatSiteAddresses(node localcluster.Node) string {
+	siteIndex := int(netip.MustParseAddrPort(node.Address).Addr().As4()[3]) - 1
+	addresses := []string{GetSiteAddress(siteIndex).String()}
+	for hostIndex := range maxHostCount {
+		addresses = append(addresses, GetDepotAddress(siteIndex, hostIndex).String())
 	}
-	config.SourceAddress = getDepotSourceAddress(config.SourceAddress)
-	return depot.Directory.SaveConfig(config)
+	return "{ " + strings.Join(addresses, ", ") + " }"
 }
 
 // EnableLoopback brings up the only interface of a new network namespace.
 func EnableLoopback() error { return runProgram("ip", "link", "set", "lo", "up") }
 
 func addFirewallRules(step Step, allDepots []localcluster.Node) error {
-	address := netip.MustParseAddrPort(step.Nodes[0].Address).Addr()
-	site := fmt.Sprintf("{ %s, %s }", address, getDepotSourceAddress(address))
+	site := formatSiteAddresses(step.Nodes[0])
 	outbound := fmt.Sprintf("ip saddr %s ip daddr %s ip daddr != %[1]s", site, siteNetwork)
 	inbound := fmt.Sprintf("ip daddr %s ip saddr %s ip saddr != %[1]s", site, siteNetwork)
 	var matches []string
