@@ -1,7 +1,11 @@
 // Command catalog measures the catalog of a local cluster of five managers
-// with large objects, a failing leader, or many users at once.
+// with large objects, a failing leader, many users at once, or a large catalog.
 //
 //	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
+//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election...
+//
+// Several scenarios run one after another on the same cluster. -seed-files first fills the catalog with files
+// on stub depots, at about a million files in 20 s. With -keep, the cluster's data stays for the next run.
 package main
 
 import (
@@ -13,6 +17,8 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
@@ -33,6 +39,10 @@ type benchmark struct {
 	runSize        units.Size
 	smallFileCount int
 	userSiteCount  int // of the flood scenario
+
+	seedFileCount, seedExtentCount int
+	maxLease                       time.Duration
+	stubs                          *stubDepots // nil without seeded files
 }
 
 type scenario struct {
@@ -46,6 +56,11 @@ var scenarios = map[string]scenario{
 	"failover":  {(*benchmark).runFailover, 100},
 	"peak":      {(*benchmark).runPeak, 60},
 	"flood":     {(*benchmark).runFlood, 8},
+	"ingest":    {(*benchmark).runIngest, 1_000_000},
+	"purge":     {(*benchmark).runPurge, 500_000},
+	"restart":   {(*benchmark).runRollingRestart, 0},
+	"catch-up":  {(*benchmark).runCatchUp, 0},
+	"election":  {(*benchmark).runElection, 1},
 }
 
 func main() {
@@ -54,40 +69,64 @@ func main() {
 	flag.Var(&b.runSize, "size", "peak only: size of each run's large file")
 	flag.IntVar(&b.smallFileCount, "files", 2000, "peak only: small files in each run")
 	flag.IntVar(&b.userSiteCount, "user-sites", 1, "flood only: number of sites, and so of managers, among which the users are divided")
+	flag.IntVar(&b.seedFileCount, "seed-files", 0, "files with which to fill the catalog first")
+	flag.IntVar(&b.seedExtentCount, "seed-extents", 1, "extents of each seeded file, with three replicas each")
+	flag.DurationVar(&b.maxLease, "max-lease", 72*time.Hour, "the depots' maximum lease")
+	managerCount := flag.Int("managers", 5, "number of managers")
+	keptDirectory := flag.String("keep", "", "directory whose cluster is created or reused, and is not deleted")
 	siteCount := flag.Int("sites", localcluster.DefaultSites, "number of sites")
 	depotsPerSite := flag.Int("depots", localcluster.DefaultDepotsPerSite, "depots at each site")
-	count := flag.Int("count", 0, "extents of the file, files to save, or concurrent users (default: that of the scenario)")
+	count := flag.Int("count", 0, "extents of the file, files to save or purge, concurrent users, or elections (default: that of the scenario)")
 	nodes := flag.String("nodes", os.TempDir(), "directory for the cluster's data")
 	scratch := flag.String("scratch", os.TempDir(), "directory for local files")
 	wan := flag.Bool("wan", false, "give each site an address on the emulated network of bench/wan, which must run this command")
 	configPath := flag.String("config", "", "failover only: use this existing cluster, and leave faults to the caller")
 	duration := flag.Duration("duration", 2*time.Minute, "how long to run with -config")
 	flag.Parse()
-	selected, found := scenarios[flag.Arg(0)]
-	if !found || flag.NArg() != 1 || *configPath != "" && flag.Arg(0) != "failover" {
+	isUnknown := func(name string) bool { return scenarios[name].run == nil }
+	needsSeed := slices.Contains(flag.Args(), "purge") || slices.Contains(flag.Args(), "election")
+	if slices.ContainsFunc(flag.Args(), isUnknown) || b.seedFileCount == 0 && (needsSeed || flag.NArg() == 0) ||
+		*configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
+		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election...")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
-	b.count, b.topology = cmp.Or(*count, selected.defaultCount), testbed.NewTopology(*siteCount, *depotsPerSite, *wan)
-	testbed.Main("catalog", func(ctx context.Context) error {
-		if *configPath != "" {
-			return observeFailover(ctx, *configPath, b.count, *duration)
+	b.count, b.topology = *count, testbed.NewTopology(*siteCount, *depotsPerSite, *wan)
+	for index := range b.topology.Sites {
+		b.topology.Sites[index].Manager = index < *managerCount
+		for depotIndex := range b.topology.Sites[index].Depots {
+			b.topology.Sites[index].Depots[depotIndex].MaxLease = units.Duration(b.maxLease)
 		}
-		return b.runScenario(ctx, selected, *nodes, *scratch)
+	}
+	testbed.Main("catalog", func(ctx context.Context) (err error) {
+		if *configPath != "" {
+			return observeFailover(ctx, *configPath, cmp.Or(b.count, scenarios["failover"].defaultCount), *duration)
+		}
+		if b.scratch, err = os.MkdirTemp(*scratch, "depotfs-catalog-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(b.scratch)
+		nodesDirectory := *keptDirectory
+		if nodesDirectory == "" {
+			if nodesDirectory, err = os.MkdirTemp(*nodes, "depotfs-catalog-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(nodesDirectory)
+		}
+		return b.runScenarios(ctx, flag.Args(), nodesDirectory)
 	})
 }
 
-func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesParent, scratchParent string) (err error) {
-	if b.scratch, err = os.MkdirTemp(scratchParent, "depotfs-catalog-"); err != nil {
-		return err
+func (b *benchmark) runScenarios(ctx context.Context, names []string, nodesDirectory string) (err error) {
+	stubCtx, stopStubs := context.WithCancel(ctx)
+	defer stopStubs()
+	// The managers of a kept cluster would begin to repair the seeded files if the stub depots started later.
+	if b.cluster, err = localcluster.Open(localcluster.Options{Directory: filepath.Join(nodesDirectory, "cluster")}); err == nil {
+		if err := b.startStubDepots(stubCtx); err != nil {
+			return err
+		}
 	}
-	defer os.RemoveAll(b.scratch)
-	nodesDirectory, err := os.MkdirTemp(nodesParent, "depotfs-catalog-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(nodesDirectory)
 	startCluster := testbed.StartCluster
 	if b.binary != "" {
 		startCluster = testbed.CreateCluster
@@ -96,11 +135,30 @@ func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesPar
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Down()) }()
-	if b.client, err = b.addUser(ctx, "other", 0); err != nil {
+	if b.client, err = b.addUser(ctx, otherUser, 0); err != nil {
 		return err
 	}
 	defer b.client.Close()
-	return selected.run(b, ctx)
+	if b.seedFileCount > 0 && b.stubs == nil {
+		err = b.startStubDepots(stubCtx)
+	}
+	if err == nil {
+		err = b.seedCatalog(ctx)
+	}
+	if err == nil {
+		err = b.waitForSweeps(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	count := b.count
+	for _, name := range names {
+		b.count = cmp.Or(count, scenarios[name].defaultCount)
+		if err := scenarios[name].run(b, ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newCommand prepares a depotfs command whose standard output is discarded.

@@ -33,7 +33,7 @@ func (b *benchmark) runPeak(ctx context.Context) error {
 	for index := range b.smallFileCount {
 		files = append(files, sampledata.File{Path: fmt.Sprint("step", index/100, "/rank", index), Size: userFileSize})
 	}
-	err := errors.Join(sampledata.Generate(source, files, 1), b.runAsUser(ctx, "other", "put", source, "/earlier"))
+	err := errors.Join(sampledata.Generate(source, files, 1), b.runAsUser(ctx, otherUser, "put", source, "/earlier"))
 	for index := 0; index < b.count && err == nil; index++ {
 		_, err = b.addUser(ctx, fmt.Sprint("user-", index), index)
 	}
@@ -57,7 +57,7 @@ func (b *benchmark) runPeak(ctx context.Context) error {
 	}
 	lister.Go(func() {
 		for ; !isFinished.Load(); time.Sleep(listInterval) {
-			failures[b.count] = errors.Join(failures[b.count], latencies.TimeRequest("ls", func() error { return b.runAsUser(ctx, "other", "ls", "/") }))
+			failures[b.count] = errors.Join(failures[b.count], latencies.TimeRequest("ls", func() error { return b.runAsUser(ctx, otherUser, "ls", "/") }))
 		}
 	})
 	users.Wait()

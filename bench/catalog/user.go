@@ -30,6 +30,9 @@ var operations = []string{"put", "stat", "ls", "read"}
 // userRoot is unique, so that several machines can run users on one cluster.
 var userRoot = "/users/" + rand.Text() + "/"
 
+// otherUser is new in each run, because a kept cluster has the users of the earlier ones.
+var otherUser = fmt.Sprint("other-", time.Now().UnixNano())
+
 func (b *benchmark) getConfigPath(user string) string { return filepath.Join(b.scratch, user+".json") }
 
 // addUser adds a user who is not an admin at the site with siteIndex, which wraps around, and returns that user's client.
