@@ -25,7 +25,7 @@ func (m *manager) describeHealth() *pb.ManagerHealth {
 		RenewedDepotCount: int64(renewal.RenewedDepotCount),
 	}
 	health.IsDigestUnconfirmed = m.store.CheckDigestConfirmed() != nil
-	health.ActivationWait, health.IsCatalogUnusable = m.describeActivationWait(), m.store.IsVerifying() || m.checkNotSuperseded() != nil
+	health.ActivationWait, health.IsCatalogUnusable = m.describeActivationWait(), m.checkCatalogUsable() != nil
 	if renewal.RenewedDepotCount > 0 {
 		health.MinLeaseRemainingNanos = new(int64(renewal.MinLeaseRemaining))
 	}

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +43,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 		return pattern, m.refuseIfSuperseded(handler)
 	}
 	mountForUsers := func(pattern string, handler http.Handler) {
-		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseIfSuperseded(m.referrer.ReferClients(handler)))
+		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseWhileUnusable(m.referrer.ReferClients(handler)))
 	}
 	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
 	mountForUsers(filesPath, files)
@@ -99,15 +98,6 @@ func (m *manager) trackRequests(handler http.Handler) http.Handler {
 		defer m.requests.RUnlock()
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-// serveReadiness answers 200 if this manager can serve a linearizable read.
-func (m *manager) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := cmp.Or(m.checkNotSuperseded(), m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed()); err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "ok")
 }
 
 func (m *manager) listManagerAddresses() []string {

@@ -65,6 +65,7 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	disk, nodeConfig := diskspace.NewMonitor(config.DataDirectory, registerer), config.buildConsensusConfig(store, registerer)
 	nodeConfig.GetDiskState = func() pb.DiskState { return disk.GetUsage().GetState() }
 	nodeConfig.HasStalledRead = func() bool { return config.files.CheckReads() != nil }
+	nodeConfig.IsLoading = store.IsVerifying
 	nodeConfig.StagedMembership = staged.describeGroup(nodeConfig.Self)
 	node, err := consensus.Open(nodeConfig)
 	if err != nil {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func (s *Store) startVerification() {
 			return
 		}
 		if s.state.digest == nil { // an earlier release wrote the rows
-			s.state.digest, running.err = rowstore.ComputeDigest(ctx, &rowstore.Reader{Source: s.db}, listDigestedTables(), runtime.GOMAXPROCS(0))
+			s.state.digest, running.err = s.computeDigest(ctx, &rowstore.Reader{Source: s.db}, runtime.GOMAXPROCS(0))
 		} else {
 			running.err = s.VerifyRows(ctx, runtime.GOMAXPROCS(0))
 		}
@@ -90,18 +91,28 @@ func (s *Store) stopVerification() {
 	}
 }
 
-// VerifyRows checks the latest view against its digest, scanning up to concurrency tables at once. It reports damage to OnCorruption.
+// VerifyRows checks the latest view against its digest, with up to concurrency scans at once. It reports damage to OnCorruption.
 func (s *Store) VerifyRows(ctx context.Context, concurrency int) error {
 	view := s.OpenView()
 	defer view.Close()
-	return s.reportDamage(view.verifyTables(ctx, listDigestedTables(), concurrency))
+	if view.digest == nil {
+		return nil
+	}
+	scanned, err := s.computeDigest(ctx, &view.rows, concurrency)
+	return s.reportDamage(cmp.Or(err, view.digest.CheckTables(scanned, listDigestedTables())))
 }
 
-func (r *reader) verifyTables(ctx context.Context, tables []byte, concurrency int) error {
+func (s *Store) computeDigest(ctx context.Context, rows *rowstore.Reader, concurrency int) (*rowstore.Digest, error) {
+	parts, splitErr := rowstore.SplitKeys(s.db, minPartBytes)
+	digest, err := rowstore.ComputeDigest(ctx, rows, listDigestedTables(), parts, concurrency)
+	return digest, cmp.Or(splitErr, err)
+}
+
+func (r *reader) verifyTables(tables []byte) error {
 	if r.digest == nil {
 		return nil
 	}
-	scanned, err := rowstore.ComputeDigest(ctx, &r.rows, tables, concurrency)
+	scanned, err := rowstore.ComputeDigest(context.Background(), &r.rows, tables, []rowstore.Range{rowstore.AllKeys}, 1)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ const (
 	cacheSize    = 384 << 20
 	memTableSize = 32 << 20
 	maxOpenFiles = 1000
+	lastLevel    = 6
 	// bloomBitsPerKey gives 1% false positives. Most lookups of an upload are for keys that do not exist.
 	bloomBitsPerKey = 10
 )

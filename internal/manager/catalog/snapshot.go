@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 
@@ -10,13 +11,24 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+// minPartBytes is the size of the table files from which a range of keys is a part of a snapshot, or one scan of a verification.
+var minPartBytes uint64 = 32 << 20
+
 type snapshot struct {
-	store *Store
-	view  *View
+	store       *Store
+	view        *View
+	parts       []rowstore.Range
+	partDigests []*rowstore.Digest
 }
 
 // Snapshot implements [consensus.StateMachine].
-func (s *Store) Snapshot() (consensus.Snapshot, error) { return snapshot{s, s.OpenView()}, nil }
+func (s *Store) Snapshot() (consensus.Snapshot, error) {
+	parts, err := rowstore.SplitKeys(s.db, minPartBytes)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot{store: s, view: s.OpenView(), parts: parts, partDigests: make([]*rowstore.Digest, len(parts))}, nil
+}
 
 func (s snapshot) AppliedIndex() uint64 { return uint64(s.view.revision) }
 
@@ -25,14 +37,32 @@ func (s snapshot) Close() error {
 	return nil
 }
 
-// WriteTo fails if the rows do not match their digest, so that damage reaches no other manager and no backup.
+func (s snapshot) CountParts() int { return len(s.parts) }
+
+// WritePart writes a new table file. Unlike the database's own, it has no overwritten rows, and can be ingested beside open views.
+func (s snapshot) WritePart(index int, destination io.Writer) (err error) {
+	options := s.store.options.MakeWriterOptions(lastLevel, s.store.db.TableFormat())
+	s.partDigests[index], err = rowstore.WriteTable(&s.view.rows, s.parts[index], options, destination)
+	return err
+}
+
+func (s snapshot) VerifyParts() error { return s.checkDigest(rowstore.SumDigests(s.partDigests)) }
+
 func (s snapshot) WriteTo(destination io.Writer) (int64, error) {
 	var scanned rowstore.Digest
 	byteCount, err := rowstore.WriteSnapshot(&s.view.rows, destination, &scanned)
-	if err == nil && s.view.digest != nil {
-		err = s.view.digest.CheckTables(&scanned, listDigestedTables())
+	if err != nil {
+		return byteCount, s.store.reportDamage(err)
 	}
-	return byteCount, s.store.reportDamage(err)
+	return byteCount, s.checkDigest(&scanned)
+}
+
+// checkDigest keeps damage from reaching another manager or a backup.
+func (s snapshot) checkDigest(scanned *rowstore.Digest) error {
+	if s.view.digest == nil {
+		return nil
+	}
+	return s.store.reportDamage(s.view.digest.CheckTables(scanned, listDigestedTables()))
 }
 
 // VerifySnapshot fails if a snapshot is truncated or damaged.
@@ -61,10 +91,26 @@ func ListSnapshotDepots(source io.Reader) (depots []Depot, revokedNames []string
 }
 
 // Restore implements [consensus.StateMachine].
-func (s *Store) Restore(source io.Reader) error {
+func (s *Store) Restore(backup io.Reader) error {
 	temporaryDirectory := s.config.FileSystem.PathJoin(s.config.Directory, "restore")
-	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopVerification); err != nil {
+	options := s.options.MakeWriterOptions(lastLevel, s.db.TableFormat())
+	if err := rowstore.ConvertSnapshot(backup, s.config.FileSystem, temporaryDirectory, options, s.Install); err != nil {
 		return fmt.Errorf("restore catalog: %w", err)
+	}
+	return nil
+}
+
+// Install implements [consensus.StateMachine]. It ingests the table files in one atomic step, and then verifies the rows as
+// after a start. Until that step, and in the views that were opened before, the old state stays whole.
+func (s *Store) Install(partPaths []string) error {
+	for _, path := range partPaths {
+		if err := s.verifyTableFile(context.Background(), path); err != nil {
+			return fmt.Errorf("verify %s: %w", path, err)
+		}
+	}
+	s.stopVerification()
+	if err := s.db.Ingest(context.Background(), partPaths); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	s.checkpoints = nil // they describe the rows that were replaced

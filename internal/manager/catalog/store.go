@@ -136,7 +136,7 @@ func (s *Store) reloadState() error {
 	if s.config.IgnoreDigest {
 		loader.digest = nil
 	}
-	residentErr := loader.verifyTables(context.Background(), residentTables, 1)
+	residentErr := loader.verifyTables(residentTables)
 	// A read-only store is the last resort for renewal, so it opens with the rows that remain.
 	if loadErr != nil || (residentErr != nil && !s.config.ReadOnly) {
 		return cmp.Or(residentErr, loadErr)

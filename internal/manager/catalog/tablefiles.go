@@ -23,6 +23,10 @@ func (s *Store) VerifyTableFiles(ctx context.Context) error {
 	}
 	for _, table := range slices.Concat(levels...) {
 		path := s.config.FileSystem.PathJoin(s.config.Directory, table.BackingSSTNum.String()+".sst")
+		if cached, err := os.Open(path); err == nil {
+			platform.DropCache(cached, 0, 0)
+			cached.Close()
+		}
 		err := cmp.Or(ctx.Err(), s.verifyTableFile(ctx, path))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a compaction may have deleted it
 			return s.reportDamage(fmt.Errorf("verify %s: %w", path, err))
@@ -32,10 +36,6 @@ func (s *Store) VerifyTableFiles(ctx context.Context) error {
 }
 
 func (s *Store) verifyTableFile(ctx context.Context, path string) error {
-	if cached, err := os.Open(path); err == nil {
-		platform.DropCache(cached, 0, 0)
-		cached.Close()
-	}
 	file, err := s.config.FileSystem.Open(path)
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func (t *transaction) moveTailToTrash(tail []Extent, entry Entry, replaced Conte
 // OpenBackup returns a snapshot, and the last_content_id with which to record it once it is stored.
 func (s *Store) OpenBackup() (consensus.Snapshot, exnode.ContentID) {
 	view := s.OpenView()
-	return snapshot{s, view}, view.lastContent
+	return snapshot{store: s, view: view}, view.lastContent
 }
 
 func (t *transaction) recordBackup(request *pb.RecordBackupRequest) error {

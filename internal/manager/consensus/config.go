@@ -68,6 +68,8 @@ type Config struct {
 	GetDiskState func() pb.DiskState
 	// HasStalledRead is optional, and must not block. While it is true, the node leads only if no other can.
 	HasStalledRead func() bool
+	// IsLoading is optional, and must not block. It is true while Apply would wait for the state machine to check its state.
+	IsLoading func() bool
 	// StorageFault, if set, says why the node must not write. It then takes no part in
 	// the group and refuses every request, but still reports its members and its log.
 	StorageFault string

@@ -61,7 +61,7 @@ type testMember struct {
 	diskState observable[pb.DiskState]
 	node      atomic.Pointer[Node]
 
-	hasStalledRead atomic.Bool
+	hasStalledRead, isLoading atomic.Bool
 	// stopProcess is nil while the member is stopped.
 	stopProcess func(isGraceful bool)
 }
@@ -121,7 +121,7 @@ func (m *testMember) getNode() *Node { return m.node.Load() }
 func (m *testMember) getConfig() Config {
 	config := m.config
 	config.StateMachine, config.GetDiskState = m.disk.state, m.diskState.load
-	config.HasStalledRead = m.hasStalledRead.Load
+	config.HasStalledRead, config.IsLoading = m.hasStalledRead.Load, m.isLoading.Load
 	config.LogFileSystem = errorfs.Wrap(m.disk.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
 			time.Sleep(time.Duration(m.syncDelay.Load()))

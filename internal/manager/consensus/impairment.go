@@ -6,7 +6,7 @@ package consensus
 // updateImpairment must be called once for each tick.
 func (l *eventLoop) updateImpairment() {
 	hasStalledRead := l.config.HasStalledRead != nil && l.config.HasStalledRead()
-	l.isImpaired = hasStalledRead || !l.formsQuorum(func(peer *peer) bool {
+	l.isImpaired = hasStalledRead || !l.hasCaughtUp || !l.formsQuorum(func(peer *peer) bool {
 		return peer.isLive(l.tick) && !peer.isBulkBlocked() && !peer.isInboundBlocked
 	})
 }
@@ -16,7 +16,7 @@ func (l *eventLoop) resignIfImpaired() {
 		return
 	}
 	if successor := l.chooseSuccessor(); successor != nil && !successor.status.GetIsImpaired() {
-		l.config.Logger.Warn("transferring leadership because a local read is stalled, or no quorum can forward proposals", "successor", successor.member.Name)
+		l.config.Logger.Warn("transferring leadership because a local read is stalled, the local catalog is behind, or no quorum can forward proposals", "successor", successor.member.Name)
 		l.startTransfer(successor)
 	}
 }

@@ -50,6 +50,8 @@ type eventLoop struct {
 	applied, synced   *pb.RaftPosition
 	pendingWriteCount int
 	isCompacting      bool
+	applyLag          replicationLag
+	hasCaughtUp       bool // see catchup.go
 	// offeredSnapshot is the snapshot that Raft is being offered, until Raft accepts it.
 	offeredSnapshot *spooledSnapshot
 
@@ -118,6 +120,7 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 	loop.election = electionTimer{term: loop.raft.BasicStatus().GetTerm(), leaderTerm: loop.synced.GetTerm()}
 	node.members.store(decodeMembers(cmp.Or(node.config.StagedMembership, loop.newestMembership)))
 	loop.setApplied(applied.GetPosition())
+	loop.resetApplyLag()
 	loop.publishStatus()
 	return loop, nil
 }
@@ -175,6 +178,7 @@ func (l *eventLoop) drainEvents(queue chan func(*eventLoop)) {
 func (l *eventLoop) handleTick() {
 	l.tick++
 	l.tickPeers()
+	l.updateCatchUp()
 	l.updateImpairment()
 	l.updateFloor()
 	if l.isLeader() {

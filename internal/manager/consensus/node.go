@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +50,8 @@ type Node struct {
 	// closeMutex is held exclusively to close the log, and shared to read it from outside Run.
 	closeMutex sync.RWMutex
 
+	receivedSnapshotBytes atomic.Int64
+
 	lastSequence atomic.Uint64
 	proposals    sync.Map // requestID to chan Result
 
@@ -82,7 +83,7 @@ func Open(config Config) (*Node, error) {
 		stopped:       make(chan struct{}),
 	}
 	node.loop, err = newEventLoop(node, applied)
-	spoolErr := errors.Join(os.RemoveAll(config.getSpoolDirectory()), os.MkdirAll(config.getSpoolDirectory(), 0o700))
+	spoolErr := removeEntries(config.getSpoolDirectory(), partsDirectory)
 	if config.describeInactivity() != "" {
 		spoolErr = nil
 		node.leadership.store(leadership{isUnavailable: true})

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -148,7 +147,7 @@ func TestLaggingMemberCatchesUpFromSnapshot(t *testing.T) {
 
 		lagging.startProcess()
 		lagging.requireCommands(commands...)
-		synctest.Wait() // the spool file is removed after the restored state becomes readable
+		time.Sleep(time.Second) // the spool is emptied once the member has caught up
 		spoolFiles, err := os.ReadDir(lagging.config.getSpoolDirectory())
 		require.NoError(t, err)
 		require.Empty(t, spoolFiles)

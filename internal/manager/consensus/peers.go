@@ -35,9 +35,9 @@ type peer struct {
 	nextProbeTick int
 
 	// hasRestarted lasts for the iteration of the event loop that detects the restart.
-	hasRestarted        bool
-	isReceivingSnapshot bool
-	hasLoggedConflict   bool
+	hasRestarted      bool
+	hasLoggedConflict bool
+	transfer          *snapshotTransfer // nil unless the peer is receiving a snapshot from this node
 }
 
 // outbox collects the output for one connection during an iteration of the event loop.
@@ -94,6 +94,7 @@ func (l *eventLoop) updatePeers() {
 		if findMember(members, peer.member.Name) < 0 {
 			peer.control.stopSender()
 			peer.bulk.stopSender()
+			peer.cancelSnapshotTransfer()
 			delete(l.peers, id)
 		}
 	}
@@ -119,6 +120,7 @@ func (l *eventLoop) connectPeer(peer *peer, address string) {
 	}
 	peer.address = address
 	peer.control.isDue = true
+	peer.cancelSnapshotTransfer()
 	for _, outbox := range []*outbox{&peer.control, &peer.bulk} {
 		if outbox.sender != nil {
 			outbox.stopSender()

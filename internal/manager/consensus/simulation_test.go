@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -334,24 +333,31 @@ func (s *simulation) collectOutput(node *simulatedNode) {
 				}})
 			}
 		}
-		if peer.isReceivingSnapshot {
-			snapshot := s.encodeSnapshot(node)
-			link.streams[1] = append(link.streams[1], delivery{s.tick, func(destination *Node) { require.NoError(s.t, destination.receiveSnapshot(snapshot)) }})
-			peer.isReceivingSnapshot = false
+		if peer.transfer != nil {
+			requests := s.encodeSnapshot(node)
+			link.streams[1] = append(link.streams[1], delivery{s.tick, func(destination *Node) {
+				for _, request := range requests {
+					if err := destination.receiveSnapshot(request); err != nil {
+						require.ErrorContains(s.t, err, "the snapshot is of term")
+					}
+				}
+			}})
+			peer.transfer = nil
 			loop.raft.ReportSnapshot(id, raft.SnapshotFinish)
 		}
 	}
 }
 
-func (s *simulation) encodeSnapshot(node *simulatedNode) *bytes.Buffer {
-	state, encoded := node.disk.state.getState(), &bytes.Buffer{}
+func (s *simulation) encodeSnapshot(node *simulatedNode) (requests []*bytes.Buffer) {
+	state := node.disk.state.getState()
 	checkpoint, err := node.process.log.GetCheckpoint(state.Index)
 	require.NoError(s.t, err)
-	_, err = protodelim.MarshalTo(encoded, &pb.RaftSnapshotHeader{SenderName: node.config.Self.Name, Term: node.process.loop.leadership.term, Checkpoint: checkpoint})
-	require.NoError(s.t, err)
-	_, err = state.WriteTo(encoded)
-	require.NoError(s.t, err)
-	return encoded
+	header := &pb.RaftSnapshotHeader{SenderName: node.config.Self.Name, Term: node.process.loop.leadership.term, Checkpoint: checkpoint}
+	for header.PartCount = uint32(state.CountParts()); header.GetPartIndex() <= header.GetPartCount(); header.PartIndex++ {
+		requests = append(requests, &bytes.Buffer{})
+		require.NoError(s.t, writeSnapshotRequest(requests[header.GetPartIndex()], header, state))
+	}
+	return requests
 }
 
 // runWorkers completes the node's pending applies, and its pending writes if its disk is due.

@@ -3,14 +3,13 @@ package consensus
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
+	"runtime"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -18,51 +17,55 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+// A leader sends each part of a snapshot in a request of its own, and repeats only those that fail. The receiver keeps the
+// parts on its disk, also across a restart. A last request has it offer them to Raft; see spool.go.
 const (
 	snapshotBufferBytes = 256 << 10
 	snapshotRetryDelay  = time.Second
-	// A failed transfer starts from the beginning, so it tolerates a longer silence than other streams.
 	snapshotIdleTimeout = 4 * peerstream.IdleTimeout
+	// maxSnapshotOutage is how long a part is retried. Meanwhile the leader keeps the snapshot's rows, and the log after it.
+	maxSnapshotOutage = 10 * time.Minute
+	// maxSnapshotStreams bounds the parts in flight. Each takes a core of the leader, if the path is fast enough.
+	maxSnapshotStreams = 4
 )
 
-// spooledSnapshot is a completely received snapshot. Spooling keeps the old
-// state readable, for lease renewal, however slow or unreliable the transfer is.
-type spooledSnapshot struct {
-	checkpoint *pb.RaftCheckpoint
-	path       string
+// snapshotTransfer is the leader's record of a snapshot that it is sending.
+type snapshotTransfer struct {
+	// minIndex is the bound on the snapshot's index that Raft knows. If the log were compacted beyond it,
+	// Raft would send a second snapshot while the peer installs this one.
+	minIndex uint64
+	cancel   context.CancelFunc
+}
+
+func (p *peer) cancelSnapshotTransfer() {
+	if p.transfer != nil {
+		p.transfer.cancel()
+	}
 }
 
 func (l *eventLoop) startSnapshotTransfer(peer *peer) {
-	if peer.isReceivingSnapshot || !l.isLeader() {
+	if peer.transfer != nil || !l.isLeader() {
 		return
 	}
-	peer.isReceivingSnapshot = true
-	name, address, term := peer.member.Name, peer.address, l.leadership.term
-	_, leadershipChanged := l.node.leadership.watch()
-	l.startTask(func(ctx context.Context) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go func() {
-			select {
-			case <-leadershipChanged:
-				cancel()
-			case <-ctx.Done():
-			}
-		}()
+	name, term := peer.member.Name, l.leadership.term
+	url := "https://" + peer.address + l.config.getPathPrefix() + snapshotPath
+	firstIndex, _ := l.node.log.FirstIndex()
+	peer.transfer = &snapshotTransfer{minIndex: firstIndex - 1}
+	peer.transfer.cancel = l.startTask(func(ctx context.Context) error {
 		status := raft.SnapshotFinish
-		if err := l.node.sendSnapshot(ctx, address, term); err != nil {
+		if err := l.node.sendSnapshot(ctx, url, term); err != nil {
 			l.config.Logger.Warn("snapshot transfer failed", "manager", name, "error", err)
 			status = raft.SnapshotFailure
 			_ = wait.Sleep(ctx, snapshotRetryDelay) // the failure is reported either way
 		}
 		return l.node.postEvent(func(loop *eventLoop) {
-			peer.isReceivingSnapshot = false
+			peer.transfer = nil
 			loop.raft.ReportSnapshot(deriveMemberID(name), status)
 		})
 	})
 }
 
-func (n *Node) sendSnapshot(ctx context.Context, address string, term uint64) error {
+func (n *Node) sendSnapshot(ctx context.Context, url string, term uint64) error {
 	n.stateMutex.RLock()
 	defer n.stateMutex.RUnlock()
 	snapshot, err := n.config.StateMachine.Snapshot()
@@ -74,98 +77,59 @@ func (n *Node) sendSnapshot(ctx context.Context, address string, term uint64) er
 	if err != nil {
 		return err
 	}
-	header := &pb.RaftSnapshotHeader{SenderName: n.config.Self.Name, Term: term, Checkpoint: checkpoint}
-	url := "https://" + address + n.config.getPathPrefix() + snapshotPath
-	return peerstream.Send(ctx, n.config.Client, url, func() time.Duration { return snapshotIdleTimeout }, func(_ context.Context, destination io.Writer) error {
-		writer := bufio.NewWriterSize(destination, snapshotBufferBytes)
-		if _, err := protodelim.MarshalTo(writer, header); err != nil {
-			return err
+	id, partCount := newNonce(), uint32(snapshot.CountParts())
+	sendRequest := func(ctx context.Context, partIndex uint32) error {
+		header := &pb.RaftSnapshotHeader{
+			SenderName: n.config.Self.Name, Term: term, Checkpoint: checkpoint, SnapshotId: id, PartCount: partCount, PartIndex: partIndex,
 		}
-		if _, err := snapshot.WriteTo(writer); err != nil {
-			return err
-		}
-		return writer.Flush()
-	})
-}
-
-func (n *Node) receiveSnapshot(source io.Reader) error {
-	reader := bufio.NewReaderSize(source, snapshotBufferBytes)
-	header := &pb.RaftSnapshotHeader{}
-	if err := protodelim.UnmarshalFrom(reader, header); err != nil {
-		return fmt.Errorf("read snapshot header: %w", err)
+		getTimeout := func() time.Duration { return snapshotIdleTimeout }
+		return peerstream.Send(ctx, n.config.Client, url, getTimeout, func(_ context.Context, destination io.Writer) error {
+			return writeSnapshotRequest(destination, header, snapshot)
+		})
 	}
-	file, err := os.CreateTemp(n.config.getSpoolDirectory(), "")
-	if err != nil {
+	streams, streamCtx := errgroup.WithContext(ctx)
+	streams.SetLimit(min(maxSnapshotStreams, max(1, runtime.GOMAXPROCS(0)/2)))
+	for index := range partCount {
+		streams.Go(func() error {
+			return n.retrySnapshotPart(streamCtx, checkpoint, func() error { return sendRequest(streamCtx, index) })
+		})
+	}
+	if err := streams.Wait(); err != nil {
+		return err
+	} else if err := snapshot.VerifyParts(); err != nil {
 		return err
 	}
-	byteCount, err := reader.WriteTo(file)
-	if err := errors.Join(err, file.Close()); err != nil {
-		n.config.Logger.Warn("snapshot reception failed", "bytes", byteCount, "error", err)
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return n.postEvent(func(loop *eventLoop) { loop.offerSnapshot(header, file.Name()) })
+	return sendRequest(ctx, partCount)
 }
 
-// offerSnapshot lets Raft decide whether the snapshot spooled at path replaces the local state.
-func (l *eventLoop) offerSnapshot(header *pb.RaftSnapshotHeader, path string) {
-	checkpoint, senderID := header.GetCheckpoint(), deriveMemberID(header.GetSenderName())
-	if l.offeredSnapshot != nil || l.admitSender(senderID, checkpoint.GetMembership()) == nil {
-		l.removeSpoolFile(path)
-		return
+// retrySnapshotPart gives up after maxSnapshotOutage, or once the log no longer continues from checkpoint.
+func (n *Node) retrySnapshotPart(ctx context.Context, checkpoint *pb.RaftCheckpoint, sendPart func() error) error {
+	var deadline time.Time
+	for ctx.Err() == nil {
+		err := sendPart()
+		if err == nil {
+			return nil
+		} else if deadline.IsZero() {
+			deadline = time.Now().Add(maxSnapshotOutage)
+			n.config.Logger.Info("sending a part of a snapshot failed; retrying", "error", err)
+		}
+		if firstIndex, _ := n.log.FirstIndex(); time.Now().After(deadline) || firstIndex > checkpoint.GetPosition().GetIndex()+1 {
+			return fmt.Errorf("send a part: %w", err)
+		}
+		_ = wait.Sleep(ctx, snapshotRetryDelay) // the loop checks ctx
 	}
-	l.offeredSnapshot = &spooledSnapshot{checkpoint: checkpoint, path: path}
-	position := checkpoint.GetPosition()
-	l.handleMessage(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(),
-		From: &senderID,
-		To:   &l.selfID,
-		Term: new(header.GetTerm()),
-		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-			Index:     new(position.GetIndex()),
-			Term:      new(position.GetTerm()),
-			ConfState: buildConfState(checkpoint.GetMembership()),
-		}},
-	}, position.GetIndex())
+	return ctx.Err()
 }
 
-// discardOfferedSnapshot removes a snapshot that Raft has not accepted.
-func (l *eventLoop) discardOfferedSnapshot() {
-	if l.offeredSnapshot != nil {
-		l.removeSpoolFile(l.offeredSnapshot.path)
-		l.offeredSnapshot = nil
-	}
-}
-
-func (l *eventLoop) removeSpoolFile(path string) {
-	l.startTask(func(context.Context) error { return os.RemoveAll(path) })
-}
-
-// installSnapshot replaces the state machine and the log. Raft hands out no
-// further entries to apply until it learns that the snapshot is installed.
-func (n *Node) installSnapshot(ctx context.Context, snapshot *spooledSnapshot) error {
-	defer os.Remove(snapshot.path)
-	barrier := make(chan struct{})
-	n.applyTasks.push(applyTask{barrier: barrier})
-	select {
-	case <-barrier:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	file, err := os.Open(snapshot.path)
-	if err != nil {
+func writeSnapshotRequest(destination io.Writer, header *pb.RaftSnapshotHeader, snapshot Snapshot) error {
+	writer := bufio.NewWriterSize(destination, snapshotBufferBytes)
+	if _, err := protodelim.MarshalTo(writer, header); err != nil {
 		return err
 	}
-	defer file.Close()
-
-	n.stateMutex.Lock()
-	defer n.stateMutex.Unlock()
-	position := snapshot.checkpoint.GetPosition()
-	if err := n.log.InstallCheckpoint(snapshot.checkpoint, func() error {
-		return n.config.StateMachine.Restore(bufio.NewReaderSize(file, snapshotBufferBytes))
-	}); err != nil {
-		return fmt.Errorf("install snapshot at index %d: %w", position.GetIndex(), err)
+	if header.GetPartIndex() < header.GetPartCount() {
+		if err := snapshot.WritePart(int(header.GetPartIndex()), writer); err != nil {
+			return err
+		}
 	}
-	n.abandonProposals()
-	n.config.Logger.Info("snapshot installed", "index", position.GetIndex())
-	return n.postEvent(func(loop *eventLoop) { loop.setApplied(position) })
+	return writer.Flush()
 }

@@ -14,7 +14,7 @@ type Entry struct {
 
 // StateMachine is the deterministic state that a group replicates.
 //
-// Apply and Restore are never called concurrently. AppliedIndex, Sync and
+// Apply, Install and Restore are never called concurrently. AppliedIndex, Sync and
 // Snapshot may be called concurrently with Apply.
 type StateMachine interface {
 	// AppliedIndex returns the Index of the last applied entry, or 0 for an
@@ -34,17 +34,25 @@ type StateMachine interface {
 	// Snapshot captures the current state without blocking Apply.
 	Snapshot() (Snapshot, error)
 
-	// Restore replaces the whole state, including the applied index, with the
-	// output of Snapshot.WriteTo, and makes it durable. After a crash during
-	// Restore the state must be the old one, the new one, or empty.
-	Restore(source io.Reader) error
+	// Install replaces the whole state, including the applied index, with the files that hold each output
+	// of Snapshot.WritePart, and makes it durable. After a crash the state must be the old one, the new one, or empty.
+	Install(partPaths []string) error
+
+	// Restore is Install for a backup, which is the output of Snapshot.WriteTo.
+	Restore(backup io.Reader) error
 }
 
 // Snapshot is an immutable view of a StateMachine.
 type Snapshot interface {
 	// AppliedIndex returns the Index of the last entry that the view includes.
 	AppliedIndex() uint64
-	// WriteTo streams the state in bounded memory.
+	// CountParts returns the number of parts in which the state goes to another member.
+	CountParts() int
+	// WritePart streams one part in bounded memory. It may be repeated, and called for several parts at once.
+	WritePart(index int, destination io.Writer) error
+	// VerifyParts is called once every part has been written. It fails if they are not the whole state.
+	VerifyParts() error
+	// WriteTo streams a backup of the state in bounded memory.
 	io.WriterTo
 	io.Closer
 }

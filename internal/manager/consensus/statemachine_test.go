@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +22,18 @@ func (s testState) Close() error         { return nil }
 
 func (s testState) WriteTo(destination io.Writer) (int64, error) {
 	return 0, json.NewEncoder(destination).Encode(s)
+}
+
+// A part of a testState is the encoding of one with up to testPartCommands of its commands.
+const testPartCommands = 16
+
+func (s testState) CountParts() int  { return 1 + len(s.Commands)/testPartCommands }
+func (testState) VerifyParts() error { return nil }
+
+func (s testState) WritePart(index int, destination io.Writer) error {
+	s.Commands = s.Commands[index*testPartCommands : min((index+1)*testPartCommands, len(s.Commands))]
+	_, err := s.WriteTo(destination)
+	return err
 }
 
 // testStateMachine returns each command's offset in the list.
@@ -76,8 +90,26 @@ func (m *testStateMachine) Restore(source io.Reader) error {
 	if err := json.NewDecoder(source).Decode(&state); err != nil {
 		return err
 	}
+	m.replaceState(state)
+	return nil
+}
+
+func (m *testStateMachine) Install(partPaths []string) error {
+	var state testState
+	for _, path := range partPaths {
+		var part testState
+		data, err := os.ReadFile(path)
+		if err := cmp.Or(err, json.Unmarshal(data, &part)); err != nil {
+			return err
+		}
+		state = testState{Index: part.Index, Commands: append(state.Commands, part.Commands...)}
+	}
+	m.replaceState(state)
+	return nil
+}
+
+func (m *testStateMachine) replaceState(state testState) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.current, m.synced = state, state
-	return nil
 }

@@ -20,6 +20,8 @@ type Status struct {
 	AbandonedEpoch uint64
 	// Recovering is true until the log holds everything that this member may have acknowledged before it started.
 	Recovering bool
+	// IsCatchingUp means that there is a leader, and that this member's state is far behind another's; see catchup.go.
+	IsCatchingUp bool
 	// Delay is the recent peak of what load adds to a round trip to the median peer. It is zero on an idle host and link.
 	Delay   time.Duration
 	Members []MemberStatus
@@ -149,6 +151,7 @@ func (l *eventLoop) publishStatus() {
 	} else if basic.Lead == l.selfID {
 		status.Leader = l.config.Self.Name
 	}
+	status.IsCatchingUp = status.Leader != "" && !l.hasCaughtUp
 	l.node.status.store(status)
 }
 
@@ -185,6 +188,7 @@ func (l *eventLoop) publishLeadership() {
 	l.leadership, l.leader = current, leaderState{lastMembership: l.node.log.GetLastMembership()}
 	for _, peer := range l.peers {
 		peer.control.isDue = true
+		peer.cancelSnapshotTransfer()
 	}
 	l.node.leadership.store(current)
 }

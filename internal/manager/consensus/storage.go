@@ -167,11 +167,13 @@ func (l *eventLoop) compactLog() {
 	})
 }
 
-// findReplicatedIndex returns the highest index that no live peer still needs.
+// findReplicatedIndex returns the highest index that no live peer, and no snapshot in transit, still needs.
 func (l *eventLoop) findReplicatedIndex() uint64 {
 	index := l.applied.GetIndex()
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		switch peer := l.peers[id]; {
+		case peer != nil && peer.transfer != nil:
+			index = min(index, peer.transfer.minIndex)
 		case peer == nil || !peer.isLive(l.tick):
 		case progress.State == tracker.StateReplicate:
 			index = min(index, progress.Match)

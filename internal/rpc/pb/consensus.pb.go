@@ -793,12 +793,15 @@ func (x *RaftEnvelope) GetIsBulkBlocked() bool {
 	return false
 }
 
-// RaftSnapshotHeader precedes the state machine's bytes in a snapshot transfer.
+// RaftSnapshotHeader precedes the bytes of one part of a snapshot.
 type RaftSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SenderName    string                 `protobuf:"bytes,1,opt,name=sender_name,json=senderName,proto3" json:"sender_name,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Checkpoint    *RaftCheckpoint        `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	SnapshotId    uint64                 `protobuf:"fixed64,280,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"` // random
+	PartCount     uint32                 `protobuf:"varint,281,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartIndex     uint32                 `protobuf:"varint,282,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"` // part_count in the last request, which has no bytes and follows the success of all others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +855,27 @@ func (x *RaftSnapshotHeader) GetCheckpoint() *RaftCheckpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *RaftSnapshotHeader) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *RaftSnapshotHeader) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *RaftSnapshotHeader) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
 }
 
 var File_depotfs_v1_consensus_proto protoreflect.FileDescriptor
@@ -933,14 +957,20 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"echoedTick\x12#\n" +
 	"\rreceiver_name\x18\n" +
 	" \x01(\tR\freceiverName\x12&\n" +
-	"\x0fis_bulk_blocked\x18\v \x01(\bR\risBulkBlocked\"\x85\x01\n" +
+	"\x0fis_bulk_blocked\x18\v \x01(\bR\risBulkBlocked\"\xe7\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.depotfs.v1.RaftCheckpointR\n" +
-	"checkpoint*j\n" +
+	"checkpoint\x12 \n" +
+	"\vsnapshot_id\x18\x98\x02 \x01(\x06R\n" +
+	"snapshotId\x12\x1e\n" +
+	"\n" +
+	"part_count\x18\x99\x02 \x01(\rR\tpartCount\x12\x1e\n" +
+	"\n" +
+	"part_index\x18\x9a\x02 \x01(\rR\tpartIndex*j\n" +
 	"\tDiskState\x12\x1a\n" +
 	"\x16DISK_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bDISK_STATE_FILLED_BY_OTHERS\x10\x01\x12 \n" +

@@ -228,7 +228,7 @@ type ManagerHealth struct {
 	InboundBlockedSites  []string `protobuf:"bytes,12,rep,name=inbound_blocked_sites,json=inboundBlockedSites,proto3" json:"inbound_blocked_sites,omitempty"`
 	IsDigestUnconfirmed  bool     `protobuf:"varint,13,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // it refuses requests until its upgraded copy has matched those of a majority
 	ActivationWait       string   `protobuf:"bytes,160,opt,name=activation_wait,json=activationWait,proto3" json:"activation_wait,omitempty"`                  // what a staged restore or recovery waits for; empty if none is staged
-	IsCatalogUnusable    bool     `protobuf:"varint,161,opt,name=is_catalog_unusable,json=isCatalogUnusable,proto3" json:"is_catalog_unusable,omitempty"`      // it has not verified its rows yet, or a later epoch has replaced them
+	IsCatalogUnusable    bool     `protobuf:"varint,161,opt,name=is_catalog_unusable,json=isCatalogUnusable,proto3" json:"is_catalog_unusable,omitempty"`      // it has not verified its rows or caught up yet, or a later epoch has replaced them
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }

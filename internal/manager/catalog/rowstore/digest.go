@@ -56,23 +56,40 @@ func DecodeDigest(encoded []byte) (*Digest, error) {
 	return digest, nil
 }
 
-// ComputeDigest scans tables, up to concurrency at once.
-func ComputeDigest(ctx context.Context, r *Reader, tables []byte, concurrency int) (*Digest, error) {
-	digest := &Digest{}
+// SumDigests returns the digest of the union of disjoint sets of rows.
+func SumDigests(digests []*Digest) *Digest {
+	total := &Digest{}
+	for _, digest := range digests {
+		for table, sum := range digest {
+			total[table] += sum
+		}
+	}
+	return total
+}
+
+// ComputeDigest scans the rows of tables in each of parts, which partition all keys, up to concurrency parts at once.
+func ComputeDigest(ctx context.Context, r *Reader, tables []byte, parts []Range, concurrency int) (*Digest, error) {
+	digests := make([]*Digest, len(parts))
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(concurrency)
-	for _, table := range tables {
+	for index, part := range parts {
+		digest := &Digest{}
+		digests[index] = digest
 		scans.Go(func() error {
-			var sum uint64
-			err := r.VisitRows(WithPrefix([]byte{table}), func(rowKey, value []byte) bool {
-				sum += hashRow(rowKey, value)
-				return ctx.Err() == nil
-			})
-			digest[table] = sum
-			return cmp.Or(err, ctx.Err())
+			for _, table := range tables {
+				err := r.VisitRows(WithPrefix([]byte{table}).StartAt(part.Start).EndBefore(part.End), func(rowKey, value []byte) bool {
+					digest.AddRow(rowKey, value)
+					return ctx.Err() == nil
+				})
+				if err := cmp.Or(err, ctx.Err()); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
-	return digest, scans.Wait()
+	err := scans.Wait()
+	return SumDigests(digests), err
 }
 
 // CheckTables returns [failstop.ErrDamaged] unless scanned has the same sum as d for each of tables.

@@ -10,6 +10,9 @@ type Range struct {
 	descending bool
 }
 
+// AllKeys has every key.
+var AllKeys = Range{Start: []byte{0}, End: []byte{0xff}}
+
 // WithPrefix returns the range of the keys that start with prefix.
 func WithPrefix(prefix []byte) Range {
 	end := bytes.Clone(prefix)

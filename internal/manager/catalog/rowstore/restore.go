@@ -2,12 +2,10 @@ package rowstore
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,20 +13,20 @@ import (
 
 const restoredTableSize = 32 << 20
 
-// Restore replaces all rows of db, which was opened with options, by those of a snapshot. It converts them to sorted
-// tables in temporaryDirectory that also delete every older key, calls beforeReplacing, and ingests them in
-// one atomic step. Until then, and in Pebble snapshots that were opened before, the old state stays whole.
-func Restore(db *pebble.DB, options *pebble.Options, temporaryDirectory string, source io.Reader, beforeReplacing func()) error {
-	builder := tableBuilder{fileSystem: options.FS, directory: temporaryDirectory, options: options.MakeWriterOptions(0, db.TableFormat()), start: allKeys.Start}
+// ConvertSnapshot writes the rows of a snapshot to files like those of WriteTable, whose ranges partition all keys.
+// It passes their paths to ingest, and then removes temporaryDirectory.
+func ConvertSnapshot(
+	source io.Reader, fileSystem vfs.FS, temporaryDirectory string, options sstable.WriterOptions, ingest func(paths []string) error,
+) error {
+	builder := tableBuilder{fileSystem: fileSystem, directory: temporaryDirectory, options: options, start: AllKeys.Start}
 	defer builder.removeTables()
 	if err := builder.buildTables(source); err != nil {
 		return err
 	}
-	beforeReplacing()
-	return db.Ingest(context.Background(), builder.paths)
+	return ingest(builder.paths)
 }
 
-// tableBuilder writes rows to tables whose key ranges partition allKeys.
+// tableBuilder writes rows to tables whose key ranges partition AllKeys.
 type tableBuilder struct {
 	fileSystem vfs.FS
 	directory  string
@@ -52,7 +50,7 @@ func (b *tableBuilder) buildTables(source io.Reader) error {
 	if err := ReadSnapshot(source, b.addRow); err != nil {
 		return err
 	}
-	return b.finishTable(allKeys.End)
+	return b.finishTable(AllKeys.End)
 }
 
 func (b *tableBuilder) addRow(rowKey, value []byte) error {

@@ -29,14 +29,13 @@ var (
 	}
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	allKeys    = Range{Start: []byte{0}, End: []byte{0xff}}
 )
 
 // WriteSnapshot streams all rows and adds them to digest. It returns the number of bytes written.
 func WriteSnapshot(r *Reader, destination io.Writer, digest *Digest) (int64, error) {
 	writer := snapshotWriter{destination: destination}
 	writer.write([]byte(snapshotMagic))
-	err := r.VisitRows(allKeys, func(rowKey, value []byte) bool {
+	err := r.VisitRows(AllKeys, func(rowKey, value []byte) bool {
 		digest.AddRow(rowKey, value)
 		writer.writeRow(rowKey, value)
 		return writer.err == nil

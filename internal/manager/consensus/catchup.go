@@ -1,0 +1,38 @@
+package consensus
+
+// A member that is catching up takes part in Raft, but a request to it would wait for its whole backlog. The lag is measured
+// against the most advanced peer, so load that slows every member leaves none of them catching up.
+const (
+	// A member is catching up from its start, and from a lag of maxApplyLagTicks, until its lag is below caughtUpLagTicks.
+	caughtUpLagTicks = 10
+	maxApplyLagTicks = 200
+)
+
+// resetApplyLag makes the lag caughtUpLagTicks, until this member has applied what a peer has.
+func (l *eventLoop) resetApplyLag() {
+	l.applyLag = replicationLag{reachedTick: l.tick - caughtUpLagTicks, targetTick: l.tick - caughtUpLagTicks}
+}
+
+// updateCatchUp must be called once for each tick.
+func (l *eventLoop) updateCatchUp() {
+	isLoading := l.config.IsLoading != nil && l.config.IsLoading()
+	if leader := l.peers[l.leadership.leaderID]; isLoading || !l.isLeader() && (leader == nil || leader.isSilent(l.tick)) {
+		l.hasCaughtUp = l.hasCaughtUp && !isLoading
+		l.resetApplyLag()
+		return
+	}
+	var targetIndex uint64
+	for _, peer := range l.peers {
+		if index := peer.status.GetApplied().GetIndex(); !peer.isSilent(l.tick) && getEpoch(index) <= getEpoch(l.newestMembership.GetIndex()) {
+			targetIndex = max(targetIndex, index)
+		}
+	}
+	l.applyLag.recordSyncedIndex(l.tick, l.applied.GetIndex(), targetIndex)
+	switch lagTicks := l.tick - l.applyLag.reachedTick; {
+	case lagTicks >= maxApplyLagTicks:
+		l.hasCaughtUp = false
+	case lagTicks < caughtUpLagTicks && !l.hasCaughtUp:
+		l.hasCaughtUp = true
+		l.removeAbandonedParts()
+	}
+}
