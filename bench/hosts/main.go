@@ -6,6 +6,8 @@
 // It needs root, iproute2 and e2fsprogs, and about ten times a run's size in memory.
 //
 //	go run ./bench/hosts [-runs 3] [-seed 7] [-scale 2] [-binary OLD,NEW] SCENARIO...
+//
+// For the scenarios disks and deliver, -binary may also name the programs minio, weed and garage.
 package main
 
 import (
@@ -72,7 +74,7 @@ func runScenarios(ctx context.Context) error {
 		return fmt.Errorf("the scenarios are %q, expected some of %q", flag.Args(), slices.Sorted(maps.Keys(scenarios)))
 	}
 	if *trialLocation != "" {
-		return runTrial(ctx, scenarios[flag.Arg(0)], *binaryList, *trialLocation)
+		return runTrial(ctx, flag.Arg(0), *binaryList, *trialLocation)
 	}
 	directory, err := os.MkdirTemp("", "depotfs-hosts-")
 	if err != nil {

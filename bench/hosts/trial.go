@@ -43,11 +43,19 @@ type figure struct {
 	Value float64
 }
 
-func runTrial(ctx context.Context, s scenario, binary, directory string) (err error) {
+func runTrial(ctx context.Context, name, binary, directory string) (err error) {
+	s := scenarios[name]
 	t := &trial{ctx: ctx, directory: directory, network: s.buildNetwork()}
 	defer func() { err = errors.Join(err, jsonfile.Write(t.joinPath(figuresFile), t.figures)) }()
 	if t.Control, err = wan.Connect(); err != nil {
 		return err
+	}
+	if p := peers[filepath.Base(binary)]; p != nil {
+		sites, found := map[string][]int{"disks": nil, "deliver": followerSites}[name]
+		if !found {
+			return fmt.Errorf("the scenario for %s is %s, expected disks or deliver", binary, name)
+		}
+		return runPeerTrial(t, p, binary, sites)
 	}
 	defer func() {
 		if t.Cluster != nil {
