@@ -17,6 +17,9 @@ func SyncData(file *os.File) error { return file.Sync() }
 // StartWriteback is a hint that only Linux takes.
 func StartWriteback(*os.File, int64, int64) {}
 
+// Preallocate is a hint that only Linux takes.
+func Preallocate(*os.File, int64) {}
+
 // WriteBack leaves the write to the next sync, except on Linux.
 func WriteBack(*os.File, int64, int64) error { return nil }
 

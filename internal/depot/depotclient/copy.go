@@ -149,7 +149,9 @@ func callWithProgress[Request, Response any](ctx context.Context, procedure *con
 	for stream.Receive() {
 		last = stream.Msg()
 		progress := getProgress(last)
-		watchdog.recordMessage(progress)
+		if watchdog.recordMessage(progress); progress.GetActivity() == ActivityQueued {
+			ReportQueued(ctx)
+		}
 		if progress != nil && options.OnProgress != nil {
 			options.OnProgress(progress.ProcessedBytes)
 		}

@@ -12,7 +12,7 @@ import (
 
 type queueHandlerKey struct{}
 
-// WithQueueHandler returns a context under which a load may wait in a depot's queue. While a load, store or fill waits,
+// WithQueueHandler returns a context under which a load may wait in a depot's queue. While a request waits for a link or a disk,
 // onQueued is called, on any goroutine, about once a second or more often. The depot is then busy, and not at fault.
 func WithQueueHandler(ctx context.Context, onQueued func()) context.Context {
 	return context.WithValue(ctx, queueHandlerKey{}, onQueued)

@@ -1,19 +1,18 @@
 // Package diskqueue schedules the bulk I/O of one disk.
 //
-// Requests read and write only the page cache. Bytes move between that and the disk in turns: a turn prefetches or
-// writes back up to 16 MiB, and never waits for the network. The running turns are limited to what the disk completes in
-// targetLatency at its measured rate. That is about two on a hard disk, and more than an SSD needs. Syncs and
-// metadata take no turn, so they wait for the running turns at most. journal/disk-queue.md has the measurements.
+// Requests read and write only the page cache. Bytes move between that and the disk in turns, which never wait for the
+// network. A turn prefetches or writes back up to 16 MiB. A slow disk is given one turn at a time, in steps, and has
+// only a few milliseconds of steps outstanding. So it streams, and small reads and syncs, which take no turn, get in
+// between two steps. journal/disk-queue.md has the measurements.
 package diskqueue
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/internal/base/fairqueue"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -21,14 +20,18 @@ import (
 )
 
 const (
-	// seekCost is the cost of reaching a range, where a byte costs 1. It is 10 ms of a hard disk.
-	seekCost = 2 << 20
-	// maxSmallBytes is the size of the largest request of ClassUser that is scheduled as classSmall.
-	maxSmallBytes = 256 << 10
+	// A small request of ClassUser has at most maxSmallBytes. Such requests take no turn, up to
+	// expressShare of the disk's time, or expressBurst of them at once.
+	maxSmallBytes              = 256 << 10
+	expressShare, expressBurst = 0.25, 20
 	// maxTurnsInSequence is how many turns a request takes before it yields to the other users of its class.
 	maxTurnsInSequence = 4
-	// maxTurnTime ends the admission of a turn that still runs, so that one unreadable sector does not block the others.
-	maxTurnTime = 5 * time.Second
+	// A slow disk serves the turns of slowRequestCount requests of a class, so that one is waiting when another's turn ends.
+	slowRequestCount = 2
+	// fastRequestCount saturates any disk.
+	fastRequestCount = 256
+	// maxHoldTime ends the admission of I/O that still runs, so that one unreadable sector does not block the others.
+	maxHoldTime = 5 * time.Second
 	// ReportInterval is the period of Requester.OnWait.
 	ReportInterval = 200 * time.Millisecond
 )
@@ -58,8 +61,8 @@ type Requester struct {
 	User string
 	// OnWait, if set, is called on another goroutine in each ReportInterval of a request, while the disk is advancing.
 	OnWait func(elapsed time.Duration)
-	// OnTurn, if set, is called at the start of each turn, and its result at the end.
-	OnTurn func() (finish func())
+	// OnStep, if set, is called at the start of each step, and its result at the end.
+	OnStep func() (finish func())
 }
 
 type flowKey struct {
@@ -67,12 +70,16 @@ type flowKey struct {
 	isWrite bool
 }
 
-// Queue is safe for concurrent use. A request has one waiter in it at a time, so the limit on a depot's requests bounds it.
+// Queue is safe for concurrent use. The limit on a depot's requests bounds its waiters.
 type Queue struct {
 	fileSystem disk.FileSystem
-	// A request is first admitted among the users of its class, and then each of its turns among the classes.
-	users        [classCount]*fairqueue.Queue[flowKey]
-	classes      *fairqueue.Queue[Class]
+	// A request is admitted among the users of its class, each of its turns among the classes, and each step to the window.
+	users   [classCount]*fairqueue.Queue[flowKey]
+	classes *fairqueue.Queue[Class]
+	window  *fairqueue.Queue[struct{}]
+
+	expressLimit *rate.Limiter
+	express      expressSet
 	meter        meter
 	backlogBytes atomic.Int64
 }
@@ -80,29 +87,36 @@ type Queue struct {
 // New returns the queue for the disk of fileSystem.
 func New(fileSystem disk.FileSystem) *Queue {
 	limits := fairqueue.Limits{Capacity: 1, FlowCapacity: math.MaxInt64, WaiterCount: math.MaxInt}
-	q := &Queue{fileSystem: fileSystem, classes: fairqueue.New[Class](limits)}
+	q := &Queue{
+		fileSystem: fileSystem, classes: fairqueue.New[Class](limits), window: fairqueue.New[struct{}](limits),
+		expressLimit: rate.NewLimiter(1, expressBurst),
+	}
 	for class := range q.users {
 		q.users[class] = fairqueue.New[flowKey](limits)
 	}
-	q.updateCapacity()
+	q.updateLimits()
 	return q
 }
 
-// updateCapacity admits twice as many requests as turns, so that a class with a backlog always has a turn waiting.
-func (q *Queue) updateCapacity() {
-	capacity := q.meter.getCapacity()
-	q.classes.SetCapacity(capacity)
+func (q *Queue) updateLimits() {
+	turnCount, requestCount := int64(fastRequestCount), int64(fastRequestCount)
+	if q.IsSlow() {
+		turnCount, requestCount = 1, slowRequestCount
+	}
+	q.expressLimit.SetLimit(rate.Limit(expressShare * q.meter.getCostRate() / seekCost))
+	q.window.SetCapacity(q.meter.getWindow())
+	q.classes.SetCapacity(turnCount)
 	for _, users := range q.users {
-		users.SetCapacity(2 * capacity)
+		users.SetCapacity(requestCount)
 	}
 }
 
 // Load is a snapshot of a queue.
 type Load struct {
-	BacklogBytes   int64   // of the turns that wait or run
-	BytesPerSecond float64 // while a turn was running; zero before the first has ended
+	BacklogBytes   int64   // of the requests that wait or run
+	BytesPerSecond float64 // while the disk was busy; zero before the first step has ended
 	IsSlow         bool    // see [Queue.IsSlow]
-	IsAdvancing    bool    // false while turns run and none has ended for stallTimeout
+	IsAdvancing    bool    // false while steps run and none has ended for stallTimeout
 }
 
 // GetLoad returns the current load.
@@ -113,89 +127,13 @@ func (q *Queue) GetLoad() Load {
 // IsSlow reports whether the disk has the measured rate of a hard disk, so that each seek and sync matters.
 func (q *Queue) IsSlow() bool { return q.meter.getCostRate() < minFastRate }
 
-// turn is the ranges that are submitted to the disk together.
-type turn []Range
-
-func (t turn) countBytes() (byteCount int64) {
-	for _, part := range t {
-		byteCount += part.Length
-	}
-	return byteCount
-}
-
-func (t turn) computeCost() int64 { return t.countBytes() + int64(len(t))*seekCost }
-
-// planTurns divides ranges into turns that cost about as much as one range of turnBytes.
-func planTurns(ranges []Range, turnBytes int64) (turns []turn) {
-	for _, rest := range ranges {
-		for rest.Length > 0 {
-			part := rest
-			if part.Length > turnBytes+maxSmallBytes { // an extent's block hashes are not worth another turn
-				part.Length = turnBytes
-			}
-			if last := len(turns) - 1; last >= 0 && turns[last].computeCost()+part.Length <= turnBytes {
-				turns[last] = append(turns[last], part)
-			} else {
-				turns = append(turns, turn{part})
-			}
-			rest.Offset, rest.Length = rest.Offset+part.Length, rest.Length-part.Length
-		}
-	}
-	return turns
-}
-
-// turnFunc does the I/O of a turn, and returns the part of it that needed the disk.
-type turnFunc func(turn) (turn, error)
-
-// runRequest returns the first error of run, or that of the requester's context.
-func (q *Queue) runRequest(requester Requester, isWrite bool, ranges []Range, run turnFunc) error {
-	remainingBytes := turn(ranges).countBytes()
-	q.backlogBytes.Add(remainingBytes)
-	defer func() { q.backlogBytes.Add(-remainingBytes) }()
-	if requester.Class == ClassUser && remainingBytes <= maxSmallBytes && len(ranges) <= 2 { // blocks and their hashes
-		requester.Class = classSmall
-	}
-	requester.Context = cmp.Or(requester.Context, context.Background())
-	users, key := q.users[requester.Class], flowKey{requester.User, isWrite}
-	for turns := range slices.Chunk(planTurns(ranges, q.meter.getTurnBytes()), maxTurnsInSequence) {
-		release, err := users.AcquireWithCharge(requester.Context, key, turns[0].computeCost(), slices.Concat(turns...).computeCost())
-		if err != nil {
-			return err
-		}
-		release = sync.OnceFunc(release)
-		for index := 0; index < len(turns) && err == nil; index++ {
-			err = q.runTurn(requester, turns[index], run, release)
-			remainingBytes -= turns[index].countBytes()
-			q.backlogBytes.Add(-turns[index].countBytes())
-		}
-		if release(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// runTurn calls onTimeout if the turn runs for maxTurnTime.
-func (q *Queue) runTurn(requester Requester, planned turn, run turnFunc, onTimeout func()) error {
-	cost := planned.computeCost()
-	release, err := q.classes.AcquireWithCharge(requester.Context, requester.Class, cost, cost/weights[requester.Class])
-	if err != nil {
-		return err
-	}
-	release = sync.OnceFunc(release)
-	defer release()
-	defer time.AfterFunc(maxTurnTime, func() {
-		release()
-		onTimeout()
-	}).Stop()
-	if requester.OnTurn != nil {
-		defer requester.OnTurn()()
-	}
-	q.meter.recordStart()
-	completed, err := run(planned)
-	q.meter.recordEnd(completed)
-	q.updateCapacity()
-	return err
+// WriteBack waits until the disk has a range of file. The caller must keep an error of the disk, which a sync does not repeat.
+func (q *Queue) WriteBack(requester Requester, file disk.File, offset, length int64) error {
+	defer q.reportWait(requester)()
+	return q.runRequest(requester, true, []Range{{Offset: offset, Length: length}}, func(step Range) func() error {
+		file.StartWriteback(step.Offset, step.Length)
+		return func() error { return file.WriteBack(step.Offset, step.Length) }
+	})
 }
 
 func (q *Queue) reportWait(requester Requester) (stop func()) {
@@ -207,13 +145,5 @@ func (q *Queue) reportWait(requester Requester) (stop func()) {
 		if q.meter.isAdvancing() {
 			requester.OnWait(time.Since(startedAt))
 		}
-	})
-}
-
-// WriteBack waits until the disk has a range of file. The caller must keep an error of the disk, which a sync does not repeat.
-func (q *Queue) WriteBack(requester Requester, file disk.File, offset, length int64) error {
-	defer q.reportWait(requester)()
-	return q.runRequest(requester, true, []Range{{Offset: offset, Length: length}}, func(planned turn) (turn, error) {
-		return planned, file.WriteBack(planned[0].Offset, planned.countBytes())
 	})
 }

@@ -10,25 +10,25 @@ import (
 )
 
 const (
-	// targetLatency is the time in which the disk completes the running turns. A small read or a sync may wait that long.
-	targetLatency = 250 * time.Millisecond
-	// maxCapacity saturates any disk, and bounds the effect of a rate that is overestimated.
-	maxCapacity = 256 << 20
-	// A turn has the bytes of targetLatency, within these limits. A hard disk spends a ninth of the longest one on its seek.
-	minTurnBytes, maxTurnBytes = 1 << 20, 16 << 20
+	// windowTime is the time in which the disk completes the outstanding steps. A small read or a sync may wait that long.
+	windowTime = 30 * time.Millisecond
+	// maxWindow saturates any disk, and bounds the effect of a rate that is overestimated.
+	minWindow, maxWindow = 384 << 10, 256 << 20
+	// stepsPerWindow keeps the disk busy while the end of a step is noticed.
+	stepsPerWindow = 3
 	// initialRate is that of a hard disk, and minFastRate is above that of any. Both are in cost per second.
 	initialRate, minFastRate = 200e6, 500e6
 	// averagingTime is the busy time after which a sample has lost 63% of its weight.
 	averagingTime = time.Second
-	// stallTimeout is how long a disk may complete no turn before a wait for it stops counting as progress.
+	// stallTimeout is how long a disk may complete no step before a wait for it stops counting as progress.
 	stallTimeout = 10 * time.Second
 )
 
-// meter measures a disk's rate while at least one turn runs. The zero value is ready to use, and is safe for concurrent use.
+// meter measures a disk's rate while at least one step runs. The zero value is ready to use, and is safe for concurrent use.
 type meter struct {
 	mutex        sync.Mutex
 	runningCount int
-	// sampleStartedAt is when the last turn ended, or the disk became busy.
+	// sampleStartedAt is when the last step ended, or the disk became busy.
 	sampleStartedAt time.Time
 	cost, bytes     decayingRate
 }
@@ -53,16 +53,16 @@ func (m *meter) recordStart() {
 	}
 }
 
-func (m *meter) recordEnd(completed turn) {
+func (m *meter) recordEnd(byteCount, cost int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.runningCount--; len(completed) == 0 {
+	if m.runningCount--; cost == 0 {
 		return
 	}
 	duration := time.Since(m.sampleStartedAt)
 	m.sampleStartedAt = time.Now()
-	m.bytes.addSample(completed.countBytes(), duration)
-	m.cost.addSample(completed.computeCost(), min(duration, averagingTime)) // short turns would not shorten a pause of the disk
+	m.bytes.addSample(byteCount, duration)
+	m.cost.addSample(cost, min(duration, averagingTime)) // short steps would not shorten a pause of the disk
 }
 
 func (m *meter) getCostRate() float64 {
@@ -77,13 +77,13 @@ func (m *meter) getByteRate() float64 {
 	return m.bytes.getRate()
 }
 
-// getCapacity returns the limit on the sum of the running turns' costs.
-func (m *meter) getCapacity() int64 {
-	return int64(min(m.getCostRate()*targetLatency.Seconds(), maxCapacity))
+// getWindow returns the limit on the sum of the outstanding steps' costs.
+func (m *meter) getWindow() int64 {
+	return int64(min(max(m.getCostRate()*windowTime.Seconds(), minWindow), maxWindow))
 }
 
-func (m *meter) getTurnBytes() int64 {
-	return units.RoundDownToPowerOfTwo(min(max(m.getCapacity(), minTurnBytes), maxTurnBytes))
+func (m *meter) getStepBytes() int64 {
+	return units.RoundDownToPowerOfTwo(m.getWindow() / stepsPerWindow)
 }
 
 func (m *meter) isAdvancing() bool {

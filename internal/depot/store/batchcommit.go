@@ -89,6 +89,7 @@ func (b *Batch) listFileItems() []*batchItem {
 func (b *Batch) writeBack() {
 	var writes sync.WaitGroup
 	for _, item := range b.listFileItems() {
+		item.file.preallocate(item.getStoredSize())
 		writes.Go(func() { item.file.writeBack(b.Requester, 0, item.getStoredSize()) })
 	}
 	if b.segments != nil {
@@ -99,6 +100,7 @@ func (b *Batch) writeBack() {
 
 // commitGroup syncs the data of group, and then lists its items with one write of the journal.
 func (s *Store) commitGroup(group []*commit) {
+	defer s.directory.queue.BeginExpress()()
 	s.syncData(group)
 	syncedCount := 0
 	for _, member := range group {

@@ -28,6 +28,12 @@ func chooseEntryLimit(entryCount int) int {
 	return min(entryCount+entryCount/8+minEntryLimit, maxAllocations)
 }
 
+// ioMutex is a mutex that is held during I/O. Unlike sync.Mutex, it lets simulated time pass while a goroutine waits for it.
+type ioMutex chan struct{}
+
+func (m ioMutex) Lock()   { m <- struct{}{} }
+func (m ioMutex) Unlock() { <-m }
+
 // syncJournal makes every change so far durable. Concurrent callers share one write.
 func (s *Store) syncJournal() error {
 	s.mutex.Lock()
@@ -56,6 +62,7 @@ func (s *Store) syncRecords(requiredCount uint64) error {
 // that were dropped. The caller holds journalMutex.
 func (s *Store) writeJournal(forceSnapshot bool) (err error) {
 	defer s.directory.watchWrite()()
+	defer s.directory.queue.BeginExpress()()
 	if s.journal.HasLostFrames() {
 		s.config.Logger.Warn("another program has truncated or overwritten the journal; writing it again", "directory", s.directory.path)
 		forceSnapshot = true

@@ -60,10 +60,18 @@ func (w *fileWriter) startWriteback(unitStart int64) {
 	}
 }
 
+// preallocate keeps a file on a slow disk contiguous, although it is written back in steps.
+func (w *fileWriter) preallocate(size int64) {
+	if w.err == nil && w.reserve.directory.queue.IsSlow() {
+		defer w.reserve.directory.watchWrite()()
+		w.file.Preallocate(size)
+	}
+}
+
 // writeBack waits until the disk has the bytes from offset to end.
 func (w *fileWriter) writeBack(requester diskqueue.Requester, offset, end int64) {
 	if w.err == nil {
-		requester.OnTurn = w.reserve.directory.watchWrite
+		requester.OnStep = w.reserve.directory.watchWrite
 		w.err = w.reserve.directory.queue.WriteBack(requester, w.file, offset, end-offset)
 	}
 }

@@ -107,7 +107,7 @@ func (r *Reader) Prefetch(ranges ...Range) error {
 }
 
 func (s *Store) prefetchRanges(requester diskqueue.Requester, ranges ...diskqueue.Range) error {
-	requester.OnTurn = s.watchRead
+	requester.OnStep = s.watchRead
 	return s.directory.queue.Prefetch(requester, ranges...)
 }
 

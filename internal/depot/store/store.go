@@ -78,7 +78,7 @@ type Store struct {
 	stalledReadCount           atomic.Int64
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
-	journalMutex sync.Mutex
+	journalMutex ioMutex
 	journal      *journal.Journal
 	isClosed     bool
 	syncedCount  atomic.Uint64 // value of recordCount up to which records are durable
@@ -130,6 +130,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		reserve:           diskReserve{directory: directory, fraction: 1, cache: config.Cache},
 		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction, cache: config.Cache},
 		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool), fills: make(map[exnode.AllocationID]*Fill),
+		journalMutex:    make(ioMutex, 1),
 		writeCheck:      writeCheck{requests: make(chan int64, 1)},
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1), wakeFileScan: make(chan struct{}, 1),
 	}

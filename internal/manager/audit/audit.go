@@ -83,7 +83,7 @@ func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable,
 }
 
 // VerifyUnlessStalled is like VerifyExtents in the background, but does not wait
-// for a slow disk: a depot that reads nothing for stallTimeout is reported as unreachable.
+// for a stalled disk: a depot that neither reads nor queues for stallTimeout is reported as unreachable.
 func (a *Auditor) VerifyUnlessStalled(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, stallTimeout time.Duration) []exnode.Extent {
 	return a.checkExtents(ctx, depots, extents, a.newBoundedVerifyQuery(stallTimeout))
 }

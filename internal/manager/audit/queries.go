@@ -81,7 +81,7 @@ func listReadKeys(checks []*check) []exnode.ReadKey {
 var errNoReadProgress = errors.New("the depot's re-read made no progress")
 
 // newBoundedVerifyQuery returns a background verify query that fails, and is not
-// repeated, once the depot has read nothing for stallTimeout, whatever it reports as the reason.
+// repeated, once the depot has read nothing for stallTimeout, unless it reports that its disk is busy with other requests.
 func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
 	return func(ctx context.Context, depot exnode.Depot, checks []*check, _ time.Duration) error {
 		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, stallTimeout, errNoReadProgress)
@@ -93,7 +93,7 @@ func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
 				reportProgress()
 			}
 		}}
-		return a.newVerifyQuery(options, 0)(ctx, depot, checks, 2*stallTimeout)
+		return a.newVerifyQuery(options, 0)(depotclient.WithQueueHandler(ctx, reportProgress), depot, checks, 2*stallTimeout)
 	}
 }
 
