@@ -65,11 +65,15 @@ func ServeImages(directory string, disks map[string]*Disk) (*fuse.Server, error)
 	})
 }
 
-// Scale multiplies the configured speed of transfers and seeks by factor, which must be positive.
+// Scale multiplies the configured speed of transfers and seeks by factor. Zero pauses the disk after the request in service.
 func (d *Disk) Scale(factor float64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.factor == 0 {
+		d.idleAt = time.Now()
+	}
 	d.factor = factor
+	d.startServingLocked()
 }
 
 // GetUsage includes the request in service.
@@ -83,12 +87,16 @@ func (d *Disk) waitForHead(offset int64, length int, isWrite bool) {
 	r := &request{offset, int64(length), isWrite, time.Now(), make(chan struct{})}
 	d.mutex.Lock()
 	d.waiting = append(d.waiting, r)
+	d.startServingLocked()
+	d.mutex.Unlock()
+	<-r.done
+}
+
+func (d *Disk) startServingLocked() {
 	if !d.isServing {
 		d.isServing = true
 		go d.serveRequests()
 	}
-	d.mutex.Unlock()
-	<-r.done
 }
 
 func (d *Disk) serveRequests() {
@@ -102,7 +110,7 @@ func (d *Disk) serveRequests() {
 func (d *Disk) startNextRequest() (r *request, endsAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isServing = len(d.waiting) > 0; !d.isServing {
+	if d.isServing = len(d.waiting) > 0 && d.factor > 0; !d.isServing {
 		return nil, time.Time{}
 	}
 	computeGap := func(r *request) int64 { return (r.offset - d.headOffset + d.config.Size) % d.config.Size }
