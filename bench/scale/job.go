@@ -36,7 +36,11 @@ type job struct {
 
 // newCommand returns a depotfs command at the site of a rank, which starts once its standard input has a line or ends.
 func (j job) newCommand(ctx context.Context, rank int, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-c", `read line; exec "$@"`, "sh", j.Local.Binary()}, arguments)...)
+	arguments = append([]string{"sh", "-c", `read line; exec "$@"`, "sh", j.Local.Binary()}, arguments...)
+	if j.clientCores != "" {
+		arguments = append([]string{"taskset", "-c", j.clientCores}, arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	configPath := j.Local.ClientConfigPath(j.Sites[rank%len(j.Sites)])
 	command.Env = append(os.Environ(), "GOMAXPROCS=2", "DEPOTFS_CONFIG="+configPath, "XDG_CACHE_HOME="+j.directory)
 	return command

@@ -44,6 +44,7 @@ type scenario struct {
 	// runJob, if set, replaces the load and its observation. It starts clientCount processes.
 	runJob      func(job, context.Context) error
 	clientCount int
+	clientCores string
 }
 
 var scenarios = map[string]scenario{
@@ -70,6 +71,7 @@ func main() {
 	flags.IntVar(&s.fileCount, "files", s.fileCount, "number of files to save")
 	flags.IntVar(&s.allocationCount, "allocations", s.allocationCount, "number of allocations to create")
 	flags.IntVar(&s.clientCount, "clients", s.clientCount, "number of client processes")
+	flags.StringVar(&s.clientCores, "client-cores", "", "CPU list for the client processes, so that they do not starve the nodes")
 	flags.DurationVar(&s.maxLease, "max-lease", s.maxLease, "L, the shortest maximum lease of any depot")
 	flags.IntVar(&s.leaseSpread, "lease-spread", s.leaseSpread, "ratio of the longest maximum lease to L")
 	flags.DurationVar(&s.duration, "duration", s.duration, "how long to observe the loaded cluster")
@@ -160,7 +162,7 @@ func (s scenario) buildTopology() *localcluster.Topology {
 
 // printManagerLogs prints the end of each manager's log, which is deleted with the cluster.
 func printManagerLogs(cluster *localcluster.Cluster) {
-	const maxLogBytes = 16 << 10
+	const maxLogBytes = 2 << 10
 	for _, manager := range cluster.Managers() {
 		text, _ := os.ReadFile(manager.LogPath()) // a missing log prints as empty
 		log.Printf("end of the log of %s:\n%s", manager.Name, text[max(0, len(text)-maxLogBytes):])
