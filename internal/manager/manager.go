@@ -30,6 +30,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/reachability"
 	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/uploadservice"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/survey"
@@ -76,6 +77,7 @@ type manager struct {
 	referrer              *reachability.Referrer
 	access                *accessservice.Service
 	maintenance           *maintenanceservice.Service
+	uploads               *uploadservice.Service
 	// surveyManagers asks every manager, this one included, for its own view.
 	surveyManagers func(context.Context) []survey.Reply
 	depotsEpoch    atomic.Uint64 // see runEpochCheck
@@ -157,6 +159,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
 		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) },
 	}
+	m.uploads = uploadservice.New(uploadservice.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: registry})
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
 		GetProjectedMiss: func(ctx context.Context) *pb.GetProjectedMissResponse { return m.queryProjectedMiss(ctx, peerClient) },
@@ -214,6 +217,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		collector.New(m.catalog, m.depots, logger).Run,
 		m.auditor.Run,
 		m.maintenance.Run,
+		m.uploads.Run,
 		reconciler.Run,
 		monitor.Run,
 		m.watcher.Run,

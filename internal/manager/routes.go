@@ -16,7 +16,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
 	"github.com/suvela/depotfs/internal/manager/renewal"
-	"github.com/suvela/depotfs/internal/manager/uploadservice"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -50,9 +49,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	mux.HandleFunc(filesPath+"ListChanges", func(writer http.ResponseWriter, request *http.Request) {
 		transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow; upgrade it to the managers' release")))
 	})
-	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
-		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
-	}), batched))
+	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{

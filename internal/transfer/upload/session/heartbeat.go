@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -25,31 +26,59 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 		wasBlocked = blockedErr != nil
 		// An update that is already in flight serves as the heartbeat.
 		if s.reservation.updateLock.TryAcquire(1) {
-			_ = s.updateUpload(s.ctx, s.reservation.grantedBytes.Load()) // the next heartbeat is the retry
+			request := s.newUpdateRequest(s.reservation.grantedBytes.Load())
+			request.IsPeriodic = true
+			_ = s.sendUpdate(s.ctx, request) // the next heartbeat is the retry
 			s.reservation.updateLock.Release(1)
 		}
 	}
 }
 
-// updateUpload reserves what remains of totalBytes, and refreshes the list of depots.
+// updateUpload reserves what remains of totalBytes, and refreshes the list of depots. The caller must hold updateLock.
 func (s *Session) updateUpload(ctx context.Context, totalBytes int64) error {
-	request := &pb.UpdateUploadRequest{Token: s.token, TotalBytes: totalBytes, RemainingBytes: max(0, totalBytes-s.reservation.placedBytes.Load())}
+	return s.sendUpdate(ctx, s.newUpdateRequest(totalBytes))
+}
+
+func (s *Session) newUpdateRequest(totalBytes int64) *pb.UpdateUploadRequest {
+	remainingBytes := max(0, totalBytes-s.reservation.placedBytes.Load())
+	request := &pb.UpdateUploadRequest{Token: s.token, TotalBytes: totalBytes, RemainingBytes: remainingBytes, DepotsVersion: s.depotsVersion}
 	request.IsContested = s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_CONTESTED
 	if s.options.GetProgress != nil {
 		request.Progress = s.options.GetProgress()
 	}
+	return request
+}
+
+func (s *Session) sendUpdate(ctx context.Context, request *pb.UpdateUploadRequest) error {
 	sentAt := time.Now()
 	response, err := s.cluster.Uploads.UpdateUpload(ctx, request)
 	switch {
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
 		s.recordRunStatus(response.GetRun())
-		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
+		s.mergeDepots(response)
+		s.schedulers.updateCandidates(s.readDirectory(s.depots))
 	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err),
 		connect.CodeOf(err) == connect.CodeUnauthenticated: // the depots refuse a revoked login too, which looks like an outage
 		s.fail(err)
 	}
 	return err
+}
+
+// mergeDepots updates s.depots, which is in order of number.
+func (s *Session) mergeDepots(response *pb.UpdateUploadResponse) {
+	if s.depotsVersion = response.GetDepotsVersion(); !response.GetHasOnlyChangedDepots() {
+		s.depots = response.GetDepots()
+		return
+	}
+	compareNumbers := func(a, b *pb.DepotInfo) int { return cmp.Compare(a.GetDepot().GetNumber(), b.GetDepot().GetNumber()) }
+	for _, changed := range response.GetDepots() {
+		if index, found := slices.BinarySearchFunc(s.depots, changed, compareNumbers); found {
+			s.depots[index] = changed
+		} else {
+			s.depots = slices.Insert(s.depots, index, changed)
+		}
+	}
 }
 
 const (

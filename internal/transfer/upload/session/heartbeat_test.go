@@ -21,3 +21,17 @@ func TestDepotsThatTrashHasFilledStillAllowLargeExtents(t *testing.T) {
 	require.Len(t, s.readDirectory(directory), 3)
 	require.EqualValues(t, 64<<30, s.GetDepotFreeBytes())
 }
+
+func TestChangedDepotsAreMergedAndAWholeListReplaces(t *testing.T) {
+	newInfo := func(number uint32, isOnline bool) *pb.DepotInfo {
+		return &pb.DepotInfo{Depot: &pb.Depot{Number: number}, Online: isOnline}
+	}
+	s := &Session{depots: []*pb.DepotInfo{newInfo(1, true), newInfo(3, true)}}
+	changes := []*pb.DepotInfo{newInfo(2, true), newInfo(3, false)}
+	s.mergeDepots(&pb.UpdateUploadResponse{Depots: changes, DepotsVersion: 7, HasOnlyChangedDepots: true})
+	require.Equal(t, []*pb.DepotInfo{newInfo(1, true), newInfo(2, true), newInfo(3, false)}, s.depots)
+	require.EqualValues(t, 7, s.newUpdateRequest(0).GetDepotsVersion())
+
+	s.mergeDepots(&pb.UpdateUploadResponse{Depots: changes})
+	require.Equal(t, changes, s.depots)
+}

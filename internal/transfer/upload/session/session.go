@@ -103,6 +103,8 @@ type Session struct {
 	saver          saver
 	completion     completionTracker
 	reservation    reservation
+	depots         []*pb.DepotInfo // guarded, like depotsVersion, by reservation.updateLock
+	depotsVersion  uint64
 	depotFreeBytes atomic.Int64
 	sentBytes      atomic.Int64
 	repeatedBytes  atomic.Int64
@@ -142,6 +144,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 
 	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
 	s.stagingName = string(response.GetStagingName())
+	s.depots, s.depotsVersion = response.GetDepots(), response.GetDepotsVersion()
 	s.recordRunStatus(response.GetRun())
 	s.completion.isDisabled.Store(response.GetRun() != nil)
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
@@ -152,7 +155,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
-		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(response.GetDepots()),
+		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(s.depots),
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            s.addSentBytes,
