@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
@@ -42,6 +43,8 @@ type PutOptions struct {
 	// all parts have it or have passed it. Attempt is an ID that all parts of one job share, and that no other job has.
 	Part, PartCount int
 	Attempt         string
+	// Shard makes Put send only its share of a source that several hosts read; see docs/shards.md. The result then counts that share.
+	Shard Shard
 	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved, and each output as a whole once it
 	// is published. A watch removes only outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or
 	// is known to have a writer. Where it cannot detect writers, as on a shared file system, only a signal other than age lets a file go.
@@ -60,6 +63,9 @@ type PutOptions struct {
 	// OnSpeedReport, if set, is told every second, and once at the end, what limits the rate. It must not block.
 	OnSpeedReport func(SpeedReport)
 }
+
+// Shard is number Index, from 0, of Count hosts that divide the bytes of one transfer. The zero value moves all of them.
+type Shard = shard.Shard
 
 // WatchOptions make [Client.Put] save the entries of its sources as they appear.
 type WatchOptions struct {
@@ -83,7 +89,7 @@ func (o PutOptions) toInternal() upload.Options {
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
 		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
-		Outputs: o.Outputs, Atomic: o.Atomic, Part: o.Part, PartCount: o.PartCount, Attempt: o.Attempt,
+		Outputs: o.Outputs, Atomic: o.Atomic, Part: o.Part, PartCount: o.PartCount, Attempt: o.Attempt, Shard: o.Shard,
 	}
 	if o.OnAction != nil {
 		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }
@@ -148,4 +154,6 @@ type PutResult struct {
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`
+	// AwaitsShards means that a shard has saved its share, and has left the completion of the transfer to another.
+	AwaitsShards bool `json:"awaits_shards,omitempty"`
 }

@@ -33,6 +33,9 @@ type Upload struct {
 	// Attempt is the ID of its attempt in an open run, if it has one. PartCount is zero unless it is one of that attempt's parts.
 	Attempt         string
 	Part, PartCount int
+	// Shard is set if it is one of several that divide a source. HasSavedShare means that it only waits for the others.
+	Shard         Shard
+	HasSavedShare bool
 }
 
 // AbortResult describes what [Client.AbortRun] has ended.
@@ -96,6 +99,8 @@ func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {
 			SentBytes: progress.GetStoredBytes(), DoneBytes: progress.GetDoneBytes(), TotalBytes: progress.GetTotalBytes(),
 			Age: time.Duration(info.GetAgeNanos()), Idle: time.Duration(info.GetIdleNanos()),
 			Attempt: string(info.GetRun().GetAttemptId()), Part: int(info.GetRun().GetPart()), PartCount: int(info.GetRun().GetPartCount()),
+			Shard:         Shard{Index: int(info.GetShard().GetIndex()), Count: int(info.GetShard().GetCount())},
+			HasSavedShare: info.GetShard().GetHasSavedShare(),
 		})
 	}
 	return uploads

@@ -26,7 +26,7 @@ import (
 const defaultMinAge = 30 * time.Second
 
 // localSourceFlags are the flags that need a file or directory as the source.
-var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial", "output", "atomic", "part", "attempt"}
+var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial", "output", "atomic", "part", "attempt", "shard"}
 
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
@@ -59,6 +59,9 @@ In PATTERN, "#" matches a counter, and NAME.tmp or NAME.temp is staged as NAME.
                   with its own have been unchanged for --min-age
 The success of the run completes whatever else was written during the watch.
 
+With --shard, each of several hosts that see the same source sends an equal share
+of its bytes. REMOTE is complete once all have succeeded.
+
 Writers on other hosts, or of another user's file, cannot be seen. To remove such
 files after their run has ended, use --remove-source --watch --until-file .`,
 		Example: `  depotfs put ./run-42 /runs/42
@@ -67,6 +70,7 @@ files after their run has ended, use --remove-source --watch --until-file .`,
   depotfs put ./run-42 /runs/42 --watch --until-file ./run-42.done --remove-source \
       --output 'rename:plt#' --output 'next:sedov_hdf5_chk_#'
   depotfs put --atomic ./chk00100 /runs/42/chk00100
+  srun -N4 sh -c 'depotfs put /scratch/run-42 /runs/42 --shard $SLURM_PROCID/4'
   tar -c logs | depotfs put - /runs/42/logs.tar`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: a.withRemoteArgument(lastArgument, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -97,6 +101,7 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 	command.Flags().StringVar(&flags.untilFile, "until-file", "",
 		"with --watch, save the rest and end once `path` holds the job's exit status")
 	flags.registerOutputs(command.Flags())
+	registerShardFlag(command.Flags(), &flags.options.Shard, "send only share `i/n`, from 0, of a source that n hosts read")
 	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false,
 		"delete each local file once exactly that version is saved and its output is published")
 	command.Flags().IntVar(&flags.keepLast, "keep-last", 1,
@@ -227,7 +232,7 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 	}
 	result, err := upload(options)
 	bar.Stop()
-	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
+	fileCount, size := formatShare(options.Shard, result.Files), terminal.FormatSize(result.Bytes)
 	if err != nil {
 		if result.Files > 0 {
 			a.printProgress("Saved only %s (%s)", fileCount, size)

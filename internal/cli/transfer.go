@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
@@ -61,4 +62,19 @@ func (a *app) newSpeedHandler(bar *terminal.ProgressBar, result *bottleneckField
 		bar.PrintMessage(label + strings.Join(rates, ", "))
 		printedAt = time.Now()
 	}
+}
+
+func registerShardFlag(flags *pflag.FlagSet, target *client.Shard, usage string) {
+	flags.Func("shard", usage, func(text string) (err error) {
+		*target, err = shard.Parse(text)
+		return err
+	})
+}
+
+// formatShare returns the count of files for the summary of a transfer, which may be that of one shard.
+func formatShare(share client.Shard, fileCount int64) string {
+	if share.IsDivided() {
+		return fmt.Sprintf("shard %v of %s", share, terminal.FormatCount(fileCount, "file"))
+	}
+	return terminal.FormatCount(fileCount, "file")
 }

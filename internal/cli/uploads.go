@@ -21,7 +21,9 @@ type uploadReport struct {
 	AgeSeconds     float64            `json:"age_seconds"`
 	IdleSeconds    float64            `json:"idle_seconds"`
 	Attempt        string             `json:"attempt,omitempty"`
-	Part           string             `json:"part,omitempty"` // as I/N
+	Part           string             `json:"part,omitempty"`  // as I/N
+	Shard          string             `json:"shard,omitempty"` // the same
+	HasSavedShare  bool               `json:"has_saved_share,omitempty"`
 }
 
 func (a *app) newUploadsCommand() *cobra.Command {
@@ -78,6 +80,10 @@ func (a *app) printUploads(getUploads func(*client.Client, context.Context, stri
 			if report.Attempt = upload.Attempt; upload.PartCount > 0 {
 				report.Part = fmt.Sprintf("%d/%d", upload.Part, upload.PartCount)
 				partNote = fmt.Sprintf(" (part %s of attempt %s)", report.Part, report.Attempt)
+			} else if report.HasSavedShare = upload.HasSavedShare; upload.HasSavedShare {
+				report.Shard, partNote = upload.Shard.String(), fmt.Sprintf(" (shard %v, waiting for the others)", upload.Shard)
+			} else if upload.Shard.IsDivided() {
+				report.Shard, partNote = upload.Shard.String(), fmt.Sprintf(" (shard %v)", upload.Shard)
 			}
 			return report, []any{
 				report.ID, report.Owner, report.Site, report.State, terminal.FormatDuration(upload.Age),

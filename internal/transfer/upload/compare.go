@@ -32,6 +32,7 @@ type task struct {
 	// remotePath, if set, replaces the path that RelativePath gives.
 	remotePath string
 	remote     remoteStatus
+	piece      *byteRange // if set, the other bytes are left to other shards
 }
 
 // remoteStatus is what the stages need of a remote entry, whatever its content. It is zero for an unused path.
@@ -95,13 +96,15 @@ func (p *pipeline) comparePage(ctx context.Context, page []task, check replicaCh
 		var isDecided bool
 		if comparisons[index], isDecided = p.compareStatus(page[index].Entry, &remotes[index].File); isDecided {
 			continue
+		} else if remotes[index].OutputPath == "" && page[index].output == nil && !p.hasShare(page[index]) {
+			continue // all shards must agree on whether an output has changed, but need not hash any other file of each other
 		} else if !includeExtents {
 			return p.comparePage(ctx, page, check, true)
 		}
 		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
 	}
 	if err == nil {
-		err = p.confirmWithDepots(ctx, comparisons, remotes, check)
+		err = p.confirmWithDepots(ctx, comparisons, p.selectOwnRemotes(page, remotes), check)
 	}
 	for index := range remotes {
 		page[index].comparison, page[index].remote = comparisons[index], newRemoteStatus(&remotes[index])

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -52,6 +53,8 @@ type Options struct {
 	// The source is part number Part, from 0, if PartCount is set. All parts of one job have the same Attempt.
 	Part, PartCount int
 	Attempt         string
+	// Shard makes Put send only its share of a source that several hosts read.
+	Shard shard.Shard
 	// RemoveSource makes Put remove each local file once exactly that version is saved and its output is published.
 	RemoveSource bool
 	// Partial makes Put leave the destination unfinished, and Import save the export of an unfinished tree as a finished one.
@@ -80,6 +83,8 @@ type Result struct {
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`
+	// AwaitsShards means that a shard has saved its share, and has left the completion of the transfer to another.
+	AwaitsShards bool `json:"awaits_shards,omitempty"`
 }
 
 // Destination is where an upload goes.
@@ -141,7 +146,7 @@ func (o Options) validate() error {
 	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):
 		return newInvalidArgumentError("extent size is %d bytes, expected %d to %d", o.ExtentSize, exnode.MinExtentSize, exnode.MaxExtentSize)
 	}
-	return nil
+	return o.validateShard()
 }
 
 func (o Options) getPolicy() exnode.Policy {

@@ -107,6 +107,8 @@ func (o *operation) run(saveFiles func() error) (Result, error) {
 	fatalErr, outcome := o.session.Err(), o.getOutcome()
 	if outcome == session.Completed && o.leavesRootOpen {
 		outcome = session.Dropped
+	} else if o.totals.AwaitsShards { // the last shard may have ended the upload already
+		fatalErr, outcome = nil, session.Incomplete
 	}
 	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed {
 		fatalErr = o.reportUnfinished()
@@ -168,6 +170,9 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	}
 	return func() (session.Saved, error) {
 		defer source.reader.close()
+		if source.isPiece {
+			return file.Commit(nil, source.checkSource)
+		}
 		message := o.encodeCommit(source)
 		return file.Commit(message, func() (err error) {
 			if source.declaration != nil {

@@ -46,34 +46,41 @@ type pass struct {
 
 // saveTree saves all that the tree has now, makes the result count exactly that, and removes the sources that may go.
 func (p *pipeline) saveTree() error {
-	passCount := 0
+	if err := p.runPasses(); err != nil || p.watch == nil && p.passCount == 1 { // that pass has counted each file before its removal
+		return err
+	}
+	return p.checkRemovedFiles()
+}
+
+func (p *pipeline) runPasses() error {
+	p.passCount = 0
 	for needsRepeat := true; needsRepeat; {
-		passCount++
+		p.passCount++
 		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, declarations: newDeclarations(p.marked)}
+		current := &pass{pipeline: p, mayRepeat: p.passCount < maxPassCount, declarations: newDeclarations(p.marked)}
 		current.end, _ = p.readEnd()
 		current.found.bySource = map[string]*candidate{}
 		var err error
 		if needsRepeat, err = current.runStages(); err != nil {
 			return err
-		} else if _, err := p.readEnd(); err != nil && !p.hasFinishedRun {
+		} else if _, err := p.readEnd(); err != nil && !p.hasFinishedRun && !p.isSharded() {
 			p.recordError(err)
 		}
 	}
-	if p.watch == nil && passCount == 1 {
-		return nil // this pass has counted each file before its removal
-	}
-	return p.checkRemovedFiles()
+	return nil
 }
 
 func (p *pass) runStages() (needsRepeat bool, err error) {
 	p.startRemover(p.recordKeptSource)
-	if err = p.planTree(); err == nil {
+	if err = p.planTree(); err == nil && p.shardStatus != nil && !p.reviewLastPlan() {
+		return false, nil
+	} else if err == nil {
 		err = p.sendPlan()
 	}
-	if p.waitForStages(); err == nil {
-		err = cmp.Or(p.publishOutputs(), p.refusal)
+	if p.waitForStages(); err == nil && !p.share.IsDivided() {
+		err = p.publishOutputs()
 	}
+	err = cmp.Or(err, p.refusal)
 	if err == nil && p.needsRepeat.Load() {
 		err = p.tree.CheckSources()
 	}
@@ -90,6 +97,9 @@ func (p *pass) runStages() (needsRepeat bool, err error) {
 func (p *pass) endRun() (needsRepeat bool, err error) {
 	if err := p.checkUncontested(); err != nil {
 		p.recordError(err)
+	}
+	if p.share.IsDivided() {
+		return false, nil
 	}
 	isWhole := func() bool {
 		end, _ := p.readEnd()
@@ -196,7 +206,7 @@ func (p *pass) planTree() error {
 		return err
 	}
 	p.updateAttempt()
-	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), rereadReplicas) {
+	for t, err := range p.compareTasks(p.listTasks(p.walkTree(&walkErrs)), p.chooseReplicaCheck()) {
 		if err != nil {
 			return err
 		} else if !p.collectOutput(&p.found, t) {
@@ -215,12 +225,22 @@ func (p *pass) planTree() error {
 		return err
 	} else if p.upload.Run != nil {
 		p.declarations.addWork("")
+	}
+	if p.upload.Run != nil || p.isSharded() {
 		p.declarations.openDirectories()
 	}
 	if hasFiles {
 		return nil // Put reports the patterns that match nothing, after these files are saved
 	}
 	return p.tree.CheckMatches()
+}
+
+// chooseReplicaCheck leaves it to each shard to have the replicas of its share re-read.
+func (p *pass) chooseReplicaCheck() replicaCheck {
+	if p.shardStatus != nil {
+		return skipReplicas
+	}
+	return rereadReplicas
 }
 
 // planTask takes one result of the compare stage.
@@ -230,16 +250,22 @@ func (p *pass) planTask(t task) {
 	}
 	if t.isUnchanged() || t.saved != nil && p.hasSucceeded() {
 		p.recordUnchanged(t)
-	} else if !t.IsDir() {
+	} else if !t.IsDir() && p.assignShare(&t) {
 		p.tasks = append(p.tasks, t)
+	} else if !t.IsDir() {
+		p.recordUnchanged(t)
 	}
 }
 
 func (p *pass) recordUnchanged(t task) {
-	source := &sourceFile{path: p.getTaskPath(t), size: t.Size(), comparison: t.comparison}
+	piece, hasShare := p.findPiece(t)
+	if !hasShare {
+		return
+	}
+	source := &sourceFile{path: p.getTaskPath(t), size: piece.GetLength(), comparison: t.comparison}
 	if t.Mode().IsRegular() {
 		source.attributes = exnode.Attributes{Type: exnode.TypeFile, Mode: t.Mode().Perm()}
-		p.unchanged.add(Progress{Files: 1, TotalFiles: 1, Bytes: t.Size(), TotalBytes: t.Size()})
+		p.unchanged.add(Progress{Files: 1, TotalFiles: 1, Bytes: source.size, TotalBytes: source.size})
 		if t.MayHaveWriter() {
 			p.warnOfWriter(t.Entry)
 		}
@@ -254,7 +280,7 @@ func (p *pass) recordUnchanged(t task) {
 func (p *pass) queueRemoval(entry *localsource.Entry) {
 	switch {
 	case !p.options.RemoveSource:
-	case !p.hasRun() && !p.tree.HasOverlappingSources():
+	case !p.hasRun() && !p.isSharded() && !p.tree.HasOverlappingSources():
 		p.remover.addItems(removal{file: entry})
 	default:
 		p.entryMutex.Lock()
@@ -275,6 +301,11 @@ func (p *pass) sendPlan() error {
 	reserve := p.session.Reserve
 	if p.watch != nil {
 		reserve = p.session.TryReserve
+	}
+	for index := range p.tasks {
+		if err := p.resumePiece(&p.tasks[index]); err != nil {
+			return err
+		}
 	}
 	err := p.reserveTasks(p.tasks, p.unchanged, reserve)
 	isRefused := p.watch != nil && connect.CodeOf(err) == connect.CodeResourceExhausted
@@ -306,7 +337,7 @@ func (p *pass) sendPlan() error {
 		p.sendTask(sendRequest{task: t, declaration: p.declarations.last}, func(version sentVersion, err error) { p.recordSent(version, o, err) })
 		p.tasks[index] = task{}
 	}
-	if !p.hasRun() && !p.options.RemoveSource && !hasLaterDeclarations && !p.needsRepeat.Load() {
+	if !p.hasRun() && !p.isSharded() && !p.options.RemoveSource && !hasLaterDeclarations && !p.needsRepeat.Load() {
 		p.expectCompletion()
 	}
 	_ = p.commits.Wait() // the commits record their own errors
@@ -338,6 +369,13 @@ func (p *pass) recordSent(version sentVersion, o *output, err error) {
 	if p.watch != nil && p.mayRepeat && connect.CodeOf(err) == connect.CodeNotFound { // its directory has been moved
 		p.needsRepeat.Store(true)
 		return
+	}
+	if source.isPiece && p.mayRepeat && isSourceConflict(err) { // a snapshot would have each shard send the whole file
+		p.session.ReleaseReservation(source.getUnqueuedBytes())
+		p.needsRepeat.Store(true)
+		if err = p.session.DiscardPendingFile(p.ctx, source.path); err == nil {
+			return
+		}
 	}
 	if p.recordFile(source, version.Saved, err); err != nil {
 		return

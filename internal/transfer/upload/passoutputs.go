@@ -101,7 +101,7 @@ func (p *pass) planOutputs() error {
 		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
 	}
 	p.selectStaged(changed)
-	compared, err := p.compareOutputs(p.staged, p.getStagedPath, rereadReplicas)
+	compared, err := p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck())
 	for _, t := range slices.Concat(compared...) {
 		if err == nil {
 			err = p.discardOtherType(t)

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -69,14 +68,7 @@ func (f resumedFile) getUnsentBytes() int64 {
 // match the local data. It discards the other files.
 func (p *pipeline) resumePendingFiles() error {
 	p.resumed = map[string]resumedFile{}
-	return p.session.FilterPendingFiles(p.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
-		file, err := p.comparePendingFile(remotePath, content)
-		if errors.Is(err, errMismatch) {
-			return false, nil
-		}
-		p.resumed[remotePath] = file
-		return true, err
-	})
+	return p.session.FilterPendingFiles(p.ctx, p.resumePendingFile)
 }
 
 func (p *pipeline) comparePendingFile(remotePath string, content exnode.ContentID) (resumedFile, error) {

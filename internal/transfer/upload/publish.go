@@ -46,7 +46,11 @@ type candidate struct {
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState
 	unstaged []*localsource.Entry
-	err      error
+	// awaitsShards means that the shares of other shards have kept it from sealing.
+	awaitsShards bool
+	// isPrepared means that a shard has committed its directories and discarded its stale entries, and must compare it again.
+	isPrepared bool
+	err        error
 }
 
 // surveyOutput walks o. The result is nil if o has vanished.
@@ -195,6 +199,36 @@ func (p *pipeline) isPublished(c *candidate) bool {
 
 // sealOutputs takes complete candidates. Its error is one of the session.
 func (p *pipeline) sealOutputs(candidates []*candidate) error {
+	if err := p.compareAndSeal(candidates); err != nil {
+		return err
+	}
+	return p.compareAndSeal(slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !c.isPrepared || c.err != nil }))
+}
+
+// readStagedVersions returns the version of each candidate's staged tree if other shards may change that, and otherwise zeros.
+func (p *pipeline) readStagedVersions(candidates []*candidate) ([]exnode.Version, error) {
+	versions := make([]exnode.Version, len(candidates))
+	for start := 0; start < len(candidates) && p.isSharded(); start += maxPageEntries {
+		var paths []string
+		for _, c := range candidates[start:min(start+maxPageEntries, len(candidates))] {
+			paths = append(paths, p.getStagedPath(c.output))
+		}
+		remotes, err := p.statPaths(p.ctx, paths, false)
+		if err != nil {
+			return nil, err
+		}
+		for index, remote := range remotes {
+			versions[start+index] = max(1, remote.Version, remote.Tree.Version)
+		}
+	}
+	return versions, nil
+}
+
+func (p *pipeline) compareAndSeal(candidates []*candidate) error {
+	versions, err := p.readStagedVersions(candidates)
+	if err != nil {
+		return err
+	}
 	staged, err := p.compareOutputs(candidates, p.getStagedPath, skipReplicas)
 	if err != nil {
 		return err
@@ -203,7 +237,7 @@ func (p *pipeline) sealOutputs(candidates []*candidate) error {
 	seals.SetLimit(maxConcurrentSeals)
 	for index, c := range candidates {
 		seals.Go(func() error {
-			if c.err = p.sealOutput(c, staged[index]); c.err != nil {
+			if c.err = p.sealOutput(c, staged[index], versions[index]); c.err != nil {
 				c.err = fmt.Errorf("publishing %s: %w", p.getPublishedPath(c.output), c.err)
 			}
 			return nil
@@ -213,34 +247,59 @@ func (p *pipeline) sealOutputs(candidates []*candidate) error {
 	return p.session.Err()
 }
 
-func (p *pipeline) sealOutput(c *candidate, staged []task) (err error) {
+// prepareStaged gives a staged output that has all of its files the directories of its source, and nothing more.
+func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
 	var directories []*session.Declaration
-	part := session.Part{EntryCount: int64(len(staged)), NeedsEveryPart: c.needsEveryPart, IsIdentical: p.isIdenticalToSource}
 	for _, t := range staged {
-		if part.ByteCount += t.Size(); !t.IsDir() && !t.hasContent() {
-			c.unstaged = append(c.unstaged, t.Entry)
-		} else if t.IsDir() && !t.isUnchanged() {
+		if t.IsDir() && !t.isUnchanged() {
 			attributes, _ := readAttributes(t.Entry) // only a symbolic link can fail
 			directories = append(directories, &session.Declaration{Path: t.remotePath, Commit: p.options.newCommit(attributes, 0)})
-			err = errors.Join(err, p.discardOtherType(t))
+			if err := p.discardOtherType(t); err != nil {
+				return true, err
+			}
 		}
-	}
-	if err != nil || len(c.unstaged) > 0 {
-		return err
 	}
 	p.session.StartDeclarations(directories)
 	for _, directory := range directories {
 		if _, err := directory.Wait(); err != nil {
-			return err
+			return true, err
 		}
 	}
-	if staged[0].remote.entryCount != part.EntryCount || slices.ContainsFunc(staged, lacksContent) {
-		if err := p.discardStaleEntries(staged); err != nil {
+	if staged[0].remote.entryCount != int64(len(staged)) || slices.ContainsFunc(staged, lacksContent) {
+		return true, p.discardStaleEntries(staged)
+	}
+	return len(directories) > 0, nil
+}
+
+// sealOutput takes a result of readStagedVersions from before the comparisons in staged.
+func (p *pipeline) sealOutput(c *candidate, staged []task, version exnode.Version) error {
+	part := session.Part{
+		EntryCount: int64(len(staged)), NeedsEveryPart: c.needsEveryPart, IfVersion: version, IsIdentical: p.isIdenticalToSource,
+	}
+	for _, t := range staged {
+		switch part.ByteCount += t.Size(); {
+		case t.IsDir() || t.hasContent():
+		case p.assignShare(&t) && (t.piece == nil || !p.hasSentPiece(t)):
+			c.unstaged = append(c.unstaged, t.Entry)
+		default:
+			c.awaitsShards = true
+		}
+	}
+	if len(c.unstaged) == 0 && !p.ownsOutput(c.output) {
+		c.result = outputPublished // this shard has nothing more to do for it
+	}
+	if len(c.unstaged) > 0 || c.awaitsShards || c.result == outputPublished {
+		return nil
+	} else if !c.isPrepared {
+		hasChanged, err := p.prepareStaged(staged)
+		if c.isPrepared = hasChanged && p.isSharded(); err != nil || c.isPrepared {
 			return err
 		}
 	}
 	result, err := p.session.Seal(p.ctx, p.getPublishedPath(c.output), part)
 	switch state := result.GetState(); {
+	case connect.CodeOf(err) == connect.CodeAborted && p.share.IsDivided(): // another shard has staged something since
+		c.awaitsShards = true
 	case err != nil:
 		return err
 	case state == pb.OutputState_OUTPUT_STATE_FAILED:

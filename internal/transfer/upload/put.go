@@ -17,8 +17,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -39,6 +41,7 @@ type put struct {
 	vanished []string
 	// isCatalogRebuilt means that a restore or recovery has ended a session, and that declareLostFiles has not run since.
 	isCatalogRebuilt, hasLostFiles bool
+	hasHadSession                  bool
 
 	outputs   *outputTable
 	isPartial bool
@@ -70,8 +73,14 @@ type pipeline struct {
 	remover stage[removal]
 	// firstWalk, if set, has all entries of the tree, from before the session was opened.
 	firstWalk []*localsource.Entry
+	passCount int // in the last call of runPasses
 	// hasFinishedRun means that the catalog has been told of the success.
 	hasFinishedRun bool
+
+	// share is Options.Shard, until the passes in which the last shard compares the whole source.
+	share       shard.Shard
+	shardStatus *pb.ShardStatus // nil until the share is saved
+	sentPieces  sync.Map        // of sentPiece, by remote path
 }
 
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
@@ -84,10 +93,10 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	state.timeout = e.cluster.Timeout
 	var earlier Result // of the sessions that have failed
 	for isWaiting := false; ; isWaiting = true {
-		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
+		p := &pipeline{put: state, operation: e.newOperation(ctx, options), share: options.Shard}
 		result, err := p.runSession(e, destination)
 		if p.session != nil { // a symbolic link in the destination may change before the next session
-			destination = Destination{Path: p.root}
+			destination, state.hasHadSession = Destination{Path: p.root}, true
 		}
 		if err == nil {
 			err = state.tree.CheckMatches()
@@ -165,6 +174,10 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 		selection := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", options.Include, options.Exclude, state.tree.ListSourceNames()))
 		state.upload.Selection = selection[:]
 	}
+	if options.Shard.IsDivided() { // any host may repeat a shard, wherever it mounts the source
+		source := sha256.Sum256(fmt.Appendf(nil, "shard %v %x %t", options.Shard, state.upload.Selection, options.Watch != nil))
+		state.upload.Source, state.upload.Shard = source[:], &pb.Shard{Index: uint32(options.Shard.Index), Count: uint32(options.Shard.Count)}
+	}
 	if options.Watch != nil {
 		state.watch, state.keepCount = newWatch(state.tree, *options.Watch), *cmp.Or(options.Watch.KeepLast, &state.keepCount)
 		startTime = cmp.Or(options.Watch.StartTime, startTime)
@@ -216,6 +229,7 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	} else if p.options.DryRun {
 		return p.reportPlan()
 	}
+	defer p.startDuplicateCheck()()
 	p.leavesRootOpen = p.options.Partial
 	return p.run(func() error {
 		p.updateAttempt()
@@ -228,6 +242,9 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 			if err := p.watch.followRun(p); err != nil {
 				return err
 			}
+		}
+		if p.isSharded() {
+			return p.saveShare()
 		}
 		return p.saveTree()
 	})
@@ -251,12 +268,12 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return p.watch == nil && p.upload.Run == nil && len(p.removals.files) == 0 && !p.options.DryRun && p.options.IfVersion == nil &&
 			!isKnownToBeUsed.Load() && p.ctx.Err() == nil
 	}
-	if p.watch != nil {
+	if p.root = destination.getRoot(p.ownName); p.watch != nil {
 		p.cluster.Timeout = watchTimeout
 	} else if byteCount := p.measureTree(mayBeNew); mayBeNew() {
 		optimistic := upload
 		optimistic.RequiresNewRoot, optimistic.ExpectedBytes = true, byteCount
-		p.setRoot(exnode.File{Path: destination.getRoot(p.ownName)})
+		p.setRoot(exnode.File{Path: p.root})
 		if err := p.openSession(optimistic); err == nil || connect.CodeOf(err) == connect.CodeUnavailable {
 			return err
 		}
@@ -266,18 +283,24 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return err
 	} else if err := p.checkEarlierSessions(); err != nil {
 		return err
+	} else if err := p.openSession(upload); err != nil {
+		return err
 	}
-	return p.openSession(upload)
+	if !p.hasHadSession {
+		p.reportTakeover(root)
+	}
+	return nil
 }
 
-// measureTree sets p.firstWalk and returns its bytes, unless the walk meets an error or isNeeded becomes false.
+// measureTree sets p.firstWalk and returns the bytes of the share, unless the walk meets an error or isNeeded becomes false.
 func (p *pipeline) measureTree(isNeeded func() bool) (byteCount int64) {
 	var entries []*localsource.Entry
 	for entry, err := range p.tree.Entries() {
 		if err != nil || !isNeeded() {
 			return 0
 		}
-		entries, byteCount = append(entries, entry), byteCount+entry.Size()
+		piece, _ := p.findPiece(task{Entry: entry})
+		entries, byteCount = append(entries, entry), byteCount+piece.GetLength()
 	}
 	p.firstWalk = entries
 	return byteCount

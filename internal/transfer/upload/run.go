@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,10 +31,14 @@ var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 // newRunRequest returns nil for a Put that has no run.
 func newRunRequest(options Options, startTime time.Time) *pb.RunRequest {
+	attemptID := cmp.Or(options.Attempt, rand.Text())
+	if options.Shard.IsDivided() {
+		attemptID = strings.TrimSpace(fmt.Sprintf("%s (%d shards)", options.Attempt, options.Shard.Count))
+	}
 	switch {
 	case options.Watch != nil || options.PartCount > 0:
 		return &pb.RunRequest{
-			AttemptId: []byte(cmp.Or(options.Attempt, rand.Text())), Part: uint32(options.Part), PartCount: uint32(options.PartCount),
+			AttemptId: []byte(attemptID), Part: uint32(options.Part), PartCount: uint32(options.PartCount),
 			StartTimeUnixNanos: startTime.UnixNano(), IsWatch: options.Watch != nil, IsPartial: options.Partial,
 		}
 	case options.Partial:
@@ -51,6 +56,9 @@ func (p *pipeline) updateAttempt() {
 		return
 	}
 	p.outputs.attemptStart = convertTime(status.GetStartTimeUnixNanos())
+	if p.isSharded() && p.options.Attempt == "" { // the catalog's start may be that of a shard of a killed job
+		p.outputs.attemptStart = convertTime(p.upload.Run.GetStartTimeUnixNanos())
+	}
 	if p.outputs.hasParts && status.GetPreviousStartTimeUnixNanos() != 0 {
 		p.outputs.previousStart = convertTime(status.GetPreviousStartTimeUnixNanos())
 	}
@@ -140,16 +148,23 @@ func (p *pipeline) explainContest(err error) error {
 		return err
 	}
 	return connect.NewError(connect.CodeAborted, fmt.Errorf("%w, %s, so this one only stages its outputs; "+
-		"give the hosts of one job --part I/N --attempt ID", session.ErrContested, p.root))
+		"give the hosts of one job --shard I/N, or --part I/N --attempt ID", session.ErrContested, p.root))
 }
 
 // finishRun reports the success of this part, if there is a run, and names what its closing has left.
 func (p *pipeline) finishRun() error {
-	if p.session.GetRunStatus() == nil {
+	if p.isSharded() {
+		return p.endShard(true)
+	} else if p.session.GetRunStatus() == nil {
 		return nil
 	}
 	closure, err := p.session.FinishRun(p.ctx)
 	p.hasFinishedRun = err == nil
+	p.reportClosure(closure)
+	return p.explainContest(err)
+}
+
+func (p *pipeline) reportClosure(closure *pb.RunClosure) {
 	if closure.GetIncompleteCount() > 0 {
 		p.sendNotice(fmt.Sprintf("%d of the outputs were never completed, and stay as %q", closure.GetIncompleteCount(),
 			closure.GetIncompletePaths()))
@@ -158,7 +173,6 @@ func (p *pipeline) finishRun() error {
 		p.sendNotice(fmt.Sprintf("%d of the entries that an earlier job declared were never saved: %q", closure.GetDroppedCount(),
 			closure.GetDroppedPaths()))
 	}
-	return p.explainContest(err)
 }
 
 func (p *pipeline) isRunOpen() bool {

@@ -41,6 +41,8 @@ func (p *pipeline) findRemainder(t task) resumedFile {
 		return resumedFile{entry: t.Entry}
 	} else if resumed, isResumed := p.resumed[p.getTaskPath(t)]; isResumed {
 		return resumed
+	} else if t.piece != nil {
+		return resumedFile{entry: t.Entry, missing: []byteRange{*t.piece}}
 	}
 	return resumedFile{entry: t.Entry, missing: []byteRange{{t.prefix.getLength(), t.Size()}}}
 }
@@ -51,7 +53,7 @@ func (p *pipeline) reserveTasks(tasks []task, progress Progress, reserve func(co
 	for _, t := range tasks {
 		if t.Mode().IsRegular() {
 			unsentBytes := p.findRemainder(t).getUnsentBytes()
-			progress.add(Progress{TotalFiles: 1, TotalBytes: t.Size(), Bytes: t.Size() - unsentBytes})
+			progress.add(Progress{TotalFiles: 1, TotalBytes: t.getSentSize(), Bytes: t.getSentSize() - unsentBytes})
 			reservedBytes += p.scaleReservation(t.comparison, unsentBytes)
 		}
 	}
@@ -80,6 +82,10 @@ func (p *pipeline) sendTask(request sendRequest, onDone func(sentVersion, error)
 	}
 	if source.declaration = request.declaration; source.attributes.Type == exnode.TypeFile && source.saved == nil {
 		p.setExtents(source, remainder, request.requiresStableSource)
+	}
+	if request.piece != nil {
+		p.startPiece(request, source, onDone)
+		return
 	}
 	p.startFile(source, func(saved session.Saved, err error) {
 		version, err := p.retrySend(request, sentVersion{Saved: saved, entry: request.Entry, source: source}, err)

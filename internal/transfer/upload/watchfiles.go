@@ -65,7 +65,8 @@ func (w *watch) recordDirectory(source *sourceFile, saved session.Saved, err err
 func (w *watch) saveReadyFiles() error {
 	readyByEntry, batch := map[*localsource.Entry]localsource.Ready{}, newAncestorBatch(w.tree)
 	for _, ready := range w.scanner.TakeReady(maxQueuedFiles - w.sender.countQueued()) {
-		if o, isMarker := w.outputs.findOutput(ready.RelativePath, false); isMarker || w.isLeftToLaterStage(ready.RelativePath, o) {
+		if o, isMarker := w.outputs.findOutput(ready.RelativePath, false); isMarker || w.isLeftToLaterStage(ready.RelativePath, o) ||
+			w.isLeftToOtherShards(ready.Entry, o) {
 			w.scanner.Finish(ready, true, 0)
 		} else if w.isBlocked(o) || !batch.addAncestors(ready.RelativePath) {
 			w.scanner.Finish(ready, false, 0)
@@ -75,7 +76,7 @@ func (w *watch) saveReadyFiles() error {
 	}
 	tasks, err := w.compareAndDeclare(batch.tasks)
 	for _, t := range tasks {
-		if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() {
+		if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() && w.assignShare(&t) {
 			delete(readyByEntry, t.Entry)
 			w.queueReadyFile(queuedFile{t, ready})
 		}
@@ -94,6 +95,14 @@ func (w *watch) isLeftToLaterStage(relativePath string, o *output) bool {
 	}
 	_, isSealed := w.sealedPaths[o.name]
 	return temporaryPattern.MatchString(o.name) || (isSealed || w.outputs.isLeftover(o)) && !o.mustStage
+}
+
+// isLeftToOtherShards takes a file of o, which may be nil.
+func (w *watch) isLeftToOtherShards(entry *localsource.Entry, o *output) bool {
+	if o == nil {
+		return !w.hasShare(task{Entry: entry})
+	}
+	return !w.hasShare(o.newTask(entry, w.getPublishedPath(o)))
 }
 
 // isBlocked reports whether the staged path of o is in use. A temporary name leaves it to an unpublished output with the final name.
@@ -202,7 +211,10 @@ func (w *watch) finishFile(file queuedFile, isSaved bool, delay time.Duration) {
 func (w *watch) sendQueued(files []queuedFile) {
 	for _, file := range files {
 		if !w.isDraining.Load() && (file.Size() < w.refusedSize || time.Since(w.refusedAt) > refusalDelay) {
-			err := w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
+			err := w.resumePiece(&file.task)
+			if err == nil {
+				err = w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
+			}
 			if err == nil {
 				w.sendTask(sendRequest{task: file.task, requiresStableSource: true},
 					func(version sentVersion, err error) { w.recordSent(file, version, err) })

@@ -21,6 +21,8 @@ type outputProgress struct {
 	// lastScan is the value of watch.scanCount at the last write.
 	lastScan int
 	retryAt  time.Time
+	// awaitedSince is when the output was first found to lack only the shares of other shards.
+	awaitedSince time.Time
 	// mustStage means that the output is a new version, so that even its files that equal the published ones are staged.
 	mustStage bool
 	// These hold until the next change.
@@ -29,7 +31,7 @@ type outputProgress struct {
 
 // reopenOutput takes an output that has changed.
 func (w *watch) reopenOutput(o *output) {
-	o.changeCount, o.isExpedited, o.isCompared = o.changeCount+1, false, false
+	o.changeCount, o.isExpedited, o.isCompared, o.awaitedSince = o.changeCount+1, false, false, time.Time{}
 	w.moveOutput(o, outputUnsealed)
 }
 
@@ -112,6 +114,9 @@ func (w *watch) sealQueued(queued []queuedOutput) {
 	if err == nil {
 		err = w.sealOutputs(slices.DeleteFunc(changed, func(c *candidate) bool { return !c.isComplete }))
 	}
+	if err == nil && w.isSharded() {
+		err = w.excludePublished(candidates)
+	}
 	if err != nil {
 		w.cancel(err)
 	}
@@ -122,6 +127,21 @@ func (w *watch) sealQueued(queued []queuedOutput) {
 			}
 		}
 	})
+}
+
+// excludePublished keeps a shard from staging an output again that its owner has published between the two comparisons.
+func (w *watch) excludePublished(candidates []*candidate) error {
+	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return len(c.unstaged) == 0 })
+	for _, c := range candidates {
+		c.compared = nil
+	}
+	_, err := w.findUnchanged(candidates)
+	for _, c := range candidates {
+		if c.result == outputPublished {
+			c.unstaged = nil
+		}
+	}
+	return err
 }
 
 func (w *watch) recordSealResult(c *candidate) {
@@ -138,6 +158,8 @@ func (w *watch) recordSealResult(c *candidate) {
 		c.mustStage, c.publishedWrite, w.partsUpdatedAt = false, c.newestWrite, time.Time{}
 		w.moveOutput(c.output, c.result)
 		w.recordSealed(c.output)
+	case c.awaitsShards && len(c.unstaged) == 0:
+		c.retryAt = time.Now().Add(c.getShardPollDelay())
 	}
 	for _, entry := range c.unstaged {
 		c.mustStage = true
@@ -169,7 +191,7 @@ func (w *watch) removePublished() error {
 	w.hasNewPublication = false
 	var removals []removal
 	for _, o := range dropNewest(slices.Collect(maps.Keys(w.byState[outputPublished])), w.keepCount) {
-		if w.forgetOutput(o); !w.tree.IsArgument(o.source) {
+		if w.forgetOutput(o); !w.tree.IsArgument(o.source) && w.ownsOutput(o) {
 			removals = append(removals, w.newRemoval(o))
 		}
 	}

@@ -218,6 +218,7 @@ func (f *File) Abort() {
 
 // Commit saves the file once all its batches are stored. checkSource, if set, is called just
 // before, and can veto the commit. Success means that the file passes the health rule now.
+// With a nil commit, the batches are only registered, and the file stays pending.
 func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
 	defer f.cancel(nil)
 	f.isQueued.Store(true)
@@ -247,7 +248,9 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		}
 		return Saved{}, err
 	}
-	commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
+	if commit != nil {
+		commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
+	}
 	reply, err := f.registerBatches(batches, commit)
 	if err != nil {
 		return Saved{}, err

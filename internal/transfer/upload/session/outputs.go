@@ -48,6 +48,8 @@ type Part struct {
 	EntryCount, ByteCount int64
 	// NeedsEveryPart is as in [pb.Seal].
 	NeedsEveryPart bool
+	// IfVersion is as in [pb.Seal].
+	IfVersion exnode.Version
 	// IsIdentical, if set, reports whether the part's source of the file at finalPath has the bytes of the one at sealedPath.
 	IsIdentical func(ctx context.Context, finalPath, sealedPath string) (bool, error)
 }
@@ -55,7 +57,10 @@ type Part struct {
 // Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED,
 // SUBSET or FAILED. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
 func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.SealResult, error) {
-	for seal := (&pb.Seal{EntryCount: part.EntryCount, ByteCount: part.ByteCount, NeedsEveryPart: part.NeedsEveryPart}); ; {
+	seal := &pb.Seal{
+		EntryCount: part.EntryCount, ByteCount: part.ByteCount, NeedsEveryPart: part.NeedsEveryPart, IfVersion: uint64(part.IfVersion),
+	}
+	for {
 		reply, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(outputPath), Seal: seal}, 0)
 		result := reply.GetSeal()
 		if seal = proto.CloneOf(seal); result.GetComparedContentId() != 0 {
@@ -110,24 +115,30 @@ func (s *Session) ListStagedOutputs(ctx context.Context) (outputs []*pb.StagedOu
 // FinishRun records the success of the upload's part, publishes the outputs that lacked only that, and closes the run if no other
 // part is unfinished. GetRunStatus then tells which. The session stays open for receipts. It can fail with ErrContested.
 func (s *Session) FinishRun(ctx context.Context) (*pb.RunClosure, error) {
+	_, closure, err := s.sendFinishRequests(ctx, nil)
+	if err == nil && s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_OPEN {
+		err = s.publishSealedOutputs(ctx)
+	}
+	return closure, err
+}
+
+func (s *Session) sendFinishRequests(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.ShardStatus, *pb.RunClosure, error) {
 	closure := &pb.RunClosure{}
 	for {
-		response, err := s.cluster.Uploads.FinishRun(ctx, &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token})
+		request := &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, ShardEnd: shardEnd}
+		response, err := s.cluster.Uploads.FinishRun(ctx, request)
 		if err != nil {
-			return closure, err
+			return nil, closure, err
 		}
 		s.recordRunStatus(response.GetRun())
 		pbconv.MergeRunClosure(closure, response.GetClosure())
 		switch state := response.GetRun().GetState(); {
 		case state == pb.RunState_RUN_STATE_WAITING || state == pb.RunState_RUN_STATE_CONTESTED:
 			if err := s.waitForEarlierAttempt(ctx, state); err != nil {
-				return closure, err
+				return nil, closure, err
 			}
-		case response.GetHasMore():
-		case state == pb.RunState_RUN_STATE_OPEN:
-			return closure, s.publishSealedOutputs(ctx)
-		default:
-			return closure, nil
+		case !response.GetHasMore():
+			return response.GetShard(), closure, nil
 		}
 	}
 }

@@ -61,6 +61,8 @@ type Options struct {
 	Selection []byte
 	// Run, if set, opens the caller's run at Root.
 	Run *pb.RunRequest
+	// Shard, if set, makes the upload one of several that divide its source.
+	Shard *pb.Shard
 	// GetClosedBits, if set, returns the closed_bits of a [pb.FileUpdate].
 	GetClosedBits func(path string) fs.FileMode
 	// GetProgress, if set, returns what each heartbeat reports, or nil. It must not block.
@@ -128,6 +130,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
 			RequiresNewRoot: options.RequiresNewRoot, Selection: options.Selection, SendsDeclarations: true, Run: options.Run,
+			Shard: options.Shard,
 		})
 		s.openLatency = time.Since(sentAt)
 		return err

@@ -1,0 +1,48 @@
+package upload
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// duplicateCheckDelay spares a short Put the request, and lets the commands that one script has started open their uploads.
+const duplicateCheckDelay = 2 * time.Second
+
+// reportTakeover follows the opening of the session. root is the destination before that.
+func (p *pipeline) reportTakeover(root exnode.File) {
+	if slices.ContainsFunc(root.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool {
+		return mark.Upload == p.session.GetUploadID() && mark.State == exnode.UploadActive
+	}) {
+		p.sendNotice(fmt.Sprintf("the same put of %s is running, or has just been killed; this one takes over from it", p.root))
+	}
+}
+
+// startDuplicateCheck says so if an earlier upload of the same user is saving the same root. Parts and shards expect that.
+func (p *pipeline) startDuplicateCheck() (stop func()) {
+	if p.isSharded() || p.options.PartCount > 0 || len(p.upload.Selection) > 0 {
+		return func() {}
+	}
+	finished := make(chan struct{})
+	timer := time.AfterFunc(duplicateCheckDelay, func() {
+		defer close(finished)
+		listed, _ := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)}) // only the notice depends on it
+		uploads := listed.GetUploads()
+		ownIndex := slices.IndexFunc(uploads, func(upload *pb.UploadInfo) bool { return upload.GetId() == uint64(p.session.GetUploadID()) })
+		for _, other := range uploads[:max(0, ownIndex)] {
+			if p.isOtherActiveUpload(other) && string(other.GetRoot()) == p.root && other.GetOwner() == uploads[ownIndex].GetOwner() {
+				p.sendNotice(fmt.Sprintf("your upload %d of %s is running too; hosts that read the same source each send all of it, "+
+					"unless they have --shard I/N", other.GetId(), p.root))
+				return
+			}
+		}
+	})
+	return func() {
+		if p.cancel(nil); !timer.Stop() {
+			<-finished
+		}
+	}
+}

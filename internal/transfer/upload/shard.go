@@ -1,0 +1,169 @@
+package upload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/shard"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// Every shard of a Put walks and declares the whole source, and sends only its share. The last to end makes one more pass,
+// over everything. That pass publishes, removes and finishes as the only pass of an undivided Put does, on the same proof.
+
+const (
+	// The owner of an output looks for the shares of the other shards after this fraction of the time that it has waited.
+	shardPollDivisor                           = 8
+	minShardPollInterval, maxShardPollInterval = 100 * time.Millisecond, 10 * time.Second
+)
+
+func (o Options) validateShard() error {
+	if err := o.Shard.Validate(); err != nil {
+		return newInvalidArgumentError("%w", err)
+	} else if o.Shard.IsDivided() && (o.PartCount > 0 || o.Partial || o.DryRun || o.IfVersion != nil) {
+		return newInvalidArgumentError("shard %v takes no part, partial run, dry run or version condition", o.Shard)
+	}
+	return nil
+}
+
+// isSharded reports whether the Put has other shards. p.share says whether the current pass leaves anything to them.
+func (p *pipeline) isSharded() bool { return p.options.Shard.IsDivided() }
+
+// saveShare is saveTree for a shard.
+func (p *pipeline) saveShare() error {
+	err := p.runPasses()
+	totals := p.totals
+	p.share, p.wasUnfinished = shard.Shard{}, p.tree.IsDirectory()
+	for err == nil && p.getOutcome() == session.Completed && !p.hasEndedShard() {
+		if err = p.endShard(false); err == nil && !p.hasEndedShard() {
+			err = p.runLastPasses()
+		}
+	}
+	if _, endErr := p.readEnd(); endErr != nil && !p.hasFinishedRun {
+		p.recordError(endErr)
+	}
+	totals.Version, totals.Content = cmp.Or(p.totals.Version, totals.Version), cmp.Or(p.totals.Content, totals.Content)
+	if p.totals = totals; p.shardStatus.GetState() == pb.ShardState_SHARD_STATE_SHARE_SAVED {
+		p.totals.AwaitsShards = true
+		p.reportShare()
+	}
+	if err != nil {
+		return err
+	}
+	return p.checkRemovedFiles()
+}
+
+func (p *pipeline) hasEndedShard() bool {
+	state := p.shardStatus.GetState()
+	return state == pb.ShardState_SHARD_STATE_SHARE_SAVED || state == pb.ShardState_SHARD_STATE_COMPLETED
+}
+
+// runLastPasses calls endShard if it finds the destination whole.
+func (p *pipeline) runLastPasses() error {
+	for status := p.shardStatus; ; status = p.shardStatus {
+		if p.options.RemoveSource && p.watch == nil && len(status.GetUnsavedIndexes()) > 0 {
+			return nil // a late shard would find its source gone
+		} else if err := p.runPasses(); err != nil || p.shardStatus == status || p.hasEndedShard() {
+			return err
+		}
+	}
+}
+
+// endShard passes on the result of the last comparison of the whole source, if there has been one.
+func (p *pipeline) endShard(isWhole bool) error {
+	status, closure, err := p.session.EndShard(p.ctx, &pb.ShardEnd{ComparedRevision: p.shardStatus.GetRevision(), IsWhole: isWhole})
+	p.reportClosure(closure)
+	p.shardStatus, p.hasFinishedRun = status, status.GetState() == pb.ShardState_SHARD_STATE_COMPLETED
+	return p.explainContest(err)
+}
+
+func (p *pipeline) reportShare() {
+	message := fmt.Sprintf("shard %v has saved its share; %s is complete only once", p.options.Shard, p.root)
+	if indexes := p.shardStatus.GetUnsavedIndexes(); len(indexes) > 0 {
+		p.sendNotice(fmt.Sprintf("%s the other shards have saved theirs: %v", message, indexes))
+	} else if end, _ := p.readEnd(); end != runFailed {
+		p.sendNotice(message + " the last shard has compared it with the source")
+	}
+}
+
+// reviewLastPlan follows planTree in the pass of the last shard, and reports whether to send the plan. Unless every shard has
+// saved its share, what is missing is left to the others. Otherwise the source has changed since, and this shard sends that.
+func (p *pass) reviewLastPlan() (isSent bool) {
+	index := slices.IndexFunc(p.tasks, lacksContent)
+	switch {
+	case index < 0:
+		return true
+	case len(p.shardStatus.GetUnsavedIndexes()) > 0:
+		return false
+	case p.watch != nil: // its logs may grow for as long as it runs, and the publish stage compares each output again
+		return true
+	case !p.mayRepeat:
+		p.recordError(fmt.Errorf("%s stays unfinished: %s: %w", p.root, p.tasks[index].Path, localsource.ErrChanged))
+		return false
+	}
+	p.sendNotice(fmt.Sprintf("the source has changed since the shards read it, so this one sends the changes, such as %s", p.tasks[index].Path))
+	p.needsRepeat.Store(true) // only a walk that finds nothing to send proves that the tree has one version
+	return true
+}
+
+// findPiece reports false if the current pass has no share of t.
+func (p *pipeline) findPiece(t task) (shard.Piece, bool) {
+	if !p.share.IsDivided() || t.IsDir() {
+		return shard.Piece{End: t.Size(), Count: 1}, true
+	}
+	return p.share.FindPiece(getFinalPath(p.getTaskPath(t)), t.Size())
+}
+
+func (p *pipeline) hasShare(t task) bool {
+	_, found := p.findPiece(t)
+	return found
+}
+
+// selectOwnRemotes returns remotes with a zero entry for each task of page whose replicas another shard checks.
+func (p *pipeline) selectOwnRemotes(page []task, remotes []listing.Entry) []listing.Entry {
+	if !p.share.IsDivided() {
+		return remotes
+	}
+	own := make([]listing.Entry, len(remotes))
+	for index, t := range page {
+		if piece, found := p.findPiece(t); found && piece.Index == 0 {
+			own[index] = remotes[index]
+		}
+	}
+	return own
+}
+
+// ownsOutput reports whether this shard publishes o and removes its source during a watch.
+func (p *pipeline) ownsOutput(o *output) bool { return p.share.Owns(p.getPublishedPath(o)) }
+
+// assignShare takes a compared task that needs a commit. It reports whether this shard sends any of it, and sets t.piece if only a part.
+func (p *pipeline) assignShare(t *task) (isSent bool) {
+	piece, found := p.findPiece(*t)
+	// All shards of a file must agree on this, so it does not depend on the length of their own piece.
+	isUndivided := !found || piece.Count == 1 || t.hasContent() || t.prefix != nil && t.Size()-t.prefix.length <= t.Size()/int64(piece.Count)
+	if !isUndivided {
+		t.piece, t.prefix = &byteRange{piece.Start, piece.End}, nil
+	}
+	return found && (!isUndivided || piece.Index == 0)
+}
+
+// getSentSize returns the length of the task's piece, or else of its file.
+func (t task) getSentSize() int64 {
+	if t.piece != nil {
+		return t.piece.end - t.piece.start
+	}
+	return t.Size()
+}
+
+// getShardPollDelay returns the wait before the owner of o looks again for the shares of the other shards.
+func (o *output) getShardPollDelay() time.Duration {
+	if o.awaitedSince.IsZero() {
+		o.awaitedSince = time.Now()
+	}
+	return min(max(time.Since(o.awaitedSince)/shardPollDivisor, minShardPollInterval), maxShardPollInterval)
+}
