@@ -28,7 +28,7 @@ const maxAnnounceSize = 1 << 10
 func (s *Server) newCache() *cache.Cache {
 	return cache.New(cache.Config{
 		Directory: filepath.Join(s.config.Directory, CacheDirectoryName), FileSystem: cmp.Or(s.config.FileSystem, disk.OS),
-		Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
+		DiskQueue: s.diskQueue, Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
 		Fetch: s.fetchForCache, Probe: s.peers.Probe, Logger: s.config.Logger,
 	})
 }

@@ -64,16 +64,19 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		load.reader.Requester.OnWait = func(time.Duration) { writer.WriteHeader(http.StatusProcessing) }
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
-	_ = load.writeItems(items) // the caller is gone, or a read failed
+	_ = load.writeItems(items, request.URL.Query().Has(wire.ReadAheadParameter)) // the caller is gone, or a read failed
 	declareBufferedLength(writer, load.output)
 	return nil
 }
 
-func (l loadResponse) writeItems(items []wire.LoadItem) error {
+func (l loadResponse) writeItems(items []wire.LoadItem, readsAhead bool) error {
 	for len(items) > 0 {
 		var ranges []store.Range
 		for byteCount := int64(0); len(ranges) < len(items) && byteCount < maxPrefetchBytes; {
 			item := items[len(ranges)]
+			if readsAhead {
+				item = item.ExtendToSectionEnd()
+			}
 			ranges = append(ranges, store.Range{ID: item.Key.AllocationID(), Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes})
 			byteCount += item.Length
 		}

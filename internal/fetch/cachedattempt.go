@@ -16,10 +16,16 @@ import (
 // minSharedLength is the least length of an extent for which caches look for each other.
 const minSharedLength = 1 << 20
 
+// isBulk reports whether the task is part of a read of a whole large extent, or of a long part of one. Only those have AnnouncedCache.
+func (t *task) isBulk() bool {
+	return t.AnnouncedCache != exnode.Depot{} || t.origin.getLength() >= max(minSharedLength, min(t.Extent.Length, MaxRequestBytes))
+}
+
 // getCacheSources lets only bulk reads use peers, since a short read must not wait for a tracker.
-func (t *task) getCacheSources() wire.CacheSources {
-	isBulk := t.origin.getLength() >= max(minSharedLength, min(t.Extent.Length, MaxRequestBytes))
-	return wire.CacheSources{Replicas: t.Extent.Replicas, AvoidedSites: t.AvoidedSites, UsesPeers: isBulk}
+// It omits the replicas at the reader's site, which the reader has found slow or unusable.
+func (t *task) getCacheSources(site exnode.Site) wire.CacheSources {
+	replicas := slices.DeleteFunc(slices.Clone(t.Extent.Replicas), func(replica exnode.Replica) bool { return replica.Depot.Site == site })
+	return wire.CacheSources{Replicas: replicas, AvoidedSites: t.AvoidedSites, UsesPeers: t.isBulk()}
 }
 
 // loadFromCache runs without the job's mutex.
@@ -60,7 +66,7 @@ func (a *attempt) assessSiteCacheDelay() link.Delay {
 		}
 		return link.Delay{Lateness: math.Inf(1), IsSilent: true}
 	}
-	if a.stream.IsSlowerThanRemote() {
+	if a.stream.IsRelaySlow() {
 		return link.Delay{Lateness: 1}
 	}
 	return link.Delay{}

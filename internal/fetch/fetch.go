@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 )
 
@@ -24,6 +25,8 @@ import (
 const (
 	// MaxRequestBytes is about one bandwidth-delay product of a fast wide-area TCP stream.
 	MaxRequestBytes = 4 << 20
+	// SectionBytes is what a depot reads from a hard disk at once. The requests for each aligned section of an extent go to one replica.
+	SectionBytes = wire.SectionBytes
 	// MaxRequestRanges bounds a request for many small extents.
 	MaxRequestRanges = 512
 )
@@ -134,6 +137,8 @@ type Fetcher struct {
 	// timeouts has the time at which a job last gave up on each depot that has not answered since.
 	// Its key includes the address, because one caller's may be outdated.
 	timeouts *lru.Cache[exnode.Depot, time.Time]
+	// sectionDepots has the replica that was last asked for each recent section.
+	sectionDepots *lru.Cache[sectionKey, exnode.DepotID]
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64
 	queue          jobQueue
@@ -146,7 +151,11 @@ type Fetcher struct {
 func New(config Config) *Fetcher {
 	announcements, _ := lru.New[exnode.ReadKey, *announcement](recentExtentCount) // fails only for a size below 1
 	timeouts, _ := lru.New[exnode.Depot, time.Time](maxTimedOutDepots)
-	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(), timeouts: timeouts, announcements: announcements}
+	sectionDepots, _ := lru.New[sectionKey, exnode.DepotID](recentSectionCount)
+	return &Fetcher{
+		config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(),
+		timeouts: timeouts, announcements: announcements, sectionDepots: sectionDepots,
+	}
 }
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one

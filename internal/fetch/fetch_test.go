@@ -90,8 +90,16 @@ func TestHealthyReadUsesOnlyTheLocalSite(t *testing.T) {
 
 func TestRemoteReadsAreSpreadOverSites(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.extent = f.StoreExtent(0, f.data, f.Depots[1:]...)
-		f.requireFetchWithin(9, time.Second)
+		var jobs sync.WaitGroup
+		for index := range 9 {
+			data := f.data[index:]
+			requested := &Range{Extent: f.StoreExtent(0, data, f.Depots[1:]...), Buffer: make([]byte, len(data))}
+			jobs.Go(func() {
+				f.fetcher.Fetch(t.Context(), []*Range{requested})
+				assert.NoError(t, requested.Err)
+			})
+		}
+		jobs.Wait()
 		for _, depot := range f.Depots[1:] {
 			require.InDelta(t, 3, f.GetTraffic(depot).RequestCount, 1)
 		}

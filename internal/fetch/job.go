@@ -32,7 +32,7 @@ type job struct {
 	// streamFreed tells the first job in the queue that it may have room.
 	streamFreed chan struct{}
 	number      uint64
-	startedAt   time.Time
+	startedAt    time.Time
 
 	// mutex is held by the event loop except while it waits, and by attempts while they deliver a block.
 	mutex         sync.Mutex
@@ -160,13 +160,12 @@ type choice struct {
 
 // listChoices also returns the exhausted tasks: those whose every source has failed or stalled.
 func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
-	isLocalSiteSlow := sync.OnceValue(j.flow.IsLocalSiteSlow)
 	for _, task := range j.tasks {
 		if task.hasRunningAttempt(func(a *attempt) bool { return !a.isLate }) {
 			continue
 		}
 		if sources := j.listUntriedSources(task, now); len(sources) > 0 {
-			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites, isLocalSiteSlow())})
+			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites)})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
@@ -233,7 +232,8 @@ func (j *job) hasRateForAttempt() bool {
 // same depot can serve until the request has one unit, and returns the rest.
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
-	started := &attempt{job: j, source: j.chooseCheapest(choices[0].best, min(roomBytes, choices[0].task.Length))}
+	started := &attempt{job: j}
+	started.source, _ = j.chooseCheapest(choices[0].task, choices[0].best, min(roomBytes, choices[0].task.Length))
 	if (started.source.kind == kindSiteCache || choices[0].task.announcement != nil) && j.flow.GetMaxRate() == 0 {
 		roomBytes = max(roomBytes, minSharedUnit) // waits for other depots lower the measured rate, and with it the unit
 	}
@@ -250,6 +250,9 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
 		roomBytes -= next.task.Length
 		j.markStarted(next.task)
+		if started.source.kind == kindReplica && next.task.isBulk() {
+			j.sectionDepots.Add(next.task.getSection(), started.source.Depot.ID)
+		}
 		if !next.task.skipsSiteCache && !slices.Contains(next.task.retriedDepots, started.source.Depot) {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
 		}

@@ -19,9 +19,9 @@ const (
 	// That allows for retransmissions on a full link, where a reader without the list would fetch a copy of its own.
 	minWaitingBytes  = 256 << 10
 	maxCacheListWait = 2 * time.Second
-	// One depot caches each stripeBytes of a file, so its connections to the sources stay warm. It also
-	// caches consecutive small files with about groupBytes in all, so that they share requests.
-	stripeBytes, groupBytes = 128 << 20, 16 << 20
+	// One depot caches the extents that start in each stripeBytes of a file, so that one reader keeps many depots busy.
+	// It also caches consecutive small files with about groupBytes in all, so that they share requests.
+	stripeBytes, groupBytes = SectionBytes, 16 << 20
 )
 
 // SiteCache assigns extents to the depots at the reader's site, in the same way for every reader.

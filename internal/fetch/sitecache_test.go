@@ -208,7 +208,7 @@ func TestStripesAreSpreadAndOnlyThoseOfALostCacheMove(t *testing.T) {
 		stripe := &Range{Content: exnode.ContentID(index / 50), Extent: exnode.Extent{Offset: index % 50 * stripeBytes, Length: groupBytes}}
 		chosen, _ := caches.chooseDepot(stripe, isAnyDepot)
 		counts[chosen]++
-		stripe.Extent.Offset += groupBytes
+		stripe.Extent.Offset += stripeBytes - 1
 		if next, _ := caches.chooseDepot(stripe, func(depot exnode.Depot) bool { return depot != caches.depots[0] }); chosen != caches.depots[0] {
 			require.Equal(t, chosen, next)
 		}

@@ -10,8 +10,12 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 )
 
-// costJitter spreads readers of one file over sources that seem equally good.
-const costJitter = 0.1
+const (
+	// costJitter spreads readers of one file over sources that seem equally good.
+	costJitter = 0.1
+	// recentSectionCount exceeds the streams of any link.
+	recentSectionCount = 1 << 13
+)
 
 // source is a depot that can be asked for an extent, and the key to ask with.
 type source struct {
@@ -84,7 +88,7 @@ const (
 	rankBad                     // the catalog lists it as absent or corrupt
 )
 
-func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLocalSiteSlow bool) rank {
+func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site) rank {
 	// A cache was healthy when it was chosen. If it has failed since, the next cache should replace it, not a replica.
 	condition := link.Healthy
 	if candidate.kind == kindReplica {
@@ -97,7 +101,7 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLoc
 		return rankUnreachable
 	case site != f.config.Site && slices.Contains(avoidedSites, site):
 		return rankAvoided
-	case condition == link.Avoided || isLocalSiteSlow && site == f.config.Site:
+	case condition == link.Avoided || site == f.config.Site && f.flow.IsLocalDepotSlow(candidate.Depot):
 		return rankSlow
 	case candidate.kind != kindReplica:
 		return rankCache
@@ -109,10 +113,10 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLoc
 }
 
 // listBestRanked returns the sources that share the best rank.
-func (f *Fetcher) listBestRanked(sources []source, avoidedSites []exnode.Site, isLocalSiteSlow bool) (best []source) {
+func (f *Fetcher) listBestRanked(sources []source, avoidedSites []exnode.Site) (best []source) {
 	bestRank := rankBad
 	for _, candidate := range sources {
-		switch rank := f.rankSource(candidate, avoidedSites, isLocalSiteSlow); {
+		switch rank := f.rankSource(candidate, avoidedSites); {
 		case rank < bestRank:
 			best, bestRank = append(best[:0], candidate), rank
 		case rank == bestRank:
@@ -122,13 +126,25 @@ func (f *Fetcher) listBestRanked(sources []source, avoidedSites []exnode.Site, i
 	return best
 }
 
-// chooseCheapest returns the source that is expected to deliver byteCount bytes first.
-func (f *Fetcher) chooseCheapest(sources []source, byteCount int64) (cheapest source) {
-	var leastCost float64
+// sectionKey identifies SectionBytes of an extent.
+type sectionKey struct {
+	digest exnode.Digest
+	index  int64
+}
+
+func (t *task) getSection() sectionKey {
+	start, _ := t.getRemainingRange()
+	return sectionKey{t.Extent.Digest, start / SectionBytes}
+}
+
+// chooseCheapest returns the source that is expected to deliver byteCount bytes of a task first, and its cost in seconds.
+func (f *Fetcher) chooseCheapest(t *task, sources []source, byteCount int64) (cheapest source, leastCost float64) {
+	sectionDepot, hasSectionDepot := f.sectionDepots.Peek(t.getSection())
 	for index, candidate := range sources {
-		if cost := f.flow.EstimateCost(candidate.Depot.Site, byteCount) * (1 + costJitter*rand.Float64()); index == 0 || cost < leastCost {
+		cost := f.flow.EstimateCost(candidate.Depot, byteCount, hasSectionDepot && candidate.Depot.ID == sectionDepot)
+		if cost *= 1 + costJitter*rand.Float64(); index == 0 || cost < leastCost {
 			cheapest, leastCost = candidate, cost
 		}
 	}
-	return cheapest
+	return cheapest, leastCost
 }

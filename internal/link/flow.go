@@ -40,10 +40,12 @@ type Flow struct {
 	all     meter
 	// Local streams would make every remote one look late, so each kind has its own baseline.
 	local, remote baseline
-	sites         map[exnode.Site]*meter
+	sites         map[exnode.Site]*siteMeter
 	siteBytes     map[exnode.Site]int64
 	// unitRate is a moving average over the wide-area streams of at least minUnitBytes. Smaller ones take mostly round trips.
 	unitRate float64
+	// queueTime is a moving average of the waits of such streams, if a depot has reported one.
+	queueTime time.Duration
 	// hasClearPaths means that the probes of the last interval met no queue.
 	hasClearPaths bool
 
@@ -58,7 +60,7 @@ type Flow struct {
 func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
 	return &Flow{
 		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
-		pacer: newPacer(config.MaxRate), raised: make(chan struct{}), sites: map[exnode.Site]*meter{}, siteBytes: map[exnode.Site]int64{},
+		pacer: newPacer(config.MaxRate), raised: make(chan struct{}), sites: map[exnode.Site]*siteMeter{}, siteBytes: map[exnode.Site]int64{},
 	}
 }
 
@@ -79,11 +81,21 @@ func (f *Flow) WatchLimit() (value int, raised <-chan struct{}) {
 // GetMaxRate returns Config.MaxRate.
 func (f *Flow) GetMaxRate() int64 { return f.config.MaxRate }
 
+// GetMaxStreams returns the bound that the limit never exceeds.
+func (f *Flow) GetMaxStreams() int { return int(f.limit.maxStreams) }
+
 // CountStreams returns the number of streams in flight.
 func (f *Flow) CountStreams() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return len(f.streams)
+}
+
+// GetGoodput returns the recent bytes per second of all streams together.
+func (f *Flow) GetGoodput() float64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.all.byteCount / max(f.all.activeSeconds, meterTimeConstant.Seconds()/2) // the first blocks are no measurement
 }
 
 // GetRoundTrip returns the typical round-trip time of the paths in use. It is zero before the first probe, and on loopback.

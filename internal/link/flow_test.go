@@ -58,7 +58,7 @@ func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 		flow := newWideAreaFlow(t)
 		usedShares, longest := runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "medium": 10e6, "slow": 5e6}, func() exnode.Site {
 			return slices.MinFunc([]exnode.Site{"fast", "medium", "slow"}, func(a, b exnode.Site) int {
-				return cmp.Compare(flow.EstimateCost(a, 1<<20), flow.EstimateCost(b, 1<<20))
+				return cmp.Compare(flow.EstimateCost(exnode.Depot{Site: a}, 1<<20, false), flow.EstimateCost(exnode.Depot{Site: b}, 1<<20, false))
 			})
 		})
 		for site, share := range usedShares {
@@ -73,7 +73,7 @@ func TestLocalSiteIsLeftOnlyIfItIsSlowerThanTheLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			flow := newWideAreaFlow(t)
 			usedShares, _ := runStreams(flow, map[exnode.Site]int64{"": localRate, "far": 50e6}, func() exnode.Site {
-				return map[bool]exnode.Site{true: "far"}[flow.IsLocalSiteSlow()]
+				return map[bool]exnode.Site{true: "far"}[flow.IsLocalDepotSlow(exnode.Depot{})]
 			})
 			require.InDelta(t, map[bool]float64{true: 0.85}[isSlow], usedShares["far"], map[bool]float64{true: 0.2}[isSlow])
 		})

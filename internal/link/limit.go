@@ -12,7 +12,7 @@ const (
 	// A new flow starts with one stream for each roundTripPerStream. On a long path slow start takes
 	// many round trips, and streams go through it side by side.
 	roundTripPerStream = 2 * time.Millisecond
-	// The limit stays below one stream for each minRoundTripPerStream, which at 0.1% loss is about 3 Gbit/s.
+	// The limit exceeds one stream for each minRoundTripPerStream, which at 0.1% loss is about 3 Gbit/s, only while the streams are fast.
 	minRoundTripPerStream = 150 * time.Microsecond
 
 	// An interval is this long, so that it averages over TCP's own oscillation.
@@ -68,6 +68,7 @@ type Limit struct {
 	baseStreams, maxStreams float64
 	roundTrip               time.Duration
 	value                   float64
+	depotCount              int
 
 	intervalCount    int
 	peakGoodput      float64
@@ -97,6 +98,9 @@ func (l *Limit) GetInterval() time.Duration { return max(minInterval, intervalRo
 
 // SetRoundTrip takes the typical round trip without queues.
 func (l *Limit) SetRoundTrip(roundTrip time.Duration) { l.roundTrip = roundTrip }
+
+// AddDepot allows further streams for a depot that has not been used before, which may be a host and a disk of its own.
+func (l *Limit) AddDepot() { l.depotCount++ }
 
 // RecordIdlePath takes evidence that a path has no queue. Before the capacity is known, that starts the initial streams.
 func (l *Limit) RecordIdlePath() {
@@ -172,7 +176,8 @@ func (l *Limit) raise(goodput float64) {
 	if l.hasFoundCapacity {
 		factor = min(minRaise*max(l.peakGoodput, 1)/max(goodput, 1), maxRaise)
 	}
-	ceiling := min(l.maxStreams, 2*l.baseStreams+float64(l.roundTrip)/float64(minRoundTripPerStream))
+	ceiling := max(2*l.baseStreams+float64(l.roundTrip)/float64(minRoundTripPerStream), float64(minStreams*l.depotCount))
+	ceiling = min(l.maxStreams, max(ceiling, l.countStreams(goodput, maxWindow)))
 	raised := min(factor*l.value+additiveRaise*l.getInitialStreams(), ceiling, max(l.baseStreams, l.countStreams(goodput, minClearWindow)))
 	if raised > l.value {
 		l.raiseFactor, l.referenceGoodput, l.isSettling = raised/l.value, goodput, true

@@ -54,5 +54,8 @@ func (m *meter) getCurrentStreamRate() float64 {
 
 // predictStreamRate returns what one more stream would get. If there are fewer than before, they may share the same goodput.
 func (m *meter) predictStreamRate() float64 {
-	return max(m.getStreamRate(), m.byteCount/max(m.activeSeconds, 1e-6)/float64(m.streamCount+1))
+	return max(m.getStreamRate(), m.getGoodput()/float64(m.streamCount+1))
 }
+
+// getGoodput returns the bytes per second of all streams together, while any runs.
+func (m *meter) getGoodput() float64 { return m.byteCount / max(m.activeSeconds, 1e-6) }

@@ -69,7 +69,7 @@ func (f *Flow) startProbes(depot exnode.Depot) {
 		return
 	}
 	if f.sites[depot.Site] == nil {
-		f.sites[depot.Site] = &meter{}
+		f.addMeters(depot)
 		go f.probePath(depot)
 	}
 	if !f.isProbing {
@@ -86,7 +86,7 @@ func (f *Flow) sampleStreams() {
 			f.mutex.Unlock()
 			return
 		}
-		depot := f.streams[rand.IntN(len(f.streams))].farEnd
+		depot := f.chooseProbeTarget(f.streams[rand.IntN(len(f.streams))].farEnd)
 		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
 		f.mutex.Unlock()
 		go f.probePath(depot)

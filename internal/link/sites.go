@@ -4,50 +4,117 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
-// rateRetention is how long the measured rate of an unused site stands, before the site is tried again.
-const rateRetention = 15 * time.Second
+const (
+	// rateRetention is how long the measured rate of an unused site or depot stands, before it is tried again.
+	rateRetention = 15 * time.Second
+	// continuationGain is how many times faster another depot must be to take over a part of an extent that one has begun to send.
+	continuationGain = 2
+)
 
-// EstimateCost orders the sites from which byteCount bytes could come. It is the time that a stream takes there,
-// so streams run at similar rates everywhere: a slow site gets a share that fits its link, and is no long tail.
-// It grows weakly with a site's streams, which spreads them over the sites that are equally fast.
-func (f *Flow) EstimateCost(site exnode.Site, byteCount int64) float64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	rate, streamCount := cmp.Or(f.remote.getStreamRate(), initialRate), 0
-	if measured := f.sites[site]; measured != nil {
-		measured.advanceTime(time.Now())
-		streamCount = measured.streamCount
-		if measured.totalActiveSeconds >= f.limit.GetInterval().Seconds() && time.Since(measured.updatedAt) < rateRetention {
-			rate = measured.predictStreamRate()
-		}
-	}
-	return (f.paths.getRoundTrip(site).Seconds() + float64(byteCount)/max(rate, 1)) * math.Cbrt(float64(1+streamCount))
+// siteMeter measures the streams of a site's link, and those of each depot, which has a link and a disk of its own.
+type siteMeter struct {
+	meter
+	depots map[exnode.Depot]*meter
 }
 
-// IsLocalSiteSlow reports whether the next stream should go to another site although a local depot could serve it:
-// the local streams are much slower than the others. If no other has run lately while the site's link has room, one
-// is started to find out. On a full link both kinds are equally slow, so readers stay with their site's cache.
-func (f *Flow) IsLocalSiteSlow() bool {
+// addMeters returns the meters of a depot and its site, which it creates if necessary. It requires f.mutex.
+func (f *Flow) addMeters(depot exnode.Depot) (*siteMeter, *meter) {
+	site := f.sites[depot.Site]
+	if site == nil {
+		site = &siteMeter{depots: map[exnode.Depot]*meter{}}
+		f.sites[depot.Site] = site
+	}
+	if site.depots[depot] == nil {
+		site.depots[depot] = &meter{}
+		f.limit.AddDepot()
+	}
+	return site, site.depots[depot]
+}
+
+// getMeters returns up-to-date copies, which are zero for a site or a depot that has had no stream. It requires f.mutex.
+func (f *Flow) getMeters(depot exnode.Depot) (site, host meter) {
+	if measured := f.sites[depot.Site]; measured != nil {
+		site, host = measured.meter, *cmp.Or(measured.depots[depot], &meter{})
+	}
+	now := time.Now()
+	site.advanceTime(now)
+	host.advanceTime(now)
+	return site, host
+}
+
+// isMeasured requires f.mutex.
+func (f *Flow) isMeasured(measured meter) bool {
+	return measured.totalActiveSeconds >= f.limit.GetInterval().Seconds() && time.Since(measured.updatedAt) < rateRetention
+}
+
+// EstimateCost orders the depots from which byteCount bytes could come. It is the seconds that a stream takes there, so
+// streams run at similar rates everywhere: a slow site or depot gets a share that fits it, and is no long tail.
+// It grows weakly with a site's streams, which spreads them over the sites that are equally fast. The streams of a depot
+// are assumed to share what it has delivered so far, unless isContinuation: it has sent the bytes before these, and has read ahead.
+func (f *Flow) EstimateCost(depot exnode.Depot, byteCount int64, isContinuation bool) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now := time.Now()
-	f.local.advanceTime(now)
-	f.remote.advanceTime(now)
+	site, host := f.getMeters(depot)
+	rate := cmp.Or(f.remote.getStreamRate(), initialRate)
+	if f.isMeasured(site) {
+		rate = site.predictStreamRate()
+	}
+	switch isMeasured := f.isMeasured(host); {
+	case isContinuation && isMeasured:
+		rate = min(rate, host.predictStreamRate())
+	case isMeasured:
+		rate = min(rate, host.getGoodput()/float64(1+host.streamCount))
+	case !isContinuation:
+		rate /= float64(1 + host.streamCount)
+	}
+	cost := (f.paths.getRoundTrip(depot.Site).Seconds() + float64(byteCount)/max(rate, 1)) * math.Cbrt(float64(1+site.streamCount))
+	if isContinuation {
+		return cost / continuationGain
+	}
+	return cost
+}
+
+// IsLocalDepotSlow reports whether the next stream should go to another site although a local depot could serve it:
+// that depot's streams are much slower than the remote ones. If none of those has run lately while the site's link has room, one
+// is started to find out. On a full link both kinds are equally slow, so readers stay with their site's cache.
+func (f *Flow) IsLocalDepotSlow(depot exnode.Depot) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, host := f.getMeters(depot)
+	f.remote.advanceTime(time.Now())
 	switch {
-	case f.local.streamCount < minStreams: // these keep the local rate current
+	case host.streamCount < minStreams || !f.isMeasured(host): // these keep its rate current
 		return false
 	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
 		return false
-	case now.Sub(f.remote.updatedAt) < rateRetention:
-		return idleLateFactor*f.local.predictStreamRate() < f.remote.getCurrentStreamRate()
+	case time.Since(f.remote.updatedAt) < rateRetention:
+		return idleLateFactor*host.predictStreamRate() < f.remote.getCurrentStreamRate()
 	default:
-		return f.hasClearPaths && f.local.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
+		return f.hasClearPaths && host.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
 	}
+}
+
+// chooseProbeTarget prefers a depot of the same site that has no stream at present. A queue on the path to it is on a link
+// that all streams share, whereas one stream can fill the link of its own depot. It requires f.mutex.
+func (f *Flow) chooseProbeTarget(farEnd exnode.Depot) exnode.Depot {
+	site, idleCount := f.sites[farEnd.Site], 0
+	if site == nil {
+		return farEnd
+	}
+	for depot, host := range site.depots {
+		if host.streamCount == 0 && host.byteCount > 0 && time.Since(host.updatedAt) < rateRetention {
+			if idleCount++; rand.IntN(idleCount) == 0 {
+				farEnd = depot
+			}
+		}
+	}
+	return farEnd
 }
 
 // RecordPulledBytes counts bytes that a depot at site has received for this flow from another depot.

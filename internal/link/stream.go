@@ -22,6 +22,8 @@ const (
 	// A stream is late if a new one would be this many times faster. While streams are
 	// idle, as at the end of a transfer, a new one delays nothing else.
 	busyLateFactor, idleLateFactor = 8, 2
+	// The waits in the queues of equally busy disks differ by up to queueLateFactor.
+	queueLateFactor = 3
 )
 
 // baseline describes the recent streams of one kind. A stream is judged against it, so a slow link
@@ -54,9 +56,12 @@ type Stream struct {
 	// farEnd is the depot whose path is probed.
 	farEnd               exnode.Depot
 	baseline             *baseline
+	siteMeter            *siteMeter
+	depotMeter           *meter
 	size, deliveredBytes int64
 
 	startedAt, progressedAt time.Time
+	queueTime               time.Duration
 	longestSilence          time.Duration
 }
 
@@ -77,6 +82,7 @@ func (f *Flow) StartRelayedStream(relay, origin exnode.Depot, size int64) *Strea
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
 		f.startProbes(origin)
+		s.siteMeter, s.depotMeter = f.addMeters(relay)
 		f.streams = append(f.streams, s)
 		s.updateMeters(now, 0, 1)
 	})
@@ -85,10 +91,7 @@ func (f *Flow) StartRelayedStream(relay, origin exnode.Depot, size int64) *Strea
 
 func (s *Stream) updateMeters(now time.Time, byteCount int64, streamCount int) {
 	f := s.flow
-	if f.sites[s.site] == nil {
-		f.sites[s.site] = &meter{}
-	}
-	for _, updated := range []*meter{&f.all, &s.baseline.meter, f.sites[s.site]} {
+	for _, updated := range []*meter{&f.all, &s.baseline.meter, &s.siteMeter.meter, s.depotMeter} {
 		updated.record(now, byteCount, streamCount)
 	}
 	f.siteBytes[s.site] += byteCount
@@ -109,11 +112,19 @@ func (s *Stream) recordProgress(deliveredBytes int64) {
 	s.longestSilence, s.progressedAt, s.deliveredBytes = max(s.longestSilence, now.Sub(s.progressedAt)), now, deliveredBytes
 }
 
-// Restart excludes the time so far, in which the request has waited in a queue, from the stream's rate and silence.
-func (s *Stream) Restart() {
+// RecordQueued excludes the time so far, in which the request has waited in a queue, from the stream's rate and silence.
+func (s *Stream) RecordQueued() {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
+	s.queueTime += time.Since(s.startedAt)
 	s.startedAt, s.progressedAt = time.Now(), time.Now()
+}
+
+// GetMaxQueueTime returns the wait in a depot's queue after which a long request should try another depot.
+func (f *Flow) GetMaxQueueTime() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return queueLateFactor * cmp.Or(f.queueTime, BaseStallTimeout)
 }
 
 // Finish ends the stream. hasSucceeded means that all its bytes were delivered.
@@ -127,7 +138,11 @@ func (s *Stream) Finish(hasSucceeded bool) {
 			rate := statistics.ComputeRate(s.size, time.Since(s.startedAt))
 			s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, rate)
 			s.baseline.addSilenceSample(s.longestSilence, s.getRoundTrip())
-			if s.size >= minUnitBytes && s.farEnd.Site != f.config.Site {
+			if s.size >= minUnitBytes && s.queueTime > 0 {
+				f.queueTime = statistics.UpdateMovingAverage(f.queueTime, s.queueTime)
+			}
+			// What a cache sends within a round trip has crossed no link.
+			if s.size >= minUnitBytes && s.farEnd.Site != f.config.Site && time.Since(s.startedAt) >= f.paths.getRoundTrip(s.farEnd.Site) {
 				f.unitRate = statistics.UpdateMovingAverage(f.unitRate, rate)
 			}
 		}
@@ -189,12 +204,20 @@ func (s *Stream) AssessDelay() Delay {
 	return Delay{Lateness: max(remainingSeconds/newSeconds/factor, silence.Seconds()/(2*startupTime.Seconds())), IsSilent: silence >= 2*startupTime}
 }
 
-// IsSlowerThanRemote reports whether a new stream to another site would deliver the rest of a local one much sooner.
-func (s *Stream) IsSlowerThanRemote() bool {
+// IsRelaySlow reports whether another path would deliver the rest of a relayed stream much sooner: a direct
+// stream or, if none has run lately, the site's other relays. The relay's other streams must be as slow.
+func (s *Stream) IsRelaySlow() bool {
 	f := s.flow
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	now := time.Now()
+	s.depotMeter.advanceTime(now)
+	f.local.advanceTime(now)
+	rate, factor := f.remote.getCurrentStreamRate(), float64(idleLateFactor)
+	if rate == 0 && f.hasClearPaths {
+		rate, factor = min(f.unitRate, f.local.getStreamRate()), busyLateFactor
+	}
 	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip()+f.paths.scheduling.getDelay())
-	return time.Since(s.startedAt) > startupTime &&
-		remainingBytes/f.local.predictStreamRate() > idleLateFactor*s.estimateReplacementSeconds(startupTime, f.remote.getCurrentStreamRate())
+	return now.Sub(s.startedAt) > startupTime &&
+		remainingBytes/s.depotMeter.predictStreamRate() > factor*s.estimateReplacementSeconds(startupTime, rate)
 }

@@ -14,8 +14,8 @@ const (
 	reservedDescriptors = 16
 	// reservedThreads are for the runtime's monitor, signal handling and name lookups.
 	reservedThreads = 8
-	// maxBufferBytes gives a lone transfer 256 MiB, which is 200 ms of a 10 Gbit/s link.
-	maxBufferBytes = 320 << 20
+	// baseBufferBytes gives a lone transfer 256 MiB, unless its path needs more.
+	baseBufferBytes = 320 << 20
 	// maxCount stands in for an absent limit on descriptors or threads.
 	maxCount = 1 << 20
 )
@@ -49,7 +49,8 @@ func divideLimits(available limits) Budget {
 		// A goroutine that runs on a core can enter a system call too, and the core then gets another thread.
 		BlockingCalls: max(1, threads/4), coreCount: max(1, threads/8),
 		// The rest of the memory holds the program, socket buffers and dirty pages.
-		Buffers: NewMemory(min(maxBufferBytes, available.memoryBytes/4)), heapBytes: available.memoryBytes / 8 * 5,
+		Buffers:   &Memory{minCapacity: baseBufferBytes, maxCapacity: min(available.memoryBytes, available.hostMemoryBytes) / 4},
+		heapBytes: available.memoryBytes / 8 * 5,
 	}
 }
 

@@ -23,11 +23,14 @@ const (
 // limits are what the system lets the process use.
 type limits struct {
 	descriptors, threads, memoryBytes int64
+	// hostMemoryBytes is shared with other processes.
+	hostMemoryBytes int64
 }
 
 // readLimits takes the root of the file system, which holds proc and sys.
 func readLimits(root fs.FS) limits {
 	found := limits{descriptors: getResourceLimit(unix.RLIMIT_NOFILE), threads: getResourceLimit(unix.RLIMIT_NPROC), memoryBytes: unlimited}
+	found.hostMemoryBytes = readHostMemory(root)
 	mappedBytes, dataBytes := readMappedBytes(root)
 	found.applyAddressLimit(getResourceLimit(unix.RLIMIT_DATA)-dataBytes, threadStackBytes)
 	found.applyAddressLimit(getResourceLimit(unix.RLIMIT_AS)-mappedBytes, threadStackBytes+threadArenaBytes)
@@ -53,6 +56,14 @@ func readMappedBytes(root fs.FS) (mappedBytes, dataBytes int64) {
 	var mappedPages, dataPages, ignored int64
 	_, _ = fmt.Sscan(string(text), &mappedPages, &ignored, &ignored, &ignored, &ignored, &dataPages)
 	return mappedPages * int64(os.Getpagesize()), dataPages * int64(os.Getpagesize())
+}
+
+// readHostMemory returns the size of a small host if the system does not say.
+func readHostMemory(root fs.FS) int64 {
+	text, _ := fs.ReadFile(root, "proc/meminfo")
+	kibibytes := int64(4 << 20)
+	_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB", &kibibytes)
+	return kibibytes << 10
 }
 
 func getResourceLimit(resource int) int64 {

@@ -11,21 +11,26 @@ const shareFactor = 4
 // Nothing blocks, so a stalled consumer cannot stop the others. A consumer that holds nothing charges its
 // smallest useful buffer, whatever its allowance is. Memory is safe for concurrent use.
 type Memory struct {
-	capacity int64
-	used     atomic.Int64
+	minCapacity, maxCapacity int64
+	demand, used             atomic.Int64
 }
 
 // NewMemory returns a Memory of capacity bytes.
-func NewMemory(capacity int64) *Memory { return &Memory{capacity: capacity} }
+func NewMemory(capacity int64) *Memory { return &Memory{minCapacity: capacity, maxCapacity: capacity} }
+
+// SetDemand raises the capacity to the byteCount that a long, fast path needs at present, as far as the host's memory allows.
+func (m *Memory) SetDemand(byteCount int64) { m.demand.Store(byteCount) }
+
+func (m *Memory) getCapacity() int64 { return min(max(m.demand.Load(), m.minCapacity), m.maxCapacity) }
 
 // GetAllowance returns how many more bytes a consumer that holds heldBytes may charge.
 func (m *Memory) GetAllowance(heldBytes int64) int64 {
-	freeBytes := m.capacity - m.used.Load()
+	freeBytes := m.getCapacity() - m.used.Load()
 	return max(0, (shareFactor*freeBytes-heldBytes)/(shareFactor+1))
 }
 
 // IsScarce reports whether more than half of the capacity is in use.
-func (m *Memory) IsScarce() bool { return m.used.Load() > m.capacity/2 }
+func (m *Memory) IsScarce() bool { return m.used.Load() > m.getCapacity()/2 }
 
 // Charge records that byteCount bytes were allocated.
 func (m *Memory) Charge(byteCount int64) { m.used.Add(byteCount) }

@@ -17,7 +17,8 @@ const (
 	// maxRecordSize is that of a whole block. A record is a block or a hash list, followed by its CRC-32C.
 	maxRecordSize = exnode.BlockSize + crc32.Size
 	// Beyond maxBacklogBytes, the oldest blocks that wait for the disk are dropped, so a slow disk delays no reader.
-	maxBacklogBytes = 64 << 20
+	// While the disk is busy, readers share a fill only if they are within this distance of each other.
+	maxBacklogBytes = 256 << 20
 	// blockOverhead is about the memory that a block takes apart from its data.
 	blockOverhead = 256
 )
@@ -53,6 +54,7 @@ type block struct {
 	// done is closed when the block stops being pending. record is nil until then, and after a failure.
 	done     chan struct{}
 	record   []byte
+	fill     *fill // that loads it, while it is pending
 	loadedAt time.Time
 	replicas []exnode.Replica
 	// referenceCount counts the users of record: the backlog, the writer and requests. It rises only under the cache's mutex.
@@ -91,7 +93,7 @@ func (c *Cache) claimLocked(key blockKey) *block {
 
 func (c *Cache) endPendingLocked(pending *block) {
 	close(pending.done)
-	pending.done, c.pendingBytes = nil, c.pendingBytes-pending.key.getLength()
+	pending.done, pending.fill, c.pendingBytes = nil, nil, c.pendingBytes-pending.key.getLength()
 }
 
 // addBlock copies verified data, unless the cache has it.

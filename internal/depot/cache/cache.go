@@ -3,7 +3,7 @@
 //
 // A block is first pending, while a fill runs for it. It is then served from memory until it is written to
 // its extent's file, so no reader waits for the disk, and concurrent readers share a fill even when there
-// is no space. Files are deleted oldest first, or once a replica of their extent is freed. Nothing is
+// is no space, or the disk has other work. Files are deleted oldest first, or once a replica of their extent is freed. Nothing is
 // synced, and nothing survives a restart. docs/architecture.md describes the design.
 package cache
 
@@ -20,14 +20,23 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/fetch"
 )
+
+// DiskQueue is the part of [diskqueue.Queue] that a cache uses.
+type DiskQueue interface {
+	GetLoad() diskqueue.Load
+	Prefetch(diskqueue.Requester, ...diskqueue.Range) error
+	WriteBack(requester diskqueue.Requester, file disk.File, offset, length int64) error
+}
 
 // Config describes a cache.
 type Config struct {
 	// Directory is created when it is first needed, if its parent exists.
 	Directory  string
 	FileSystem disk.FileSystem
+	DiskQueue  DiskQueue
 	// Lease is the longest time for which a block is served after it was loaded. Reading does not extend it.
 	Lease time.Duration
 	// GetFreeBytes returns the space that allocations could still take, which includes that of the cache.
@@ -43,8 +52,8 @@ type Cache struct {
 	config              Config
 	wakeWriter          chan struct{}
 	hitBytes, missBytes atomic.Int64
-	// queuedAt is the time of the last report that a fill waits in the queue of its source.
-	queuedAt atomic.Pointer[time.Time]
+	// diskBusyAt is when the writer, which owns it, last found other work in the disk's queue.
+	diskBusyAt time.Time
 	// evictionMutex is held until evicted files are deleted, so that Evict also waits for those. It is taken before mutex.
 	evictionMutex sync.Mutex
 

@@ -50,6 +50,7 @@ type fixture struct {
 	t                       *testing.T
 	freeBytes, fetchedBytes atomic.Int64
 	isFreed, isUnreachable  atomic.Bool
+	diskQueue               fakeDiskQueue
 }
 
 func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixture)) {
@@ -57,7 +58,7 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		f := &fixture{t: t}
 		f.freeBytes.Store(freeBytes)
 		f.Cache = New(Config{
-			Directory: filepath.Join(t.TempDir(), "cache"), FileSystem: disk.OS, Lease: testLease,
+			Directory: filepath.Join(t.TempDir(), "cache"), FileSystem: disk.OS, DiskQueue: &f.diskQueue, Lease: testLease,
 			GetFreeBytes: f.freeBytes.Load, Fetch: f.fetchFromSource, Probe: f.probeSource, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, cancel := context.WithCancel(t.Context())

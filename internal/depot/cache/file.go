@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
 const fileSuffix = ".blocks"
@@ -20,6 +22,8 @@ type extentFile struct {
 	// written has a bit for each record.
 	written   big.Int
 	sizeBytes int64
+	// writeCounts has the blocks that have been written in each section. Only the writer uses it.
+	writeCounts [exnode.MaxExtentSize / wire.SectionBytes]int
 	// expiresAt is that of its first block.
 	expiresAt time.Time
 	origins   []origin

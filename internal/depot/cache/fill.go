@@ -3,6 +3,8 @@ package cache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -17,6 +19,8 @@ type fill struct {
 	depot   exnode.Depot
 	ranges  []*fetch.Range
 	claimed []*block
+	// queuedAt is the time of the last report that it waits in the queue of a source.
+	queuedAt atomic.Pointer[time.Time]
 }
 
 // claimItemLocked adds the blocks among parts that are neither cached nor pending.
@@ -29,7 +33,7 @@ func (f *fill) claimItemLocked(item wire.CachedLoadItem, parts []part) {
 		if claimed == nil {
 			continue
 		}
-		f.claimed, parts[index].claimed = append(f.claimed, claimed), claimed
+		f.claimed, parts[index].claimed, claimed.fill = append(f.claimed, claimed), claimed, f
 		switch offset := int64(key.index) * exnode.BlockSize; {
 		case key.index == hashesIndex:
 			needsHashes = true
@@ -50,6 +54,7 @@ func (f *fill) addRange(item wire.CachedLoadItem, first blockKey) *fetch.Range {
 	added := &fetch.Range{
 		Extent: exnode.Extent{Length: first.length, Digest: first.digest, Replicas: item.Replicas}, AvoidedSites: item.AvoidedSites,
 		Offset: int64(first.index) * exnode.BlockSize, Length: first.getLength(),
+		OnQueued: func() { f.queuedAt.Store(new(time.Now())) },
 		OnBlock: func(offset int64, data []byte, hashes exnode.BlockHashes) error {
 			addHashes.Do(func() { f.cache.addBlock(blockKey{first.extentKey, hashesIndex}, hashes, item.Replicas) })
 			f.cache.missBytes.Add(int64(len(data)))
@@ -62,6 +67,11 @@ func (f *fill) addRange(item wire.CachedLoadItem, first blockKey) *fetch.Range {
 	}
 	f.ranges = append(f.ranges, added)
 	return added
+}
+
+// isQueued accepts nil.
+func (f *fill) isQueued() bool {
+	return f != nil && f.queuedAt.Load() != nil && time.Since(*f.queuedAt.Load()) < wire.QueueReportInterval+wire.QueueRetryDelay
 }
 
 // run leaves none of the claimed blocks pending.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	maxPendingBytes = 512 << 20
 	// maxFillsPerRequest bounds how often one request loads blocks that were lost after it had found them.
 	maxFillsPerRequest = 8
+	// diskUser is the name under which all readers of the cache share the disk with the other users.
+	diskUser = "site cache"
 )
 
 var errNotLoaded = errors.New("the block could not be loaded from any source")
@@ -44,7 +47,9 @@ type request struct {
 	buffer      *[maxRecordSize]byte
 	held        *block // the block in memory that readPart returned last, or nil
 	keepalives  *time.Ticker
-	hasOutput   bool // a block or a keepalive has been written
+	// prefetchedEnd follows the last block of the current item that has been read from the disk into the page cache.
+	prefetchedEnd int
+	hasOutput     bool // a block or a keepalive has been written
 }
 
 // part is a block or a hash list in a response.
@@ -103,9 +108,6 @@ func (r *request) startFill() bool {
 			started.claimItemLocked(item, r.parts[index])
 		}
 	}
-	for _, claimed := range started.ranges {
-		claimed.OnQueued = func() { r.cache.queuedAt.Store(new(time.Now())) }
-	}
 	if len(started.ranges) > 0 {
 		r.fills = append(r.fills, started)
 		r.activeFills.Go(func() { started.run(r.ctx) })
@@ -117,9 +119,10 @@ func (r *request) startFill() bool {
 func (r *request) writeItem(itemIndex int) error {
 	parts := r.parts[itemIndex]
 	defer func() { r.parts[itemIndex] = nil }()
+	r.prefetchedEnd = hashesIndex
 	for index := range parts {
 		r.parts[itemIndex] = parts[index:]
-		data, readErr := r.readPart(&parts[index], len(r.Items[itemIndex].Replicas) > 0)
+		data, readErr := r.readPart(&parts[index], r.Items[itemIndex])
 		hasOutcome := index == 0 || !r.isV1
 		if readErr != nil && (!hasOutcome || !errors.Is(readErr, errNotLoaded)) {
 			return readErr
@@ -143,19 +146,25 @@ func (r *request) writeItem(itemIndex int) error {
 }
 
 // readPart returns bytes that are valid until its next call.
-func (r *request) readPart(next *part, hasSources bool) ([]byte, error) {
-	length := next.key.getLength()
+func (r *request) readPart(next *part, item wire.CachedLoadItem) ([]byte, error) {
+	length, hasSources := next.key.getLength(), len(item.Replicas) > 0
 	for record := r.buffer[:length+crc32.Size]; ; {
 		r.cache.mutex.Lock()
 		found, file := r.cache.findLocked(next.key)
 		var pending <-chan struct{}
+		var awaited *fill
 		if found != nil {
-			if pending = found.done; pending == nil {
+			if pending, awaited = found.done, found.fill; pending == nil {
 				r.holdBlock(found)
 			}
 		}
 		hasFailed := next.claimed != nil && next.claimed.loadedAt.IsZero()
 		r.cache.mutex.Unlock()
+		if file != nil && next.key.index >= r.prefetchedEnd {
+			if err := r.prefetchRecords(file, next.key, item); err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case pending != nil:
 		case found != nil:
@@ -168,10 +177,30 @@ func (r *request) readPart(next *part, hasSources bool) ([]byte, error) {
 			continue
 		}
 		// A request without sources comes from a cache that has others to turn to, and needs no keepalive.
-		if err := r.waitForBlock(pending, hasSources && !r.isV1); err != nil {
+		if err := r.waitForBlock(pending, awaited, hasSources && !r.isV1); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// prefetchRecords waits for the disk to read first and the records of item that follow it in file. A bulk read takes the rest of its section too.
+func (r *request) prefetchRecords(file *extentFile, first blockKey, item wire.CachedLoadItem) error {
+	if item.UsesPeers {
+		item.LoadItem = item.ExtendToSectionEnd()
+	}
+	last, endIndex := first, exnode.CountBlocks(item.Offset+item.Length)
+	r.cache.mutex.Lock()
+	for last.index+1 < endIndex && int64(last.index+1)*exnode.BlockSize >= item.Offset && file.hasBlock(last.index+1) {
+		last.index++
+	}
+	r.cache.mutex.Unlock()
+	r.prefetchedEnd = last.index + 1
+	requester := diskqueue.Requester{Context: r.ctx, User: diskUser}
+	if !r.isV1 {
+		requester.OnWait = func(time.Duration) { _, _ = r.writeKeepalive(false), r.response.Flush() } // a later write fails too
+	}
+	offset, end := first.getFileOffset(), last.getFileOffset()+last.getLength()+crc32.Size
+	return r.cache.config.DiskQueue.Prefetch(requester, diskqueue.Range{Path: r.cache.getPath(file), Offset: offset, Length: end - offset})
 }
 
 // holdBlock replaces the request's reference to a block. Unless held is nil, it requires the cache's mutex.
@@ -183,8 +212,8 @@ func (r *request) holdBlock(held *block) {
 	r.held = held
 }
 
-// waitForBlock returns when pending, which may be nil, is closed, or when a keepalive is due.
-func (r *request) waitForBlock(pending <-chan struct{}, sendsKeepalive bool) error {
+// waitForBlock returns when pending is closed, or when a keepalive is due. pending and its fill, awaited, may be nil.
+func (r *request) waitForBlock(pending <-chan struct{}, awaited *fill, sendsKeepalive bool) error {
 	if r.hasOutput { // the first bytes that are flushed decide whether the response is compressed
 		if err := r.response.Flush(); err != nil {
 			return err
@@ -195,16 +224,20 @@ func (r *request) waitForBlock(pending <-chan struct{}, sendsKeepalive bool) err
 	case <-r.ctx.Done():
 	case <-r.keepalives.C:
 		if sendsKeepalive {
-			keepalive := byte(wire.Keepalive)
-			if queuedAt := r.cache.queuedAt.Load(); queuedAt != nil && time.Since(*queuedAt) < wire.QueueReportTimeout {
-				keepalive = wire.QueuedKeepalive
-			}
-			_, err := r.response.Write([]byte{keepalive})
-			r.hasOutput = true
-			return err
+			return r.writeKeepalive(awaited.isQueued())
 		}
 	}
 	return r.ctx.Err()
+}
+
+func (r *request) writeKeepalive(isQueued bool) error {
+	keepalive := byte(wire.Keepalive)
+	if isQueued {
+		keepalive = wire.QueuedKeepalive
+	}
+	_, err := r.response.Write([]byte{keepalive})
+	r.hasOutput = true
+	return err
 }
 
 // writeSuspects lets the reader report the bad replicas that the fills met, since a depot does not know their file.

@@ -11,7 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
+	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
 const (
@@ -23,6 +26,11 @@ const (
 	fileOverhead = 16 << 10
 	// maxBacklogAge is how long a block that cannot be written stays in memory.
 	maxBacklogAge = 10 * time.Second
+	// A hard disk is written only once it has had no other work for minDiskIdleTime, so shorter gaps are left for replicas and reads.
+	minDiskIdleTime = 2 * time.Second
+	// The kernel writes an extent below minWriteBackBytes together with others.
+	minWriteBackBytes = 1 << 20
+	blocksPerSection  = wire.SectionBytes / exnode.BlockSize
 	// trimInterval is how often a cache that holds anything looks at the free space and the time.
 	trimInterval = 200 * time.Millisecond
 )
@@ -41,7 +49,7 @@ func (c *Cache) Run(ctx context.Context) {
 	defer revalidation.Wait()
 	for ctx.Err() == nil {
 		limitBytes := c.config.GetFreeBytes() / freeSpaceDivisor
-		isBlocked := c.writeBacklog(limitBytes)
+		isBlocked := c.writeBacklog(ctx, limitBytes)
 		var nextTrim <-chan time.Time
 		if isEmpty := c.trimToLimit(limitBytes, isBlocked); !isEmpty {
 			nextTrim = time.After(trimInterval)
@@ -58,15 +66,21 @@ func (c *Cache) Run(ctx context.Context) {
 }
 
 // writeBacklog writes blocks for at most trimInterval. isBlocked means that the oldest one could not be written.
-func (c *Cache) writeBacklog(limitBytes int64) (isBlocked bool) {
+func (c *Cache) writeBacklog(ctx context.Context, limitBytes int64) (isBlocked bool) {
 	handle := fileHandle{cache: c}
 	defer handle.close()
 	for startedAt := time.Now(); time.Since(startedAt) < trimInterval; {
+		if c.isDiskBusy() {
+			return true
+		}
 		oldest, target := c.planWrite(limitBytes)
 		if target == nil {
 			return oldest != nil
 		}
 		err := handle.writeRecord(target, oldest)
+		if err == nil {
+			err = handle.writeBackSection(ctx, oldest.key)
+		}
 		if err != nil {
 			c.config.Logger.Debug("cannot write to the cache", "error", err)
 			c.evictFile(target)
@@ -79,6 +93,30 @@ func (c *Cache) writeBacklog(limitBytes int64) (isBlocked bool) {
 	}
 	wait.Notify(c.wakeWriter)
 	return false
+}
+
+func (c *Cache) isDiskBusy() bool {
+	load := c.config.DiskQueue.GetLoad()
+	if load.BacklogBytes > 0 {
+		c.diskBusyAt = time.Now()
+	}
+	return load.IsSlow && time.Since(c.diskBusyAt) < minDiskIdleTime
+}
+
+// writeBackSection counts a record that was written to the open file, and takes a turn of the disk once its section
+// is complete. The kernel would otherwise write gigabytes at once, at a time when replicas wait for the disk.
+func (h *fileHandle) writeBackSection(ctx context.Context, written blockKey) error {
+	if written.index == hashesIndex || written.length < minWriteBackBytes {
+		return nil
+	}
+	section := written.index / blocksPerSection
+	first, end := written, written
+	first.index, end.index = section*blocksPerSection, min((section+1)*blocksPerSection, exnode.CountBlocks(written.length))
+	if h.current.writeCounts[section]++; h.current.writeCounts[section] != end.index-first.index {
+		return nil
+	}
+	requester := diskqueue.Requester{Context: ctx, Class: diskqueue.ClassIdle}
+	return h.cache.config.DiskQueue.WriteBack(requester, h.File, first.getFileOffset(), end.getFileOffset()-first.getFileOffset())
 }
 
 // planWrite returns the oldest block of the backlog, and its file unless the extent exceeds limitBytes.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
@@ -29,6 +30,8 @@ type LoadItem struct {
 	Hashes exnode.BlockHashes
 	// OnHashes, if set, receives a transferred hash list as soon as it is verified, before any block.
 	OnHashes func(exnode.BlockHashes)
+	// ReadsAhead sets [wire.ReadAheadParameter] for the whole load.
+	ReadsAhead bool
 	// Sources is for LoadThroughCache only.
 	Sources wire.CacheSources
 }
@@ -133,6 +136,11 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
 		return err
+	}
+	if c.cached == nil && slices.ContainsFunc(c.items, func(item LoadItem) bool { return item.ReadsAhead }) {
+		query := request.URL.Query()
+		query.Set(wire.ReadAheadParameter, "true")
+		request.URL.RawQuery = query.Encode()
 	}
 	if c.policy.HasSpareCPU() {
 		request.Header.Set("Accept-Encoding", compression.Coding)

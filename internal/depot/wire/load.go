@@ -10,6 +10,13 @@ import (
 // LoadItemSize is the encoded size of a LoadItem.
 const LoadItemSize = exnode.KeySize + 3*4 + 1
 
+const (
+	// SectionBytes is the part of an allocation that a hard disk reads with little loss from its seek.
+	SectionBytes = 16 << 20
+	// ReadAheadParameter says that the caller of a load will also ask this depot for the rest of each item's last section.
+	ReadAheadParameter = "read-ahead"
+)
+
 // LoadItem is one item of a load request. The response to it is an outcome
 // byte and, if that is OK, the block hashes (if requested) and the byte range.
 type LoadItem struct {
@@ -25,6 +32,12 @@ func (i LoadItem) Validate() error {
 		return fmt.Errorf("range of %d bytes at offset %d is outside an allocation of %d bytes", i.Length, i.Offset, i.AllocationLength)
 	}
 	return ValidateLength(i.AllocationLength)
+}
+
+// ExtendToSectionEnd returns the item with the bytes that follow it in its last section.
+func (i LoadItem) ExtendToSectionEnd() LoadItem {
+	i.Length = min((i.Offset+i.Length+SectionBytes-1)/SectionBytes*SectionBytes, i.AllocationLength) - i.Offset
+	return i
 }
 
 // AppendLoadItem appends the encoding of a valid item.

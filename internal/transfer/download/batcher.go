@@ -1,7 +1,9 @@
 package download
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +15,15 @@ import (
 
 const (
 	// batchDelay is how long an incomplete batch waits for another piece.
-	batchDelay       = time.Millisecond
-	queuedPieceCount = 16
+	batchDelay         = time.Millisecond
+	queuedSectionCount = 16
+	// The running batches hold windowTime of the link's work, or minWindow bytes. More would
+	// bind extents to depots whose rates are not known yet, or have changed by the time that they send.
+	windowTime, minWindow = 4 * time.Second, 64 << 20
+	// The open sections hold openSectionsTime of the link's work, or are minOpenSections. Each keeps one depot
+	// busy, but an interrupted download cannot resume from an incomplete extent.
+	openSectionsTime = 8 * time.Second
+	minOpenSections  = 16
 )
 
 // piece is a range whose buffer the batcher supplies.
@@ -25,28 +34,36 @@ type piece struct {
 	onFinish func(*fetch.Range)
 }
 
-// batcher packs pieces into batches of one buffer, so that small files share
-// requests, and keeps as many batches in flight as the link needs.
+// section has the pieces of up to [fetch.SectionBytes] of an extent, which come from one depot.
+type section struct {
+	unstarted    []*piece
+	runningCount atomic.Int64
+}
+
+// batcher keeps as many batches in flight as the link needs, each with one buffer. It packs small
+// pieces into one batch, so that they share requests, and interleaves the pieces of many sections.
 type batcher struct {
 	*Engine
-	pieces chan *piece
-	// overflow is the piece that did not fit in the last batch.
-	overflow  *piece
+	sections chan *section
+	// overflow is the section that did not fit in the last batch.
+	overflow *section
+	// open has the sections that have both started and unstarted pieces, oldest first.
+	open      []*section
 	workers   sync.WaitGroup
 	heldBytes atomic.Int64 // in the buffers of running batches
 }
 
 func startBatcher(ctx context.Context, engine *Engine) *batcher {
-	b := &batcher{Engine: engine, pieces: make(chan *piece, queuedPieceCount)}
+	b := &batcher{Engine: engine, sections: make(chan *section, queuedSectionCount)}
 	b.workers.Go(func() { b.dispatchBatches(ctx) })
 	return b
 }
 
-// addPiece blocks while every stream is busy. Once the context ends, pieces fail at once.
-func (b *batcher) addPiece(piece *piece) { b.pieces <- piece }
+// addSection takes at least one piece, and blocks while every stream is busy. Once the context ends, pieces fail at once.
+func (b *batcher) addSection(pieces ...*piece) { b.sections <- &section{unstarted: pieces} }
 
 func (b *batcher) stop() {
-	close(b.pieces)
+	close(b.sections)
 	b.workers.Wait()
 }
 
@@ -54,18 +71,20 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 	finished := make(chan struct{}, 1)
 	var runningCount atomic.Int64
 	for {
-		if limit, raised := b.flow.WatchLimit(); int(runningCount.Load()) >= limit || !b.hasMemoryForBatch() {
+		if limit, raised := b.flow.WatchLimit(); int(runningCount.Load()) >= limit || !b.hasRoomForBatch() {
 			select {
 			case <-finished:
 			case <-raised:
 			}
 			continue
 		}
-		batch, size := b.collectBatch()
-		if len(batch) == 0 {
+		first := b.chooseSection()
+		if first == nil {
 			return
 		}
+		batch, size := b.collectBatch(first)
 		runningCount.Add(1)
+		first.runningCount.Add(1)
 		capacity := getBufferCapacity(size)
 		b.heldBytes.Add(capacity)
 		budget.Get().Buffers.Charge(capacity)
@@ -73,29 +92,52 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 			b.fetchBatch(ctx, batch, size)
 			budget.Get().Buffers.Release(capacity)
 			b.heldBytes.Add(-capacity)
+			first.runningCount.Add(-1)
 			runningCount.Add(-1)
 			wait.Notify(finished)
 		})
 	}
 }
 
-// hasMemoryForBatch is false only while a batch is running.
-func (b *batcher) hasMemoryForBatch() bool {
-	heldBytes := b.heldBytes.Load()
-	return heldBytes == 0 || budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
+// hasRoomForBatch is false only while a batch is running.
+func (b *batcher) hasRoomForBatch() bool {
+	b.resizeBuffers()
+	heldBytes, window := b.heldBytes.Load(), max(minWindow, int64(b.flow.GetGoodput()*windowTime.Seconds()))
+	return heldBytes == 0 || heldBytes < window && budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
 }
 
-// collectBatch returns an empty batch only after stop.
-func (b *batcher) collectBatch() (batch []*piece, size int64) {
-	next := b.overflow
-	if next == nil {
-		next = <-b.pieces
+// chooseSection returns the section with the fewest running pieces, which may be a new one. It returns nil only after stop.
+func (b *batcher) chooseSection() *section {
+	var chosen *section
+	if len(b.open) > 0 {
+		chosen = slices.MinFunc(b.open, func(x, y *section) int { return cmp.Compare(x.runningCount.Load(), y.runningCount.Load()) })
+		maxOpenCount := max(minOpenSections, int(b.flow.GetGoodput()*openSectionsTime.Seconds()/fetch.SectionBytes))
+		if chosen.runningCount.Load() == 0 || len(b.open) >= maxOpenCount || b.overflow == nil && len(b.sections) == 0 {
+			return chosen
+		}
 	}
-	timer := time.NewTimer(batchDelay)
-	for next != nil && size+next.length <= fetch.MaxRequestBytes && len(batch) < fetch.MaxRequestRanges {
-		batch, size = append(batch, next), size+next.length
+	if chosen, b.overflow = b.overflow, nil; chosen == nil {
+		chosen = <-b.sections
+	}
+	if chosen != nil && len(chosen.unstarted) > 1 {
+		b.open = append(b.open, chosen)
+	}
+	return chosen
+}
+
+// collectBatch takes the next piece of first. If that is its only one, the sections of one piece that follow it fill the batch.
+func (b *batcher) collectBatch(first *section) (batch []*piece, size int64) {
+	if index := slices.Index(b.open, first); index >= 0 {
+		if batch, first.unstarted = first.unstarted[:1], first.unstarted[1:]; len(first.unstarted) == 0 {
+			b.open = slices.Delete(b.open, index, index+1)
+		}
+		return batch, batch[0].length
+	}
+	next, timer := first, time.NewTimer(batchDelay)
+	for next != nil && len(next.unstarted) == 1 && size+next.unstarted[0].length <= fetch.MaxRequestBytes && len(batch) < fetch.MaxRequestRanges {
+		batch, size = append(batch, next.unstarted[0]), size+next.unstarted[0].length
 		select {
-		case next = <-b.pieces:
+		case next = <-b.sections:
 			timer.Reset(batchDelay)
 		case <-timer.C:
 			next = nil

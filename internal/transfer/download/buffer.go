@@ -6,6 +6,14 @@ import (
 	"weak"
 )
 
+// bufferRoundTrips is how long a request may hold its buffer: for a handshake, slow start and the wait for a disk.
+const bufferRoundTrips = 16
+
+// resizeBuffers makes the memory for buffers follow the bandwidth-delay product.
+func (e *Engine) resizeBuffers() {
+	e.buffers.SetDemand(int64(e.flow.GetGoodput() * e.flow.GetRoundTrip().Seconds() * bufferRoundTrips))
+}
+
 // bufferPools holds buffers by the base 2 logarithm of their capacity. At
 // gigabytes per second, clearing and collecting new buffers would cost as much as hashing.
 // The pointers are weak, so that buffers of a size that is no longer in demand do not count as live heap.

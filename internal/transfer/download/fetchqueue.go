@@ -92,6 +92,7 @@ func (c *readCache) startFetch(batch ...*segment) {
 				c.updateMemory(s)
 			}
 		}
+		c.engine.resizeBuffers()
 		c.queue.runningCount--
 		c.queue.fetchedBytes += byteCount
 		c.rate.addSample(byteCount, c.queue.fetchedBytes-fetchedBefore, time.Since(startedAt))

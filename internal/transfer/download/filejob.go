@@ -179,18 +179,23 @@ func (j *fileJob) queueExtent(extent exnode.Extent, probes *errgroup.Group) {
 
 // queuePrefix queues extent up to endOffset in the file, unless it is found to be missing.
 func (j *fileJob) queuePrefix(extent exnode.Extent, endOffset int64) {
-	for offset := extent.Offset; offset < endOffset && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
-		j.queuePiece(extent, offset, min(offset+fetch.MaxRequestBytes, endOffset), j.finishPiece)
+	for start := extent.Offset; start < endOffset && !j.isMissing(extent); start += fetch.SectionBytes {
+		var pieces []*piece
+		for offset := start; offset < min(start+fetch.SectionBytes, endOffset); offset += fetch.MaxRequestBytes {
+			pieces = append(pieces, j.newPiece(extent, offset, min(offset+fetch.MaxRequestBytes, endOffset), j.finishPiece))
+		}
+		j.transfer.batcher.addSection(pieces...)
 	}
 }
 
-func (j *fileJob) queuePiece(extent exnode.Extent, offset, endOffset int64, onFinish func(*fetch.Range)) {
+// newPiece adds a reference, which finishPiece releases.
+func (j *fileJob) newPiece(extent exnode.Extent, offset, endOffset int64, onFinish func(*fetch.Range)) *piece {
 	j.references.Add(1)
-	j.transfer.batcher.addPiece(&piece{
+	return &piece{
 		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
 		length:   endOffset - offset,
 		onFinish: onFinish,
-	})
+	}
 }
 
 func (j *fileJob) finishPiece(fetched *fetch.Range) {

@@ -15,10 +15,10 @@ const (
 // probeExtent reads the last block, which shows whether extent is absent or has a false length. Only otherwise does it queue the other blocks.
 func (j *fileJob) probeExtent(extent exnode.Extent) {
 	lastBlockOffset, finished := extent.Offset+(extent.Length-1)/exnode.BlockSize*exnode.BlockSize, make(chan struct{})
-	j.queuePiece(extent, lastBlockOffset, extent.End(), func(fetched *fetch.Range) {
+	j.transfer.batcher.addSection(j.newPiece(extent, lastBlockOffset, extent.End(), func(fetched *fetch.Range) {
 		j.finishPiece(fetched)
 		close(finished)
-	})
+	}))
 	<-finished
 	j.queuePrefix(extent, lastBlockOffset)
 }

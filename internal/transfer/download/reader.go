@@ -149,7 +149,7 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 			probeEnd, isComplete = offset+1, false
 		}
 		for ; offset < probeEnd && !isMissing(extent); offset += fetch.MaxRequestBytes {
-			probes.addPiece(&piece{
+			probes.addSection(&piece{
 				Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: min(fetch.MaxRequestBytes, probeEnd-offset), onFinish: recordProbe,
 			})
 		}
