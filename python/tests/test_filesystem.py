@@ -1,10 +1,12 @@
 """What the file system guarantees beyond a local one, which test_drawn_operations.py compares it with."""
 
 import errno
+import functools
 import json
 import multiprocessing
 import os
 import pickle
+import random
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -215,3 +217,20 @@ def test_results_of_glob_are_moved_and_removed(run_url: str) -> None:
     filesystem.mv(filesystem.glob(f"{path}/a/x*"), f"{path}/c")
     filesystem.rm(filesystem.glob(f"{path}/b/**"), recursive=True)
     assert filesystem.find(path) == [f"{path}/c/x1", f"{path}/c/x2"]
+
+
+def test_large_file_is_written_and_read_in_pieces_of_any_size(run_url: str) -> None:
+    filesystem, generator = DepotFileSystem(), random.Random(1)
+    content, lengths = generator.randbytes(40 << 20), [1, 5000, 70_000, 1 << 20, 3 << 20]
+    with filesystem.open(f"{run_url}/data", "wb", block_size=4 << 20) as output:
+        while (offset := output.tell()) < len(content):
+            piece = content[offset : offset + 8 * generator.choice(lengths)]
+            assert output.write(generator.choice([piece, memoryview(piece).cast("d")])) == len(piece)
+    with filesystem.open(f"{run_url}/data") as file:
+        for length in lengths[1:]:
+            file.seek(0)
+            assert b"".join(iter(functools.partial(file.read, length), b"")) == content
+        for _ in range(100):
+            offset, length = generator.randrange(len(content)), generator.choice(lengths)
+            file.seek(offset)
+            assert file.read(length) + file.read(length) == content[offset : offset + 2 * length]

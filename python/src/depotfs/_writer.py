@@ -24,10 +24,12 @@ from fsspec import AbstractFileSystem
 from fsspec.compression import compr, register_compression
 from fsspec.spec import AbstractBufferedFile
 
-from depotfs._client import Client, Request
+from depotfs._client import Bytes, Client, Request
 
 # A file that fits is sent at close, in one request that can be repeated if the agent dies.
 WRITE_BUFFER_SIZE = 32 << 20
+# A larger file is sent in blocks that stay in the CPU's cache, and a write of that size is sent without a copy.
+STREAM_BLOCK_SIZE = 1 << 20
 MAX_NAME_BYTES = 255
 
 
@@ -71,7 +73,19 @@ class FileWriter(WrappedFile, AbstractBufferedFile):
 
     def write(self, data: Any) -> int:
         self._last_writer_pid = os.getpid()
-        return int(super().write(data))
+        if (
+            not isinstance(data, Bytes)
+            or (view := memoryview(data)).nbytes < STREAM_BLOCK_SIZE
+            or not view.c_contiguous
+        ):
+            return int(super().write(data))
+        if self.closed or self.forced or self.buffer.tell() + view.nbytes < self.blocksize:
+            return int(super().write(data))
+        self._check_not_discarded()
+        self._send_chunks(self.buffer.getvalue(), view.cast("B"))
+        self.buffer: io.BytesIO = io.BytesIO()
+        self.loc += view.nbytes
+        return view.nbytes
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
         self.exit_block(error, self.close)
@@ -134,14 +148,16 @@ class FileWriter(WrappedFile, AbstractBufferedFile):
             if self.autocommit:
                 self._publish()
         else:
-            self._send_chunk(self.buffer.getvalue())
+            self._send_chunks(self.buffer.getvalue())
 
-    def _send_chunk(self, data: bytes) -> Request:
+    def _send_chunks(self, *chunks: Bytes) -> Request:
         try:
             self._request = self._request or Request(
                 self._client.agent, "write", self.path, mode=self.mode, **self._arguments
             )
-            self._request.send_chunk(data)
+            self.blocksize: int = min(self.blocksize, STREAM_BLOCK_SIZE)
+            for chunk in chunks:
+                self._request.send_chunk(chunk)
         except BaseException:
             self._abort_upload()  # a later close must not save a file with a gap
             raise
@@ -154,7 +170,7 @@ class FileWriter(WrappedFile, AbstractBufferedFile):
             # The garbage collector can run a wrapper's close in the context of an unrelated call that was cancelled.
             Context().run(self._client.write_bytes, self.path, self.mode, data, **self._arguments)
         else:
-            self._send_chunk(data).read_reply()
+            self._send_chunks(data).read_reply()
         self.is_saved = True
 
     def _abort_upload(self) -> None:
