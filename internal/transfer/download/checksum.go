@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/hashpipe"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -183,22 +184,10 @@ func (e *Engine) computeChecksums(ctx context.Context, entry listing.Entry) (exn
 	if err != nil {
 		return exnode.Checksums{}, err
 	}
-	sums := parallelHashes{md5.New(), sha256.New()}
+	sums := &hashpipe.Writer{Hashes: []hash.Hash{md5.New(), sha256.New()}}
 	if _, err := reader.WriteRange(ctx, sums, 0, entry.Size); err != nil {
 		return exnode.Checksums{}, err
 	}
-	checksums := pbconv.DecodeChecksums(&pb.Checksums{Md5: sums[0].Sum(nil), Sha256: sums[1].Sum(nil)})
-	return checksums, nil
-}
-
-// parallelHashes writes to each hash on a core of its own.
-type parallelHashes []hash.Hash
-
-func (p parallelHashes) Write(data []byte) (int, error) {
-	var writers sync.WaitGroup
-	for _, sum := range p {
-		writers.Go(func() { sum.Write(data) })
-	}
-	writers.Wait()
-	return len(data), nil
+	sums.Flush()
+	return pbconv.DecodeChecksums(&pb.Checksums{Md5: sums.Hashes[0].Sum(nil), Sha256: sums.Hashes[1].Sum(nil)}), nil
 }

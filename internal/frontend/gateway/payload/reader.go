@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/suvela/depotfs/internal/base/hashpipe"
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
 	"github.com/suvela/depotfs/internal/frontend/gateway/sigv4"
@@ -37,6 +38,7 @@ type Reader struct {
 
 	algorithm                         checksum.Algorithm
 	md5Hash, sha256Hash, checksumHash hash.Hash // the last two may be nil
+	hashes                            hashpipe.Writer
 	expectedMD5, expectedSHA256       []byte
 	// checksumSource is the header or trailer with the expected checksum, or nil.
 	checksumSource http.Header
@@ -45,6 +47,7 @@ type Reader struct {
 // NewReader returns a Reader that hashes size bytes of input, with algorithm unless that is empty.
 func NewReader(input io.Reader, size int64, algorithm checksum.Algorithm) *Reader {
 	r := &Reader{input: input, size: size, md5Hash: md5.New()}
+	r.hashes.Hashes = []hash.Hash{r.md5Hash}
 	_ = r.RequireAlgorithm(algorithm) // there is no other yet
 	return r
 }
@@ -84,6 +87,7 @@ func (r *Reader) expectPlainBody(header http.Header, payloadHash string) (err er
 		return s3error.InvalidArgument.Errorf("%s is %q, expected a SHA-256 value, %s or a supported streaming mode", sigv4.PayloadHashHeader, payloadHash, sigv4.UnsignedPayload)
 	}
 	r.sha256Hash = sha256.New()
+	r.hashes.Hashes = append(r.hashes.Hashes, r.sha256Hash)
 	return nil
 }
 
@@ -117,16 +121,17 @@ func (r *Reader) RequireAlgorithm(algorithm checksum.Algorithm) error {
 		return s3error.InvalidRequest.Errorf("the checksum algorithm is %s, expected %s", r.algorithm, algorithm)
 	}
 	r.algorithm, r.checksumHash = algorithm, algorithm.NewHash()
+	r.hashes.Hashes = append(r.hashes.Hashes, r.checksumHash)
 	return nil
 }
 
 // Size returns the declared length of the content, or -1.
 func (r *Reader) Size() int64 { return r.size }
 
-// MD5 returns the MD5 of the content that has been read.
+// MD5 returns the MD5 of the content, which must have been read to its end.
 func (r *Reader) MD5() []byte { return r.md5Hash.Sum(nil) }
 
-// Checksum returns the checksum of the content that has been read, if an algorithm was selected.
+// Checksum returns the checksum of the content, which must have been read to its end, if an algorithm was selected.
 func (r *Reader) Checksum() checksum.Checksum {
 	if r.checksumHash == nil {
 		return checksum.Checksum{}
@@ -140,12 +145,9 @@ func (r *Reader) Read(buffer []byte) (byteCount int, err error) {
 	}
 	byteCount, r.err = r.input.Read(buffer)
 	r.readBytes += int64(byteCount)
-	for _, contentHash := range []hash.Hash{r.md5Hash, r.sha256Hash, r.checksumHash} {
-		if contentHash != nil {
-			contentHash.Write(buffer[:byteCount])
-		}
-	}
+	_, _ = r.hashes.Write(buffer[:byteCount])
 	if r.err == io.EOF { //nolint:errorlint // only a bare io.EOF ends a stream
+		r.hashes.Flush()
 		r.err = cmp.Or(r.verifyContent(), io.EOF)
 	}
 	return byteCount, r.err
