@@ -29,6 +29,9 @@ type PutOptions struct {
 	VerifyAll bool
 	// Checksum makes Put compare the content of every file, whatever its times say.
 	Checksum bool
+	// SkipExisting makes Put skip a file whose source has an unchanged status, without a read of that or of its replicas, and count it in
+	// [PutResult.UncheckedFiles]. Silent damage is then left to the audit. It excludes Checksum and RemoveSource.
+	SkipExisting bool
 	// Include and Exclude select what Put saves. They are patterns as in [GetOptions], relative to each local directory.
 	// Put fails with [ErrNotFound] if an include matches nothing.
 	Include, Exclude []string
@@ -87,7 +90,7 @@ func (o PutOptions) toInternal() upload.Options {
 	options := upload.Options{
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, OnNotice: o.OnNotice,
-		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
+		Checksum: o.Checksum, SkipExisting: o.SkipExisting, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
 		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
 		Outputs: o.Outputs, Atomic: o.Atomic, Part: o.Part, PartCount: o.PartCount, Attempt: o.Attempt, Shard: o.Shard,
 	}
@@ -151,6 +154,8 @@ type PutResult struct {
 	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
 	// ExpiringFiles is the part of Files that has a retention.
 	ExpiringFiles int64 `json:"expiring_files,omitempty"`
+	// UncheckedFiles is the part of Files that SkipExisting has skipped without a read of their replicas.
+	UncheckedFiles int64 `json:"unchecked_files,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`

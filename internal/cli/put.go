@@ -26,7 +26,9 @@ import (
 const defaultMinAge = 30 * time.Second
 
 // localSourceFlags are the flags that need a file or directory as the source.
-var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial", "output", "atomic", "part", "attempt", "shard"}
+var localSourceFlags = []string{
+	"include", "exclude", "dry-run", "watch", "remove-source", "partial", "output", "atomic", "part", "attempt", "shard", "skip-existing",
+}
 
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
@@ -95,6 +97,8 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out what matches `glob` (repeatable)")
 	command.Flags().BoolVarP(&flags.options.DryRun, "dry-run", "n", false, "list the files that would be sent, and change nothing")
 	command.Flags().BoolVar(&flags.options.Checksum, "checksum", false, "compare every file's content, and ignore its times")
+	command.Flags().BoolVar(&flags.options.SkipExisting, "skip-existing", false,
+		"skip each saved file whose size and times are unchanged, and do not check its replicas")
 	flags.minAge = units.Duration(defaultMinAge)
 	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
 	command.Flags().Var(&flags.minAge, "min-age", "with --watch, how long a file must stay unchanged")
@@ -110,7 +114,7 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 		"with --watch, publish each file that no --output matches once it is unchanged for --min-age")
 	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
-	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots always re-read a file before it is skipped")
+	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots re-read a skipped file, except with --skip-existing")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
 	return command
 }
@@ -243,7 +247,15 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 		client.PutResult
 		bottleneckField
 	}{result, bottleneck}, "Saved %s (%s, %s transferred) in %s%s",
-		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), bottleneck.formatSuffix()+formatExpiry(result, options.Retention))
+		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), bottleneck.formatSuffix()+
+			formatExpiry(result, options.Retention)+formatUnchecked(result))
+}
+
+func formatUnchecked(result client.PutResult) string {
+	if result.UncheckedFiles == 0 {
+		return ""
+	}
+	return "; " + terminal.FormatCount(result.UncheckedFiles, "file") + " skipped and not checked"
 }
 
 // formatExpiry returns the end of the line that reports result.

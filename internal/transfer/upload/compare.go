@@ -68,7 +68,7 @@ func (p *pipeline) compareTasks(tasks iter.Seq[task], check replicaCheck) iter.S
 		if p.isRootNew && !exnode.IsStagedPath(page[0].remotePath) {
 			return page, nil
 		}
-		return page, p.comparePage(ctx, page, check, !p.trustsTimes(page[0].Entry))
+		return page, p.comparePage(ctx, page, check, !p.trustsTimes(page[0].Entry) && !p.options.SkipExisting)
 	})
 }
 
@@ -124,7 +124,7 @@ func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) 
 	case attributes.Type != exnode.TypeFile:
 		return p.options.newMatch(attributes, remote), true
 	case remote.Size == entry.Size() && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) && !isFromOtherDisk(entry, remote) &&
-		!fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && p.trustsTimes(entry) && entry.IsCurrent():
+		!fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && (p.trustsTimes(entry) || p.options.skipsChecks(remote)) && entry.IsCurrent():
 		return p.options.newMatch(attributes, remote), true
 	default:
 		return newMismatch(remote), remote.Size > entry.Size()

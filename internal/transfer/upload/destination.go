@@ -37,6 +37,7 @@ type savedEntry struct {
 	session.Saved
 	needsCommit bool // to update its attributes or retention, or to check the version condition
 	isPermanent bool
+	isUnchecked bool // its replicas were not re-read
 	isOnlyCopy  bool // a source of it has been removed
 }
 
@@ -135,14 +136,16 @@ const (
 // requested policy or is not confirmed by its depots.
 func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, check replicaCheck) error {
 	isUnsaved := map[exnode.ContentID]bool{}
-	var contents []exnode.ContentID
+	var contents, uncheckedContents []exnode.ContentID
 	for index, c := range comparisons {
 		switch remote := &remotes[index]; {
 		case remote.Type != exnode.TypeFile || c.saved == nil && c.prefix == nil:
-		case o.options.isSatisfiedBy(remote.Policy):
-			contents = append(contents, remote.Content)
-		default:
+		case !o.options.isSatisfiedBy(remote.Policy):
 			isUnsaved[remote.Content] = true
+		case c.saved != nil && o.options.skipsChecks(&remote.File):
+			uncheckedContents, c.saved.isUnchecked = append(uncheckedContents, remote.Content), true
+		default:
+			contents = append(contents, remote.Content)
 		}
 	}
 	if check == rereadReplicas {
@@ -151,6 +154,11 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 			return err
 		}
 		maps.Copy(isUnsaved, damaged)
+		unsaved, err := o.cluster.FindUnsaved(ctx, uncheckedContents) // the depots answer from their indexes
+		if err != nil {
+			return err
+		}
+		maps.Copy(isUnsaved, unsaved)
 	}
 	for index, c := range comparisons {
 		if isUnsaved[remotes[index].Content] {
@@ -160,6 +168,11 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 		}
 	}
 	return nil
+}
+
+// skipsChecks reports whether SkipExisting applies to remote. A staged file is always checked, since its publication replaces another version.
+func (o Options) skipsChecks(remote *exnode.File) bool {
+	return o.SkipExisting && !exnode.IsStagedPath(remote.Path)
 }
 
 // isSatisfiedBy reports whether a saved file has every part of the policy that the options state.

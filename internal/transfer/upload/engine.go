@@ -42,6 +42,8 @@ type Options struct {
 	KeepMode bool
 	// Checksum makes Put compare the content of every file, whatever its times say.
 	Checksum bool
+	// SkipExisting makes Put skip a file whose status is unchanged, without a read of its source or its replicas.
+	SkipExisting bool
 	// Include and Exclude select what Put saves; see package pattern.
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources, through outages of any length.
@@ -80,6 +82,8 @@ type Result struct {
 	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
 	// ExpiringFiles is the part of Files that has a retention.
 	ExpiringFiles int64 `json:"expiring_files,omitempty"`
+	// UncheckedFiles is the part of Files that SkipExisting has skipped without a read of their replicas.
+	UncheckedFiles int64 `json:"unchecked_files,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`
@@ -134,6 +138,8 @@ func (o Options) validate() error {
 		return newInvalidArgumentError("the number of outputs to keep is %d, expected at least 0", *o.Watch.KeepLast)
 	case o.Atomic && (o.Watch != nil || o.Partial || len(o.Outputs) > 0 || o.PartCount > 0):
 		return newInvalidArgumentError("an atomic upload is one complete output, and takes no watch, outputs, parts or partial run")
+	case o.SkipExisting && (o.Checksum || o.RemoveSource):
+		return newInvalidArgumentError("skipping existing files leaves them unchecked, so it excludes a checksum comparison and the removal of sources")
 	case o.PartCount < 0 || o.PartCount > maxPartCount || o.Part < 0 || o.Part >= max(o.PartCount, 1):
 		return newInvalidArgumentError("part %d/%d is out of range, expected I/N with I from 0 to N-1 and N up to %d", o.Part, o.PartCount,
 			maxPartCount)

@@ -86,6 +86,9 @@ func (o *operation) countEntry(source *sourceFile, saved session.Saved) {
 	}
 	if source.attributes.Type == exnode.TypeFile {
 		o.totals.countFile(1, source.size, o.options.Retention > 0 && !source.isPermanent())
+		if source.saved != nil && source.saved.isUnchecked {
+			o.totals.UncheckedFiles++
+		}
 		if source.path == o.root {
 			o.totals.Version, o.totals.Content = saved.Version, saved.Content
 		}
