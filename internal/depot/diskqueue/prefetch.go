@@ -8,7 +8,11 @@ import (
 
 // Prefetch waits until the page cache has ranges, and takes no turn for those that it has already. It reorders
 // ranges, and leaves I/O errors to the caller's reads. It fails only if the requester's context ends.
+// A fast disk needs no prefetch, so only sampleRate calls a second have an effect there, which keep measuring it.
 func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
+	if !q.IsSlow() && !q.sampleLimit.Allow() {
+		return nil
+	}
 	defer q.reportWait(requester)()
 	var missing []Range
 	for _, merged := range mergeRanges(ranges) {
