@@ -153,10 +153,11 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	return err
 }
 
-// repeatCommand runs a command up to maxCount times, a second apart, until ctx ends. It records their durations.
+// repeatCommand runs a command up to maxCount times, until ctx ends. It records their durations.
 func (t *trial) repeatCommand(ctx context.Context, name string, maxCount int, runCommand func(index int) error) error {
 	var seconds []float64
-	for len(seconds) < maxCount && wait.Sleep(ctx, time.Second) == nil {
+	interval := time.Duration(float64(time.Second) / *rateScale)
+	for len(seconds) < maxCount && wait.Sleep(ctx, interval) == nil {
 		startedAt := time.Now()
 		if err := runCommand(len(seconds)); err != nil {
 			return err
