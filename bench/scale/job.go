@@ -83,8 +83,12 @@ func (j job) readLeaderUsage(ctx context.Context) (leaderUsage, error) {
 	return leaderUsage{time.Now(), logIndex, writtenBytes[0], cpuTime}, nil
 }
 
-// measureIdleUploads reports the leader's work with no upload, a tenth of the clients and all of them. Each waits for its standard input.
+// measureIdleUploads reports the leader's work with no upload, a tenth of the clients and all of them. Each watches an empty directory.
 func (j job) measureIdleUploads(ctx context.Context) error {
+	source, err := os.MkdirTemp(j.directory, "empty-")
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var processes sync.WaitGroup
 	defer processes.Wait()
@@ -92,15 +96,11 @@ func (j job) measureIdleUploads(ctx context.Context) error {
 	startedCount := 0
 	for _, uploadCount := range []int{0, j.clientCount / 10, j.clientCount} {
 		for ; startedCount < uploadCount; startedCount++ {
-			command := j.newCommand(ctx, startedCount, "put", "-q", "-", fmt.Sprint("/streams/", startedCount))
-			input, err := command.StdinPipe()
-			if err := errors.Join(err, command.Start()); err != nil {
+			command := j.newCommand(ctx, startedCount, "put", "-q", "--watch", source, fmt.Sprint("/watches/", startedCount))
+			if err := command.Start(); err != nil {
 				return err
 			}
-			processes.Go(func() { _ = command.Wait() }) // countActiveUploads finds one that has failed
-			if _, err := input.Write([]byte("start\ndata")); err != nil {
-				return err
-			}
+			processes.Go(func() { _ = command.Wait() }) // reportLeaderUsage finds one that has failed
 			time.Sleep(10 * time.Millisecond)
 		}
 		if err := j.reportLeaderUsage(ctx, uploadCount); err != nil {
