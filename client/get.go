@@ -40,6 +40,9 @@ type GetOptions struct {
 	// FollowLocalLinks accepts a local path through a symlink that has the name of a component of the remote path.
 	// It is off because an earlier download may have created that symlink, with a target that its uploader chose.
 	FollowLocalLinks bool
+	// Shard makes Get fetch only its share into a destination that several hosts write; see docs/shards.md.
+	// The result then counts that share. It cannot be combined with Follow or OnDryRun.
+	Shard Shard
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(GetProgress)
 	// OnNotice, if set, is told what the download waits for, and what the destination
@@ -55,7 +58,7 @@ type GetOptions struct {
 func (o GetOptions) toInternal() download.Options {
 	options := download.Options{
 		Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, Partial: o.Partial, SkipSync: o.SkipSync,
-		InPlace: o.InPlace, FollowLocalLinks: o.FollowLocalLinks, OnNotice: o.OnNotice, OnDryRun: o.OnDryRun,
+		InPlace: o.InPlace, FollowLocalLinks: o.FollowLocalLinks, OnNotice: o.OnNotice, OnDryRun: o.OnDryRun, Shard: o.Shard,
 	}
 	if o.OnProgress != nil {
 		options.OnProgress = func(progress download.Progress) { o.OnProgress(GetProgress(progress)) }
@@ -75,6 +78,8 @@ type GetResult struct {
 	Bytes int64 `json:"bytes"`
 	// TransferredBytes leaves out what the destination already had.
 	TransferredBytes int64 `json:"transferred_bytes"`
+	// AwaitsShards means that a shard has its share, and that others have yet to deliver theirs.
+	AwaitsShards bool `json:"awaits_shards,omitempty"`
 }
 
 // Get downloads a file or tree. A directory goes into a localPath that ends in "/" under its own

@@ -16,6 +16,8 @@ type SubscribeOptions struct {
 	Include, Exclude []string
 	// FromNow skips what exists at the first start.
 	FromNow bool
+	// Shard selects the outputs whose paths hash to it. They are delivered into the subdirectory shard-INDEX-of-COUNT.
+	Shard Shard
 	// InPlace and FollowLocalLinks are as in [GetOptions].
 	InPlace, FollowLocalLinks bool
 	// OnDelivered is called for each output once it is whole and on disk. An error ends the subscription.
@@ -44,7 +46,7 @@ func (c *Client) Subscribe(ctx context.Context, remotePath, localDirectory strin
 	return classifyError(subscription.Run(ctx, subscription.Config{
 		Files: c.files, Downloads: c.downloads, Cluster: fmt.Sprintf("%.16x", sha256.Sum256(c.dialer.Credentials.Authority.RawSubjectPublicKeyInfo)),
 		RemoteRoot: remotePath, LocalDirectory: filepath.Clean(localDirectory), Include: options.Include, Exclude: options.Exclude, FromNow: options.FromNow,
-		InPlace: options.InPlace, FollowLocalLinks: options.FollowLocalLinks,
+		InPlace: options.InPlace, FollowLocalLinks: options.FollowLocalLinks, Shard: options.Shard,
 		OnDelivered: options.OnDelivered, Process: options.Process, OnNotice: options.OnNotice,
 	}))
 }

@@ -35,6 +35,7 @@ matches nothing is an error.`,
 		Example: `  depotfs get /runs/42 ./run-42
   depotfs get /runs/42 ./plots --include 'plt_*' --exclude '*.tmp'
   depotfs get /runs/43 ./run-43 --follow --linger 30m
+  srun -N4 sh -c 'depotfs get /runs/42 /scratch/run-42 --shard $SLURM_PROCID/4'
   depotfs get --exnode run-42.exnode ./run-42`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && arguments[len(arguments)-1] == "" {
@@ -71,6 +72,7 @@ matches nothing is an error.`,
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
 	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")
+	registerShardFlag(flags, &options.Shard, "download only share `i/n`, from 0, into a LOCAL that n hosts write")
 	addDestinationFlags(command, &options.InPlace, &options.FollowLocalLinks)
 	a.transfer.register(flags)
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
@@ -115,7 +117,7 @@ func (a *app) reportDownload(options client.GetOptions, download func(client.Get
 	options.OnNotice, options.OnSpeedReport = bar.PrintMessage, a.newSpeedHandler(bar, &bottleneck)
 	result, err := download(options)
 	bar.Stop()
-	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
+	fileCount, size := formatShare(options.Shard, result.Files), terminal.FormatSize(result.Bytes)
 	if err == nil && options.OnDryRun != nil {
 		return a.printResult(result, "Would download %s of %s (%s)", terminal.FormatSize(result.TransferredBytes), fileCount, size)
 	}

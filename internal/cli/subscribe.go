@@ -46,7 +46,7 @@ not read and what was removed before it arrived.`,
 		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			if program != "" {
 				options.Process = func(ctx context.Context, localPath string) error {
-					return a.runProgramAlone(ctx, program, arguments[1], localPath)
+					return a.runProgramAlone(ctx, program, options.Shard.JoinDirectory(arguments[1]), localPath)
 				}
 			}
 			return c.Subscribe(ctx, arguments[0], arguments[1], options)
@@ -57,6 +57,7 @@ not read and what was removed before it arrived.`,
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
 	flags.BoolVar(&options.FromNow, "from-now", false, "skip what exists at the first start")
 	flags.StringVar(&program, "exec", "", "run `program` with the path of each output, at least once, without a shell")
+	registerShardFlag(flags, &options.Shard, "deliver only share `i/n`, from 0, of the outputs, into LOCAL/shard-I-of-N")
 	addDestinationFlags(command, &options.InPlace, &options.FollowLocalLinks)
 	flags.Var(&a.transfer.maxRate, "bwlimit", "transfer at most `rate` bytes per second, such as 50MB; 0 is no limit")
 	return command

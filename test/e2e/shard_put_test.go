@@ -247,7 +247,8 @@ func testShardRecipeOfTheGuide(t *testing.T, user harness.User) {
 	shell, scratch := newGuideShell(t, user), t.TempDir()
 	require.NoError(t, os.Symlink(source, scratch+"/run-42"))
 	require.Zero(t, shell.startScript(t.Context(), srunScript+shell.readScript("## Several transfer hosts"), "SCRATCH="+scratch)())
-	requireRemoteTree(t, user, "/runs/42", source)
+	require.Zero(t, shell.startScript(t.Context(), srunScript+shell.readScript("is divided in the same way"), "SCRATCH="+scratch)())
+	require.NoError(t, sampledata.Compare(source, scratch+"/copy-42"))
 }
 
 func testPiecesOfOtherSourcesAreNeverMixed(t *testing.T, user harness.User) {

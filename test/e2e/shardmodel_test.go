@@ -255,3 +255,63 @@ func (m *shardModel) runAllShards(shardCount int, run func(client.Shard) error) 
 	shards.Wait()
 	require.NoError(m.t, errors.Join(errs...))
 }
+
+// getShard is as putShard.
+func (m *shardModel) getShard(directory string, shard client.Shard, byteLimit int64) error {
+	ctx, cancel := context.WithCancel(m.t.Context())
+	defer cancel()
+	localPath, remotePath := m.getPaths(directory)
+	result, err := m.client.Get(ctx, remotePath, localPath, client.GetOptions{
+		Shard: shard, SkipSync: true,
+		OnProgress: func(progress client.GetProgress) {
+			if byteLimit > 0 && progress.Bytes >= byteLimit {
+				cancel()
+			}
+		},
+	})
+	m.t.Logf("get of shard %v with byteLimit %d: %+v, %v", shard, byteLimit, result, err)
+	return err
+}
+
+// The same for downloads. Their source changes as the model's is saved again.
+func TestShardedGetsFollowTheirModel(t *testing.T) {
+	t.Parallel()
+	runShardSeeds(t, func(m *shardModel) {
+		saveSource := func() {
+			_, err := m.putShard(client.Shard{}, 0)
+			require.NoError(m.t, err)
+		}
+		directory := m.t.TempDir() + "/run"
+		for range 2 {
+			saveSource()
+			shardCount := 2 + m.random.IntN(3)
+			for range 5 {
+				if m.random.IntN(6) == 0 {
+					shardCount = 2 + m.random.IntN(3)
+				}
+				var shards sync.WaitGroup
+				for range 1 + m.random.IntN(shardCount) { // one may run twice at once
+					shard, byteLimit := client.Shard{Index: m.random.IntN(shardCount), Count: shardCount}, max(0, m.random.Int64N(12<<20)-8<<20)
+					shards.Go(func() { _ = m.getShard(directory, shard, byteLimit) })
+				}
+				if m.random.IntN(3) == 0 {
+					m.replaceRandomFile()
+					saveSource()
+				}
+				shards.Wait()
+				for name := range m.getVersion() {
+					if content, err := os.ReadFile(directory + "/" + name); !os.IsNotExist(err) {
+						m.requireFileVersion(name, sha256.Sum256(content))
+					}
+				}
+			}
+			m.runAllShards(shardCount, func(shard client.Shard) error { return m.getShard(directory, shard, 0) })
+			if m.isSingleFile {
+				require.Equal(m.t, m.getVersion(), readTreeVersion(m.t, directory), "all shards have succeeded")
+			} else {
+				require.NoError(m.t, sampledata.Compare(m.directory, directory), "all shards have succeeded")
+			}
+			m.replaceRandomFile()
+		}
+	})
+}

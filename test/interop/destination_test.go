@@ -57,6 +57,7 @@ func TestDestinations(t *testing.T) {
 		"full disk, subscribed":    f.testSubscriptionOnFullDisk,
 		"quota error at close":     f.testQuotaErrorAtClose,
 		"no locks":                 f.testConcurrentDownloadsWithoutLocks,
+		"shards":                   f.testShardsWithoutLocks,
 		"drop box":                 f.testDropBox,
 		"concurrent, read-only":    f.testConcurrentReadOnlyTree,
 		"another user's partial":   f.testPartialOfAnotherUser,

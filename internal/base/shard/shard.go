@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -48,6 +49,14 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
 // IsDivided reports whether there are other shards.
 func (s Shard) IsDivided() bool { return s.Count > 1 }
 
+// JoinDirectory returns the subdirectory of localDirectory that belongs to this shard alone, or localDirectory if there is no other.
+func (s Shard) JoinDirectory(localDirectory string) string {
+	if !s.IsDivided() {
+		return localDirectory
+	}
+	return filepath.Join(localDirectory, fmt.Sprintf("shard-%d-of-%d", s.Index, s.Count))
+}
+
 // Owns reports whether the shard does what only one may do for path. That one has the first piece of a file.
 func (s Shard) Owns(path string) bool { return s.getPieceIndex(path) == 0 }
 
@@ -68,9 +77,12 @@ type Piece struct {
 // GetLength returns the number of bytes.
 func (p Piece) GetLength() int64 { return p.End - p.Start }
 
+// CountPieces returns the number of shards that have a share of a file of size bytes.
+func (s Shard) CountPieces(size int64) int { return int(max(1, min(size/minPieceSize, int64(s.Count)))) }
+
 // FindPiece reports false if the shard has no share of the file. Each shard has at most one piece, and all are about equally long.
 func (s Shard) FindPiece(path string, size int64) (_ Piece, found bool) {
-	index, count := s.getPieceIndex(path), max(1, min(size/minPieceSize, int64(s.Count)))
+	index, count := s.getPieceIndex(path), int64(s.CountPieces(size))
 	if index >= count {
 		return Piece{}, false
 	}

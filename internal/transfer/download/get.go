@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -41,6 +42,8 @@ type Options struct {
 	SkipSync bool
 	// InPlace is as in [destination.Options]. FollowLocalLinks skips [destination.CheckLocalLinks].
 	InPlace, FollowLocalLinks bool
+	// Shard selects a share of the bytes, or of the outputs in FollowOutputs.
+	Shard shard.Shard
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(Progress)
 	// OnNotice, if set, is told what the download waits for, and what the destination did not allow.
@@ -64,6 +67,8 @@ type Result struct {
 	Bytes int64 `json:"bytes"`
 	// TransferredBytes leaves out what the destination already had.
 	TransferredBytes int64 `json:"transferred_bytes"`
+	// AwaitsShards means that a shard has its share, and that others have yet to deliver theirs.
+	AwaitsShards bool `json:"awaits_shards,omitempty"`
 }
 
 // Get downloads the file or tree at the canonical remotePath. A directory goes into a localPath
@@ -73,7 +78,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 	if options.Follow && options.OnDryRun != nil {
 		return Result{}, connect.NewError(connect.CodeInvalidArgument, errors.New("a dry run cannot follow an upload"))
 	}
-	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *treeDownload) error {
+	return e.runShare(ctx, remotePath, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		if options.Follow {
 			return e.followTree(ctx, t)
 		}
@@ -132,7 +137,7 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 	if strings.HasSuffix(localPath, "/") {
 		localPath += "." // the root's name is not among the arguments, so its contents go into localPath
 	}
-	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *treeDownload) error {
+	return e.runShare(ctx, portable.Root, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		t.countTotals(portable.ExNodes())
 		return e.addTree(ctx, t, portable.ExNodes())
 	})

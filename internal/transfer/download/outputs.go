@@ -187,7 +187,7 @@ func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) 
 }
 
 func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
-	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(offer.Unit))) != nil {
+	if !f.options.Shard.Owns(offer.Unit) || f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(offer.Unit))) != nil {
 		return
 	}
 	// A pending file may have no parent yet.
@@ -199,6 +199,8 @@ func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	switch wasOversized := f.oversized[delivery.Path]; {
+	case !f.options.Shard.Owns(delivery.Path): // it gets no record, because a rename may bring it to this shard
+		f.feed.FinishDelivery(delivery, changefeed.ErrAbandoned)
 	case f.reportIfMarked(delivery), wasOversized && !f.checkSpace(ctx, delivery): // no change announces the end of a file's mark
 		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
 	case wasOversized || f.isDiskFull.Load():

@@ -42,6 +42,7 @@ type pipeline struct {
 type treeDownload struct {
 	*pipeline
 	selection
+	shardState
 	remoteRoot, localPath string
 	results               *resultCollector
 	abort                 context.CancelCauseFunc
@@ -135,7 +136,7 @@ func (t *treeDownload) writeEntry(ctx context.Context, node exnode.ExNode, isSel
 		t.recordError(node.Path, t.tree.DeclareDirectory(name, node.Attributes))
 	}
 	switch {
-	case !isSelected:
+	case !isSelected, t.writeShare(ctx, node, onFileResult):
 	case node.Type == exnode.TypeDirectory:
 		t.recordError(node.Path, t.tree.MakeDirectory(name))
 	case node.Type == exnode.TypeSymlink:
@@ -192,6 +193,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 		}
 	}
 	t.directory = directory
+	t.openShardLog()
 	return nil
 }
 
@@ -232,9 +234,9 @@ func (t *treeDownload) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 		if err != nil {
 			return
 		}
-		if node.Type == exnode.TypeFile && t.isSelected(node.File) {
+		if piece, hasShare := t.options.Shard.FindPiece(node.Path, node.Size); hasShare && node.Type == exnode.TypeFile && t.isSelected(node.File) {
 			fileCount++
-			byteCount += node.Size
+			byteCount += piece.GetLength()
 		}
 	}
 	t.results.setTotals(fileCount, byteCount)

@@ -42,6 +42,7 @@ type definition struct {
 	Remote  changefeed.Path `json:"remote"`
 	Include []string        `json:"include"`
 	Exclude []string        `json:"exclude"`
+	Shard   string          `json:"shard,omitempty"`
 }
 
 type progress struct {
@@ -72,6 +73,9 @@ func openStore(config Config) (*store, progress, error) {
 			Cluster: config.Cluster, Remote: changefeed.Path(config.RemoteRoot),
 			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),
 		},
+	}
+	if config.Shard.IsDivided() {
+		s.definition.Shard = config.Shard.String()
 	}
 	if err := destination.CheckLocalLinks(s.localDirectory, config.RemoteRoot); err != nil && !config.FollowLocalLinks {
 		return nil, progress{}, err
@@ -128,6 +132,9 @@ func (s *store) readProgress() (progress, error) {
 		return progress{}, fmt.Errorf("%s: %w", s.getPositionPath(), err)
 	case stored.Cluster != s.definition.Cluster:
 		return progress{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s is subscribed to another cluster", s.localDirectory))
+	case stored.Shard != s.definition.Shard:
+		return progress{}, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("%s has the subscription of shard %s", s.localDirectory, cmp.Or(stored.Shard, "0/1")))
 	case stored.Remote != s.definition.Remote || !slices.Equal(stored.Include, s.definition.Include) || !slices.Equal(stored.Exclude, s.definition.Exclude):
 		return progress{}, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("%s is subscribed to %q with the includes %q and the excludes %q", s.localDirectory, stored.Remote, stored.Include, stored.Exclude))

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/base/pattern"
+	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
@@ -45,6 +46,7 @@ type Config struct {
 	RemoteRoot, LocalDirectory string
 	Include, Exclude           []string
 	FromNow                    bool
+	Shard                      shard.Shard
 	InPlace, FollowLocalLinks  bool
 
 	OnDelivered func(localPath string) error
@@ -71,7 +73,11 @@ type subscription struct {
 func Run(ctx context.Context, config Config) error {
 	if _, err := pattern.NewFilter(config.Include, config.Exclude, config.RemoteRoot); err != nil {
 		return err
+	} else if err := config.Shard.Validate(); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	// A subscription renames whole directories as it follows the cluster, which several at different positions cannot do to one copy.
+	config.LocalDirectory = config.Shard.JoinDirectory(config.LocalDirectory)
 	store, stored, err := openStore(config)
 	if err != nil {
 		return err
@@ -120,7 +126,7 @@ func (s *subscription) deliverOutputs(ctx context.Context) error {
 	wait.Notify(s.saveDue)
 	options := download.Options{
 		Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames),
-		InPlace: s.InPlace, FollowLocalLinks: s.FollowLocalLinks, OnNotice: s.OnNotice,
+		InPlace: s.InPlace, FollowLocalLinks: s.FollowLocalLinks, OnNotice: s.OnNotice, Shard: s.Shard,
 	}
 	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s)
 }

@@ -16,12 +16,16 @@ type directoryContents struct {
 	partialNames map[string][]string
 	// stagingNames has the same for the staging directories of trees without [Options.Owner].
 	stagingNames map[string][]string
+	// pieceNames has the same for the directories in which shards write a file.
+	pieceNames map[string][]string
 }
 
 // readContents takes a directory that may be written but not listed, such as a drop box, to be empty.
 func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents, error) {
 	const namesPerRead = 1024
-	contents := directoryContents{names: newNameSet(), partialNames: map[string][]string{}, stagingNames: map[string][]string{}}
+	contents := directoryContents{
+		names: newNameSet(), partialNames: map[string][]string{}, stagingNames: map[string][]string{}, pieceNames: map[string][]string{},
+	}
 	if isNew {
 		return contents, nil
 	}
@@ -37,6 +41,8 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 				contents.names.addName(name)
 			} else if strings.HasPrefix(name, prefix+stagingSuffix) {
 				contents.stagingNames[prefix] = append(contents.stagingNames[prefix], name)
+			} else if strings.HasPrefix(name, prefix+piecesSuffix) {
+				contents.pieceNames[prefix] = append(contents.pieceNames[prefix], name)
 			} else if !strings.HasPrefix(name, prefix+temporarySuffix) {
 				contents.partialNames[prefix] = append(contents.partialNames[prefix], name)
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"runtime"
 
@@ -49,6 +50,8 @@ func ensureSymlink(final entry, target string) error {
 	return nil
 }
 
+type extentSeq = iter.Seq2[exnode.Extent, error]
+
 var errDifferent = errors.New("the local file differs")
 
 // KeepIfIdentical reports whether the file at name already has node's content,
@@ -56,10 +59,16 @@ var errDifferent = errors.New("the local file differs")
 // so a local copy that was damaged or edited is not mistaken for a good one.
 // It calls onMatch, concurrently, with the length of each extent that matches.
 func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExNode, onMatch func(length int64)) (bool, error) {
+	return t.KeepIfExtentsMatch(ctx, name, node.File, node.CheckedExtents(), onMatch)
+}
+
+// KeepIfExtentsMatch is KeepIfIdentical for some of the extents of node.
+func (t *Tree) KeepIfExtentsMatch(ctx context.Context, name string, node exnode.File, extents extentSeq, onMatch func(int64)) (bool, error) {
 	if _, err := t.claimName(name); err != nil {
 		return false, err
 	}
-	return t.compareFile(ctx, name, node, onMatch, func(final entry, file *os.File) error {
+	return t.compareFile(ctx, name, node.Size, extents, onMatch, func(final entry, file *os.File) error {
+		t.removePieces(name, final)
 		t.syncRootNames() // the file is the download's from now on
 		// The bytes that matched may be only in the page cache.
 		return t.syncWithAttributes(file, final, final.getPath(), node.Attributes)
@@ -68,11 +77,13 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 
 // IsIdentical reports whether name is a regular file with node's content. It changes nothing.
 func (t *Tree) IsIdentical(ctx context.Context, name string, node exnode.ExNode) (bool, error) {
-	return t.compareFile(ctx, name, node, func(int64) {}, func(entry, *os.File) error { return nil })
+	return t.compareFile(ctx, name, node.Size, node.CheckedExtents(), func(int64) {}, func(entry, *os.File) error { return nil })
 }
 
-func (t *Tree) compareFile(ctx context.Context, name string, node exnode.ExNode, onMatch func(int64), onIdentical func(entry, *os.File) error) (bool, error) {
-	if stat, err := t.statEntry(name); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != node.Size {
+func (t *Tree) compareFile(ctx context.Context, name string, size int64, extents extentSeq, onMatch func(int64),
+	onIdentical func(entry, *os.File) error,
+) (bool, error) {
+	if stat, err := t.statEntry(name); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != size {
 		return false, nil
 	}
 	err := t.withEntry(name, func(final entry) error {
@@ -81,7 +92,7 @@ func (t *Tree) compareFile(ctx context.Context, name string, node exnode.ExNode,
 			return errDifferent
 		}
 		defer file.Close()
-		if err := t.compareExtents(ctx, file, node, onMatch); err != nil {
+		if err := t.compareExtents(ctx, file, extents, onMatch); err != nil {
 			return err
 		}
 		return onIdentical(final, file)
@@ -92,10 +103,10 @@ func (t *Tree) compareFile(ctx context.Context, name string, node exnode.ExNode,
 	return err == nil, err
 }
 
-func (t *Tree) compareExtents(ctx context.Context, file io.ReaderAt, node exnode.ExNode, onMatch func(length int64)) error {
+func (t *Tree) compareExtents(ctx context.Context, file io.ReaderAt, extents extentSeq, onMatch func(length int64)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for extent, err := range node.CheckedExtents() {
+	for extent, err := range extents {
 		if err == nil {
 			err = ctx.Err()
 		}

@@ -71,6 +71,12 @@ func (s nameSet) listSimilar(name string) []string {
 	return s.variants[hash]
 }
 
+// ClaimName is for an entry that another shard writes. It fails as a write would if the name collides with another.
+func (t *Tree) ClaimName(name string) error {
+	_, err := t.claimName(name)
+	return err
+}
+
 // claimName creates the parents of name, and fails if name would refer to another entry of this
 // download, or to a local entry that is spelled differently. It returns the parent's state.
 func (t *Tree) claimName(name string) (*directory, error) {

@@ -42,7 +42,11 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		if p.isStaged {
 			return p.overwriteInPlace(final, attributes)
 		}
-		return p.moveIntoPlace(hidden, final, attributes)
+		err := p.moveIntoPlace(hidden, final, attributes)
+		if err == nil {
+			p.tree.removePieces(p.name, final)
+		}
+		return err
 	}))
 }
 

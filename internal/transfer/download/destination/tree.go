@@ -76,6 +76,7 @@ type Tree struct {
 	mayUnlockRoot atomic.Bool
 	unlockedModes sync.Map
 	setsLabels    atomic.Bool
+	shardLog      *ShardLog
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -339,7 +340,7 @@ func (t *Tree) finishDirectory(name string, state *directory) error {
 	if !state.exists {
 		return nil
 	}
-	if name == RootName && state.attributes != nil && !t.isStaging {
+	if name == RootName && state.attributes != nil && !t.isStaging && !t.shardLog.exists() { // later shards must set the attributes too
 		t.removeRootMarker()
 	}
 	// The directory is opened first, because its final mode may forbid that. One that is write-only cannot be synced.
