@@ -74,8 +74,10 @@ func (l loadResponse) writeItems(items []wire.LoadItem, readsAhead bool) error {
 		var ranges []store.Range
 		for byteCount := int64(0); len(ranges) < len(items) && byteCount < maxPrefetchBytes; {
 			item := items[len(ranges)]
-			if readsAhead {
+			if readsAhead { // the loads of a section arrive in any order
 				item = item.ExtendToSectionEnd()
+				item.Offset, item.Length = item.Offset-item.Offset%wire.SectionBytes, item.Length+item.Offset%wire.SectionBytes
+				item.WithHashes = item.WithHashes || item.Offset+item.Length == item.AllocationLength
 			}
 			ranges = append(ranges, store.Range{ID: item.Key.AllocationID(), Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes})
 			byteCount += item.Length
