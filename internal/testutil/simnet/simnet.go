@@ -38,19 +38,18 @@ func (l *Link) SetRate(bytesPerSecond float64) {
 	l.bytesPerSecond = bytesPerSecond
 }
 
-func (l *Link) transmit(byteCount int) {
+// reserve queues byteCount bytes, and returns how long they take to pass.
+func (l *Link) reserve(byteCount int) time.Duration {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.bytesPerSecond == 0 || byteCount <= maxMessageSize {
-		l.mutex.Unlock()
-		return
+		return 0
 	}
 	if now := time.Now(); l.idleAt.Before(now) {
 		l.idleAt = now
 	}
 	l.idleAt = l.idleAt.Add(time.Duration(float64(byteCount) / l.bytesPerSecond * float64(time.Second)))
-	delay := time.Until(l.idleAt)
-	l.mutex.Unlock()
-	time.Sleep(delay)
+	return time.Until(l.idleAt)
 }
 
 func (l *Link) getQueueDelay() time.Duration {
@@ -66,7 +65,7 @@ type Site struct{ Inbound, Outbound Link }
 type Network struct {
 	ctx   context.Context
 	hosts sync.Map // by address
-	count byte
+	count uint16
 }
 
 // New returns a network without hosts.
@@ -74,7 +73,9 @@ func New(ctx context.Context) *Network { return &Network{ctx: ctx} }
 
 // Host is a machine with one listener.
 type Host struct {
-	Inbound  Link
+	Inbound, Outbound Link
+	// Disk limits the sum of what the host sends and receives, as a depot's one disk does.
+	Disk     Link
 	network  *Network
 	site     *Site
 	address  netip.AddrPort
@@ -86,7 +87,7 @@ type Host struct {
 // AddHost is not safe for concurrent use.
 func (n *Network) AddHost(site *Site) *Host {
 	n.count++
-	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, n.count}), 1)
+	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(n.count)}), 1+n.count>>8)
 	host := &Host{network: n, site: site, address: address, accepted: make(chan net.Conn)}
 	host.ctx, host.cancel = context.WithCancel(n.ctx)
 	n.hosts.Store(address.String(), host)
@@ -153,16 +154,20 @@ func (h *Host) forward(receiver *Host, input io.ReadCloser, output io.WriteClose
 			}
 		}
 	}()
+	path := []*Link{&h.Disk, &h.Outbound, &receiver.Inbound, &receiver.Disk}
+	if h.site != receiver.site {
+		path = append(path, &h.site.Outbound, &receiver.site.Inbound)
+	}
 	for buffer := make([]byte, segmentSize); ; {
 		count, err := input.Read(buffer)
 		if err != nil {
 			return
 		}
-		if h.site != receiver.site {
-			h.site.Outbound.transmit(count)
-			receiver.site.Inbound.transmit(count)
+		var delay time.Duration
+		for _, link := range path { // the slowest sets the pace, as if the segments were pipelined
+			delay = max(delay, link.reserve(count))
 		}
-		receiver.Inbound.transmit(count)
+		time.Sleep(delay)
 		segments <- append([]byte(nil), buffer[:count]...)
 	}
 }
