@@ -26,12 +26,12 @@ func TestBacklogIsChargedToTheSitesThatCarryIt(t *testing.T) {
 func TestBusySiteIsPacedByItsOwnBacklog(t *testing.T) {
 	const backlogBytes = 1e9
 	p, now := newPacer(), time.Now()
-	p.update(now, backlogBytes, map[exnode.Site]int{"source": 1, "target": 1, "idle-1": 0, "idle-2": 0})
+	p.update(now, backlogBytes, map[exnode.Site]int{"source": 1, "target": 1, "idle-1": 0, "idle-2": 0}, nil)
 	p.backlog = siteBacklog{inbound: siteBytes{"target": backlogBytes}, outbound: siteBytes{"source": backlogBytes}}
 
 	work := urgency{priority: 2, deadline: now.Add(100 * time.Second)}
 	p.chargeRates([]exnode.Replica{{Depot: exnode.Depot{Site: "source"}}}, "target", 1<<20, work)
 
-	require.InDelta(t, backlogBytes/100, float64(p.getLink("source").outbound.Limit()), 1)
-	require.InDelta(t, backlogBytes/100, float64(p.getLink("target").inbound.Limit()), 1)
+	require.InDelta(t, backlogBytes/100, float64(p.getLink("source").outboundBucket.Limit()), 1)
+	require.InDelta(t, backlogBytes/100, float64(p.getLink("target").inboundBucket.Limit()), 1)
 }

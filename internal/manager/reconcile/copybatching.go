@@ -1,10 +1,10 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -12,8 +12,8 @@ const (
 	// The size of a batch is measured in cost: an extent's length, but at least minCopyCost.
 	minCopyCost  = 4 << 10
 	maxBatchCost = 16 << 20
-	// A batch is opened only while less than openingShare of its site's window is in use, so that it can be large.
-	openingShare = 0.75
+	// maxBatchItems bounds the time for which one commit occupies the catalog.
+	maxBatchItems = 1024
 )
 
 func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
@@ -26,27 +26,20 @@ type targetSet struct {
 
 // addCopy adds one copy of an extent to one of sites.
 func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
-	targets, isPossible := r.selectTargets(extent, sites, pace)
+	sources := r.selectSources(extent, sourceIndexes, pace)
+	targets, isPossible := r.selectTargets(extent, sources.indexes, sites, pace)
 	if !isPossible {
 		return "", attemptImpossible
-	}
-	if sourceIndexes = r.selectSources(extent, sourceIndexes, pace); len(sourceIndexes) == 0 {
+	} else if len(sources.indexes) == 0 {
 		return "", attemptDeferred
 	}
-	source, isSourceTrial := r.findTrialSource(extent, sourceIndexes)
+	source, isSourceTrial := r.findTrialSource(extent, sources.indexes)
 	if isSourceTrial && !r.peers.get(source).trial.admits(newTask(extent, pace.priority)) {
 		return "", attemptDeferred
 	}
-	batch := r.findOpenBatch(extent, sourceIndexes, targets, pace)
+	batch := r.findOpenBatch(extent.Length, extent.resolved[sources.indexes[0]].Depot.Site, targets, pace)
 	if batch == nil || isSourceTrial {
-		if pace.isHedge {
-			sourceIndexes = slices.DeleteFunc(sourceIndexes, func(index int) bool {
-				return r.hedgeBySource[extent.resolved[index].Depot.Site] != nil
-			})
-		}
-		if len(sourceIndexes) == 0 {
-			return "", attemptDeferred
-		} else if batch = r.openBatch(extent.Length, targets, pace); batch == nil {
+		if batch = r.openBatch(extent.Length, targets, pace); batch == nil {
 			return "", attemptDeferred
 		}
 	}
@@ -54,7 +47,13 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 		batch.trialSource = &source
 		r.peers.get(source).trial = sourceTrial{isRunning: true, previous: newTask(extent, pace.priority)}
 	}
-	r.addItem(batch, extent, sourceIndexes, pace)
+	r.addItem(batch, extent, sources.indexes, pace)
+	batch.hasOtherSources = batch.hasOtherSources || sources.hasOthers
+	for _, index := range sourceIndexes {
+		if site := extent.resolved[index].Depot.Site; !slices.Contains(batch.sourceSites, site) {
+			batch.sourceSites = append(batch.sourceSites, site)
+		}
+	}
 	return batch.target.Site, attemptStarted
 }
 
@@ -69,21 +68,24 @@ func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []i
 	r.batchesByExtent[extent.ExtentID] = append(r.batchesByExtent[extent.ExtentID], batch)
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.chargeRates(item.sources, batch.target.Site, extent.Length, pace)
-	batch.addQueuedCost(getCopyCost(extent.Length))
-	if pace.isHedge {
-		r.addHedgeSources(batch, item)
+	cost := float64(getCopyCost(extent.Length))
+	batch.chargeMeter(&batch.link.inbound, cost)
+	batch.chargeMeter(&batch.load.inbound, cost)
+	for _, source := range item.sources {
+		batch.chargeMeter(&r.pacer.getLink(source.Depot.Site).outbound, cost/float64(len(item.sources)))
+		batch.chargeMeter(&r.pacer.getDepotLoad(source.Depot).outbound, cost/float64(len(item.sources)))
 	}
 }
 
 // selectTargets returns the first of these sets that has a depot with space: the depots that are expected to be in time, at sites
 // that have answered; the other allowed depots at those sites; and the one site that failed to answer longest ago.
 // Such a site gets one copy at a time, because each may stall.
-func (r *round) selectTargets(extent *extentState, sites []exnode.Site, pace urgency) (_ targetSet, isPossible bool) {
-	isTimely, isAllowed := r.newTargetTests(extent, pace)
+func (r *round) selectTargets(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency) (_ targetSet, isPossible bool) {
+	isTimely, isAllowed := r.newTargetTests(extent, sourceIndexes, pace)
 	answering := exnode.SubtractSites(sites, r.snapshot.unansweredSites)
 	choices := []targetSet{{answering, isTimely}, {answering, isAllowed}}
 	for _, site := range r.snapshot.unansweredSites {
-		if r.pacer.getLink(site).queuedCost.Load() == 0 && slices.Contains(sites, site) {
+		if r.pacer.getLink(site).inbound.queuedCost == 0 && slices.Contains(sites, site) {
 			choices = append(choices, targetSet{[]exnode.Site{site}, isAllowed})
 		}
 	}
@@ -93,21 +95,6 @@ func (r *round) selectTargets(extent *extentState, sites []exnode.Site, pace urg
 		}
 	}
 	return targetSet{}, false
-}
-
-// selectSources returns those of indexes that the target may read now. A copy waits for a source without
-// a penalty if there is one: a source that is cut off always has an idle link, and each attempt costs a timeout.
-func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) []int {
-	omit := func(isOmitted func(exnode.Depot) bool) []int {
-		return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return isOmitted(extent.resolved[index].Depot) })
-	}
-	if preferred := omit(func(depot exnode.Depot) bool { return r.currentPenalties[depot.ID] > 0 }); len(preferred) > 0 {
-		indexes = preferred
-	}
-	ready := omit(func(depot exnode.Depot) bool {
-		return !r.peers.get(depot.ID).asSource.isReady(r.pacer.now) || !r.pacer.admitsSource(depot.Site, pace)
-	})
-	return ready[:min(len(ready), wire.MaxChainLength)] // a depot refuses more sources
 }
 
 func (r *round) newPlacementRequest(length int64, targets targetSet) placement.Request {
@@ -122,57 +109,81 @@ func (r *round) newPlacementRequest(length int64, targets targetSet) placement.R
 	}
 }
 
-// findOpenBatch returns a batch of this round that has room for extent, or nil. A hedge joins only the one that its sources serve.
-func (r *round) findOpenBatch(extent *extentState, sourceIndexes []int, targets targetSet, pace urgency) *copyBatch {
+// findOpenBatch returns a batch of this round that has room for an extent of length bytes, or nil.
+// A batch is listed as a whole, so it does not mix source sites, of which one may be slow.
+func (r *round) findOpenBatch(length int64, sourceSite exnode.Site, targets targetSet, pace urgency) *copyBatch {
 	for _, batch := range r.copies {
-		isServed := func(index int) bool { return r.hedgeBySource[extent.resolved[index].Depot.Site] == batch }
-		if batch.trialSource == nil && batch.cost+getCopyCost(extent.Length) <= maxBatchCost && batch.isBackground == pace.isBackground() &&
-			batch.isHedge == pace.isHedge && (!pace.isHedge || slices.ContainsFunc(sourceIndexes, isServed)) &&
-			slices.Contains(targets.sites, batch.target.Site) && r.pool.HasSpace(batch.target.ID, extent.Length) &&
-			targets.isUsable(batch.target.Depot) && r.pacer.admitsTarget(batch.target.Depot, pace, false) {
+		site := batch.target.Site
+		if batch.trialSource == nil && batch.cost+getCopyCost(length) <= maxBatchCost && len(batch.items) < maxBatchItems &&
+			batch.items[0].sources[0].Depot.Site == sourceSite && batch.isBackground == pace.isBackground() && batch.isHedge == pace.isHedge &&
+			r.hasDepotRoom(batch.target.Depot, 1, pace) && r.pacer.admitsTarget(site, pace) &&
+			(pace.priority.isRepair() || r.pacer.hasSiteRoom(site, 1, pace)) &&
+			slices.Contains(targets.sites, site) && r.pool.HasSpace(batch.target.ID, length) && targets.isUsable(batch.target.Depot) {
 			return batch
 		}
 	}
 	return nil
 }
 
-// siteClass is the copies to one site that have the same windows.
-type siteClass struct {
-	site                            exnode.Site
-	isRepair, isBackground, isPaced bool
+// depotClass is the depots of one site that admit a new batch on the same conditions.
+type depotClass struct {
+	site                   exnode.Site
+	isRepair, isBackground bool
+	mustBeIdle             bool
 }
 
-// isSiteFull reports whether no depot at site admits a new batch. That lasts for the round, so its deferred tasks do not visit every depot.
-func (r *round) isSiteFull(site exnode.Site, pace urgency) bool {
-	class := siteClass{site, pace.priority.isRepair(), pace.isBackground(), r.pacer.isPaced(site, pace)}
-	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.space.depots[site], func(space *depotSpace) bool {
+func (r *round) admitsBatch(target exnode.Depot, class depotClass, pace urgency) bool {
+	load := r.pacer.getDepotLoad(target)
+	return load.batchCount < maxDepotBatches && r.hasDepotRoom(target, openingShare, pace) && (!class.mustBeIdle || load.inbound.queuedCost == 0)
+}
+
+// isClassFull reports whether no depot of class admits a new batch. That lasts for the round, so its deferred tasks do not visit every depot.
+func (r *round) isClassFull(class depotClass, pace urgency) bool {
+	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.space.depots[class.site], func(space *depotSpace) bool {
 		depot, _ := r.snapshot.view.Depots().Get(space.number)
-		return r.pacer.admitsTarget(depot.Depot, pace, true)
+		return r.admitsBatch(depot.Depot, class, pace)
 	})
 	return r.isFull[class]
 }
 
+// listOpenClasses returns, for each of sites that admits a new batch for an extent of length bytes, the depots that do.
+func (r *round) listOpenClasses(length int64, sites []exnode.Site, pace urgency) map[exnode.Site]depotClass {
+	var totalRate float64
+	for _, site := range sites {
+		totalRate += r.pacer.getLink(site).inbound.getRate()
+	}
+	classes := map[exnode.Site]depotClass{}
+	for _, site := range sites {
+		class := depotClass{site, pace.priority.isRepair(), pace.isBackground(), !r.pacer.hasSiteRoom(site, openingShare, pace)}
+		if r.pacer.admitsTarget(site, pace) && !r.isClassFull(class, pace) &&
+			(!class.mustBeIdle || pace.isOverdue || pace.isHedge && r.pacer.getLink(site).inbound.hasRateForBatch() ||
+				class.isRepair && r.pacer.admitsIdleDepots(site, getCopyCost(length), totalRate)) {
+			classes[site] = class
+		}
+	}
+	return classes
+}
+
 // openBatch adds an empty batch to this round. It returns nil if none of targets has room in its windows.
 func (r *round) openBatch(length int64, targets targetSet, pace urgency) *copyBatch {
-	sites := slices.DeleteFunc(slices.Clone(targets.sites), func(site exnode.Site) bool { return r.isSiteFull(site, pace) })
-	if len(sites) == 0 {
+	classes := r.listOpenClasses(length, targets.sites, pace)
+	if len(classes) == 0 {
 		return nil
 	}
-	chosen, err := r.pool.Choose(r.newPlacementRequest(length, targetSet{sites, func(depot exnode.Depot) bool {
-		return r.pacer.getDepotQueue(depot).batchCount < maxDepotBatches &&
-			targets.isUsable(depot) && r.pacer.admitsTarget(depot, pace, true)
+	chosen, err := r.pool.Choose(r.newPlacementRequest(length, targetSet{slices.Collect(maps.Keys(classes)), func(depot exnode.Depot) bool {
+		return r.admitsBatch(depot, classes[depot.Site], pace) && targets.isUsable(depot)
 	}}))
 	if err != nil {
 		return nil
 	}
 	target, settings := chosen[0], r.snapshot.view.Settings()
 	batch := &copyBatch{
-		target: target, link: r.pacer.getLink(target.Site), queue: r.pacer.getDepotQueue(target.Depot),
+		target: target, link: r.pacer.getLink(target.Site), load: r.pacer.getDepotLoad(target.Depot), charges: map[*meter]float64{},
 		isBackground: pace.isBackground(), isHedge: pace.isHedge, isTrial: slices.Contains(r.snapshot.unansweredSites, target.Site),
 		lease: settings.GetUnlistedLease(), repairWindow: settings.RepairWindow, startedAt: r.pacer.now, cancel: func() {},
 	}
 	r.copies, r.batches = append(r.copies, batch), append(r.batches, batch)
 	r.pool.StartTransfer(target.ID, 0)
-	batch.queue.batchCount++
+	batch.load.batchCount++
 	return batch
 }

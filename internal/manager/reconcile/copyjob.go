@@ -11,13 +11,20 @@ import (
 	"github.com/suvela/depotfs/internal/placement"
 )
 
+// Batches that share a slow link wait long for each block. Their timeout grows by that time, up to
+// maxBlockTime, for each of the firstStreamCount streams that may be receiving a first block together.
+const maxBlockTime, firstStreamCount = 5 * time.Second, 4
+
 // copyBatch is the copies that one depot makes for one request.
 type copyBatch struct {
 	target       placement.Candidate
 	link         *siteLink
-	queue        *depotQueue
+	load         *depotLoad
 	isBackground bool // yield to user transfers on every depot
 	isHedge      bool
+	// hasOtherSources means that an extent has a source that is not named, so a failure says nothing about the target.
+	hasOtherSources bool
+	sourceSites     []exnode.Site // that could send one of the extents
 	// isTrial means that the target's site has not answered. The transfer will probably stall,
 	// so its extents may be copied elsewhere meanwhile.
 	isTrial     bool
@@ -32,32 +39,22 @@ type copyBatch struct {
 	receivedBytes, progressAge atomic.Int64
 	isConfirmed                atomic.Bool
 
-	// These belong to the dispatcher's goroutine; see reviewBatch.
-	cancel                   context.CancelFunc
-	reviewedAt, overdueSince time.Time
-	remainingTime            time.Duration
-	isRepair                 bool
+	// These belong to the dispatcher's goroutine.
+	cancel        context.CancelFunc
+	charges       map[*meter]float64 // the part of cost that crosses each meter
+	creditedCost  int64              // see creditMeters
+	isTransferred bool
+	isRepair      bool
+	batchReview
 }
 
-func (b *copyBatch) isOverdue() bool   { return !b.overdueSince.IsZero() }
 func (b *copyBatch) isReceiving() bool { return b.receivedBytes.Load() < b.byteCount }
-
-// addQueuedCost changes the windows of the target. A source trial counts toward none.
-func (b *copyBatch) addQueuedCost(cost int64) {
-	if b.trialSource == nil {
-		b.link.queuedCost.Add(cost)
-		b.queue.queuedCost.Add(cost)
-	}
-}
 
 // recordProgress takes the cost that the target has received so far.
 func (b *copyBatch) recordProgress(receivedCost int64) {
-	if cost := receivedCost - b.receivedBytes.Load(); cost > 0 {
+	if receivedCost > b.receivedBytes.Load() {
 		b.receivedBytes.Store(receivedCost)
 		b.progressAge.Store(int64(time.Since(b.startedAt)))
-		b.addQueuedCost(-cost)
-		b.link.newCost.Add(cost)
-		b.queue.newCost.Add(cost)
 	}
 }
 
@@ -70,6 +67,10 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	options := depotclient.CallOptions{
 		Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings),
 		WaitsForDisk: true, OnProgress: batch.recordProgress,
+	}
+	if inbound := &batch.link.inbound; inbound.peakRate > 0 {
+		blockTime := scaleDuration(time.Second, float64(inbound.receivingCount*exnode.BlockSize)/inbound.peakRate)
+		options.StallTimeout += min(blockTime, maxBlockTime) * firstStreamCount
 	}
 	charge := d.charges.addCharge(batch.target.ID, batch.byteCount)
 	jobCtx, cancel := context.WithCancel(ctx)
@@ -94,15 +95,16 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 }
 
 func (d *dispatcher) finishTransfer(batch *copyBatch, outcome copyOutcome) {
-	batch.addQueuedCost(batch.receivedBytes.Load() - batch.cost)
+	batch.creditMeters()
+	batch.isTransferred = true
 	if batch.trialSource != nil {
 		d.peers.get(*batch.trialSource).trial.isRunning = false
 	}
 	d.pool.FinishTransfer(batch.target.ID, 0)
 	batch.isTrial = false
-	d.recordPenalties(batch.target.Depot, outcome, time.Now())
+	d.recordPenalties(batch.target.Depot, outcome, batch.hasOtherSources, time.Now())
 	if outcome.copiedBytes > 0 {
-		batch.queue.lastCopy = copySample{outcome.copiedBytes, time.Since(batch.startedAt), time.Now()}
+		batch.load.lastCopy = copySample{outcome.copiedBytes, time.Since(batch.startedAt), time.Now()}
 	}
 }
 
@@ -110,7 +112,7 @@ func (d *dispatcher) finishBatch(batch *copyBatch, outcome copyOutcome) {
 	d.peers.recordBackoffs(batch.target.ID, outcome, time.Now())
 	isFinished := func(other *copyBatch) bool { return other == batch }
 	d.batches = slices.DeleteFunc(d.batches, isFinished)
-	batch.queue.batchCount, batch.queue.overdueLength = batch.queue.batchCount-1, 0 // the next review counts its other batches
+	batch.load.batchCount, batch.load.overdueLength = batch.load.batchCount-1, 0 // the next review counts its other batches
 	tasks := make([]task, len(batch.items))
 	for index, item := range batch.items {
 		id := item.task.ExtentID
@@ -118,7 +120,7 @@ func (d *dispatcher) finishBatch(batch *copyBatch, outcome copyOutcome) {
 			delete(d.batchesByExtent, id)
 		}
 		for _, rival := range d.batchesByExtent[id] {
-			rival.reviewedAt = time.Time{} // it may have become needless
+			rival.reviewedAt, rival.isHedged = time.Time{}, true // it may have become needless
 		}
 		tasks[index] = item.task
 	}

@@ -34,7 +34,7 @@ func TestTargetsOfASiteThatReachNoSourceTakeTurns(t *testing.T) {
 		d := newDispatcher(f.reconciler)
 		d.peers.depots = depots
 		target := f.planRound(d).copies[0].target
-		d.recordPenalties(target.Depot, incomplete, time.Now().Add(time.Duration(index)*time.Second))
+		d.recordPenalties(target.Depot, incomplete, false, time.Now().Add(time.Duration(index)*time.Second))
 		targets = append(targets, target.ID)
 	}
 

@@ -38,7 +38,6 @@ type dispatcher struct {
 	pacer            *pacer
 	userLimits       map[linkDirection]*userLimit
 	controlledAt     time.Time // see controlUsers
-	nextProbeAt      time.Time // before which no hedge goes to an unknown depot, because the last gained nothing
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
@@ -130,7 +129,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	}
 	d.pool.Update(candidates)
 	d.pacer.repairWindow = view.Settings().RepairWindow
-	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
+	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers, d.batches)
 	d.pacer.backlog = d.shortages.sumBacklogs()
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)

@@ -82,12 +82,17 @@ func (f *fixture) runRoundsUntilRepaired(d *dispatcher) {
 	})
 }
 
-// fillWindow takes the window and the slots of a site with a copy to a depot that the catalog does not have.
-func fillWindow(d *dispatcher, site exnode.Site) (release func()) {
-	batch := &copyBatch{link: d.pacer.getLink(site), queue: d.pacer.getDepotQueue(exnode.Depot{Site: site})}
-	batch.link.slots.retryAt, batch.link.queuedSince = time.Now().Add(time.Hour), time.Now().Add(-time.Hour)
-	batch.addQueuedCost(minWindowCost)
-	return func() { batch.addQueuedCost(-minWindowCost) }
+// fillWindow adds a running batch that takes the windows of target and its site.
+func fillWindow(d *dispatcher, target exnode.Depot) (_ *copyBatch, release func()) {
+	batch := &copyBatch{
+		link: d.pacer.getLink(target.Site), load: d.pacer.getDepotLoad(target), charges: map[*meter]float64{},
+		cost: 1 << 40, startedAt: time.Now().Add(time.Hour),
+	}
+	batch.chargeMeter(&batch.link.inbound, float64(batch.cost))
+	batch.chargeMeter(&batch.load.inbound, float64(batch.cost))
+	batch.load.batchCount++
+	d.batches = append(d.batches, batch)
+	return batch, func() { batch.isTransferred = true }
 }
 
 func (f *fixture) readMetric(name string) int {

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
-// A copy runs for as long as its target answers. If it will not end within the repair window, it is overdue, and its extents get
-// another copy, a hedge. The first that is listed cancels the others. A hedge adds load if the sources are the cause, so each source
-// site serves one at a time: a fast one soon makes way for the next, and one that gains nothing is cancelled (journal/hedged-repair.md).
+// A copy runs for as long as its target answers. If it is slow, its extents get another copy, a hedge, and the first that is listed
+// cancels the others. A straggler would end after the rest of the repair, and is hedged only at a depot that is known to be much faster.
+// An overdue copy would end after the repair window, and is hedged at unknown depots too. A hedge that is no faster is cancelled.
 
 const (
 	// A copy may take this part of the time that is left. The rest is for its commit, and for errors of the projection.
@@ -20,15 +21,32 @@ const (
 	lastReplicaDivisor = 4
 	// A hedge needs a depot that is unknown, or this many times faster than the running copies.
 	minSpeedup = 2
-	// A hedge that receives bytes is judged sooner, because one that gains nothing may delay the other copies.
-	hedgeObservationDivisor = 4
-	// A depot that receives less than this part of its site's bytes may be slowed by the others.
-	maxLoneShare = 0.75
+	// A copy that shares its site with others is overdue only if their queue needs this many times the time that is left.
+	overdueQueueFactor = 1.25
+	// Cancelled hedges may receive this part of a batch's bytes. From then on, each is followed by a pause.
+	wasteDivisor = 4
 	// A batch is compared with the catalog this many times in each observation time.
 	reviewsPerObservation = 8
 
 	never = time.Duration(math.MaxInt64 / 4)
 )
+
+// batchReview is the dispatcher's last judgement of a running batch.
+type batchReview struct {
+	reviewedAt, overdueSince time.Time
+	remainingTime            time.Duration
+	isStraggler, isHedged    bool
+	// wastedBytes were received by the batch's cancelled hedges. No other starts before nextHedgeAt.
+	wastedBytes float64
+	hedgePause  time.Duration
+	nextHedgeAt time.Time
+}
+
+func (r *batchReview) isOverdue() bool { return !r.overdueSince.IsZero() }
+
+func (r *batchReview) needsHedge() bool {
+	return (r.isOverdue() || r.isStraggler) && !time.Now().Before(r.nextHedgeAt)
+}
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(min(float64(duration)*factor, float64(never)))
@@ -36,7 +54,7 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 
 // getLongestObservation returns how long a copy is watched before it counts as overdue, while much of repairWindow is left.
 func getLongestObservation(repairWindow time.Duration) time.Duration {
-	return max(repairWindow/graceDivisor, windowTime)
+	return max(repairWindow/graceDivisor, averagingTime)
 }
 
 // computeAllowedTime returns how long a copy with this urgency may still take. Near the end
@@ -52,37 +70,42 @@ func (u urgency) computeAllowedTime(repairWindow time.Duration) time.Duration {
 // estimateRemainingTime extrapolates the batch's rate. It is never if the batch has made no progress for maxSilence.
 func (b *copyBatch) estimateRemainingTime(maxSilence time.Duration) time.Duration {
 	receivedBytes, age := b.receivedBytes.Load(), time.Since(b.startedAt)
+	silence := age - time.Duration(b.progressAge.Load())
+	partialBytes := 1 + min(2*exnode.BlockSize, b.byteCount/8) // only whole blocks are reported
 	switch {
 	case b.isConfirmed.Load(): // a slow commit is no reason for another copy
 		return 0
-	case age-time.Duration(b.progressAge.Load()) >= maxSilence:
+	case silence >= maxSilence:
 		return never
 	default:
-		return scaleDuration(age, float64(max(0, b.byteCount-receivedBytes))/float64(max(receivedBytes, 1)))
+		return max(silence, scaleDuration(age, float64(b.byteCount-receivedBytes)/float64(receivedBytes+partialBytes)))
 	}
 }
 
-// reviewBatches finds the overdue batches and queues their hedges. It cancels those that are of no more use.
+// reviewBatches finds the slow batches and queues their hedges. It cancels those that are of no more use.
 func (r *round) reviewBatches() {
 	repairWindow := r.snapshot.view.Settings().RepairWindow
-	period := getLongestObservation(repairWindow) / reviewsPerObservation
+	longestPeriod := getLongestObservation(repairWindow) / reviewsPerObservation
+	stragglerTime := max(averagingTime, r.pacer.estimateRepairTime(func(inbound *meter) float64 { return inbound.peakRate }))
 	for _, batch := range r.batches {
-		r.pacer.getDepotQueue(batch.target.Depot).overdueLength = 0
+		batch.load.overdueLength = 0
 	}
 	for _, batch := range r.batches {
-		if time.Since(batch.startedAt) >= windowTime && time.Since(batch.reviewedAt) >= period {
+		age, period := time.Since(batch.startedAt), longestPeriod
+		batch.isStraggler = batch.isRepair && age >= averagingTime && batch.estimateRemainingTime(never) > stragglerTime
+		if batch.isStraggler || batch.isHedge {
+			period = min(period, time.Second)
+		}
+		if age >= averagingTime && time.Since(batch.reviewedAt) >= period {
 			batch.reviewedAt = time.Now()
 			r.reviewBatch(batch, repairWindow)
 		}
-		if queue := r.pacer.getDepotQueue(batch.target.Depot); batch.isOverdue() {
-			queue.overdueLength = max(queue.overdueLength, batch.maxLength)
+		if batch.isOverdue() {
+			batch.load.overdueLength = max(batch.load.overdueLength, batch.maxLength)
 		}
 		if site := batch.target.Site; batch.isReceiving() && batch.progressAge.Load() > 0 { // a slow copy must not keep its site's penalty
 			batch.isTrial = false
 			r.peers.recordSiteProgress(site, batch.startedAt.Add(time.Duration(batch.progressAge.Load())))
-		}
-		if batch.isHedge && batch.isReceiving() && !batch.isOverdue() {
-			r.addHedgeSources(batch, batch.items...)
 		}
 	}
 	sites := slices.DeleteFunc(slices.Clone(r.snapshot.space.sites), func(site exnode.Site) bool { return !r.isSlowSite(site) })
@@ -106,112 +129,133 @@ func (r *round) reviewBatch(batch *copyBatch, repairWindow time.Duration) {
 			pace.windowEnd = getEarlierTime(pace.windowEnd, r.snapshot.getUrgency(extent, work.priority).windowEnd)
 		}
 	}
-	observation := min(max(time.Until(pace.windowEnd)/4, windowTime), getLongestObservation(repairWindow))
+	observation := min(max(time.Until(pace.windowEnd)/4, averagingTime), getLongestObservation(repairWindow))
 	batch.isRepair = pace.priority.isRepair()
-	isOverdue := len(hedges) > 0 && r.projectBatch(batch, observation, pace.computeAllowedTime(repairWindow))
+	if !batch.project(pace, observation, r.pacer.repairTime, repairWindow) || len(hedges) == 0 {
+		batch.overdueSince = time.Time{}
+	} else if !batch.isOverdue() {
+		batch.overdueSince = time.Now()
+	}
 	switch {
 	case batch.isConfirmed.Load():
-	case len(hedges) == 0 && (batch.isOverdue() || batch.isHedge):
+	case len(hedges) == 0:
+		if batch.isHedge || batch.isHedged || batch.remainingTime == never {
+			batch.cancel()
+		}
+	case r.isUselessHedge(batch, hedges):
 		batch.cancel()
-	case isOverdue && batch.isHedge && batch.isReceiving() &&
-		!slices.ContainsFunc(hedges, func(next task) bool { return r.isFastest(batch, next) }):
-		batch.cancel()
-		r.nextProbeAt = time.Now().Add(observation)
-	}
-	if isOverdue {
-		batch.overdueSince = cmp.Or(batch.overdueSince, time.Now())
+		r.chargeWaste(batch)
+	case batch.needsHedge():
 		r.queue.addTasks(hedges)
-	} else {
-		batch.overdueSince = time.Time{}
 	}
 }
 
-// projectBatch updates the estimates for the batch and its target, and reports whether the batch is overdue.
-func (r *round) projectBatch(batch *copyBatch, observation, allowedTime time.Duration) bool {
-	age := time.Since(batch.startedAt)
-	batch.remainingTime = batch.estimateRemainingTime(observation)
-	if batch.isHedge && batch.receivedBytes.Load() > 0 {
-		observation /= hedgeObservationDivisor
+// project updates the estimates for the batch and its target, and reports whether the batch is overdue.
+func (b *copyBatch) project(pace urgency, observation, repairTime, repairWindow time.Duration) bool {
+	// If the site's link is the limit, the batch speeds up as the others end. If it is not, the site's rate falls then.
+	queueTime, maxSilence := b.link.inbound.estimateDrainTime(), getLongestObservation(repairWindow)
+	isQueueLate := !b.isReceiving() || !pace.isBackground() || queueTime > scaleDuration(time.Until(pace.windowEnd), overdueQueueFactor)
+	if isQueueLate {
+		maxSilence = observation
 	}
-	if age < observation {
-		return false
+	age, ownTime := time.Since(b.startedAt), b.estimateRemainingTime(maxSilence)
+	b.remainingTime = ownTime
+	if ownTime > averagingTime {
+		b.load.lastCopy = copySample{b.byteCount, min(age+ownTime, never), time.Now()}
 	}
-	if batch.remainingTime > 0 {
-		batch.queue.lastCopy = copySample{batch.byteCount, min(age+batch.remainingTime, never), time.Now()}
+	if ownTime == never || !b.isRepair || !b.isReceiving() {
+		return ownTime == never
 	}
-	return batch.remainingTime == never || batch.isRepair && batch.remainingTime > allowedTime
+	b.remainingTime = min(ownTime, max(queueTime, repairTime))
+	return age >= observation && ownTime > pace.computeAllowedTime(repairWindow) && isQueueLate
 }
 
-// isFastest reports whether batch is expected to end before the other copies of an extent.
-func (r *round) isFastest(batch *copyBatch, extent task) bool {
-	return !slices.ContainsFunc(r.batchesByExtent[extent.ExtentID], func(other *copyBatch) bool {
-		return other != batch && other.isOverdue() && other.startedAt.Before(batch.startedAt) && other.remainingTime <= batch.remainingTime
+// isUselessHedge reports whether batch is a hedge that will end after an earlier copy of each of extents.
+func (r *round) isUselessHedge(batch *copyBatch, extents []task) bool {
+	hasStarted := batch.receivedBytes.Load() > 0 || time.Since(batch.startedAt) >= 2*averagingTime
+	return batch.isHedge && hasStarted && batch.isReceiving() && !slices.ContainsFunc(extents, func(extent task) bool {
+		return !slices.ContainsFunc(r.batchesByExtent[extent.ExtentID], func(other *copyBatch) bool {
+			return other.startedAt.Before(batch.startedAt) && !other.isTrial && other.remainingTime < never &&
+				other.estimateRemainingTime(never) <= batch.estimateRemainingTime(never)
+		})
 	})
+}
+
+// chargeWaste divides the bytes of a cancelled hedge among the other copies of its extents, and may postpone their next hedge.
+// If they are at another site, they have only the sources in common with it, and further hedges would probably slow them as well.
+func (r *round) chargeWaste(hedge *copyBatch) {
+	for _, item := range hedge.items {
+		for _, rival := range r.batchesByExtent[item.task.ExtentID] {
+			rival.wastedBytes += float64(hedge.receivedBytes.Load()) / float64(len(hedge.items))
+			if rival.needsHedge() && (rival.link != hedge.link || rival.wastedBytes > float64(rival.byteCount)/wasteDivisor) {
+				rival.hedgePause = 2 * max(rival.hedgePause, averagingTime)
+				rival.nextHedgeAt = time.Now().Add(rival.hedgePause)
+			}
+		}
+	}
 }
 
 // isSlowSite reports whether each depot at site is overdue, or lacks the space for the extents of those that are.
 func (r *round) isSlowSite(site exnode.Site) bool {
 	link, length := r.pacer.getLink(site), int64(0)
-	for _, queue := range link.depots {
-		length = max(length, queue.overdueLength)
+	for _, load := range link.depots {
+		length = max(length, load.overdueLength)
 	}
 	return length > 0 && !slices.ContainsFunc(r.snapshot.space.depots[site], func(space *depotSpace) bool {
 		depot, _ := r.snapshot.view.Depots().Get(space.number)
-		return space.freeBytes >= length && r.pacer.getDepotQueue(depot.Depot).overdueLength == 0
+		return space.freeBytes >= length && r.pacer.getDepotLoad(depot.Depot).overdueLength == 0
 	})
-}
-
-func (r *round) addHedgeSources(batch *copyBatch, items ...copyItem) {
-	for _, item := range items {
-		for _, source := range item.sources {
-			r.hedgeBySource[source.Depot.Site] = batch
-		}
-	}
 }
 
 // isCopying reports whether next must be dropped because of the running copies of its extent.
 func (d *dispatcher) isCopying(next task) bool {
 	return slices.ContainsFunc(d.batchesByExtent[next.ExtentID], func(batch *copyBatch) bool {
-		return !batch.isTrial && (!next.isHedge || !batch.isOverdue())
+		return !batch.isTrial && (!next.isHedge || !batch.needsHedge())
 	})
 }
 
+// lacksTimelyCopy reports whether every running copy of an extent is overdue.
+func (d *dispatcher) lacksTimelyCopy(id catalog.ExtentID) bool {
+	return !slices.ContainsFunc(d.batchesByExtent[id], func(batch *copyBatch) bool { return !batch.isTrial && !batch.isOverdue() })
+}
+
 // newTargetTests returns a test for the depots that are expected to store extent in time, and one for those that may take it otherwise.
-// For a hedge, these must be much faster than the overdue copies, or else unknown and idle.
-func (r *round) newTargetTests(extent *extentState, pace urgency) (isTimely, isAllowed func(exnode.Depot) bool) {
-	repairWindow, rivalTime := r.snapshot.view.Settings().RepairWindow, never
+// For a hedge, these must be much faster than the running copies. If those are overdue, an unknown depot that is idle will do.
+func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace urgency) (isTimely, isAllowed func(exnode.Depot) bool) {
+	repairWindow := r.snapshot.view.Settings().RepairWindow
 	allowedTime := pace.computeAllowedTime(repairWindow)
-	var sharedSites []exnode.Site
-	for _, rival := range r.batchesByExtent[extent.ExtentID] {
-		if rival.isOverdue() {
-			rivalTime = min(rivalTime, rival.remainingTime)
-		}
-		if rival.queue.recentCost < maxLoneShare*rival.link.recentCost {
-			sharedSites = append(sharedSites, rival.target.Site)
-		}
-	}
 	estimate := func(depot exnode.Depot) (_ time.Duration, isKnown bool) {
-		queue := r.pacer.getDepotQueue(depot)
-		if queue.overdueLength > 0 {
+		load := r.pacer.getDepotLoad(depot)
+		if load.overdueLength > 0 {
 			return never, true
 		}
-		return queue.lastCopy.estimateCopyTime(extent.Length+queue.queuedCost.Load(), max(repairWindow, penaltyDuration))
+		return load.lastCopy.estimateCopyTime(extent.Length+int64(load.inbound.queuedCost), repairWindow)
 	}
-	// A copy that is a little late beside others at its site probably shares a link with them, which a hedge would share too.
-	sharesLink := func(depot exnode.Depot) bool {
-		return rivalTime < minSpeedup*allowedTime && slices.Contains(sharedSites, depot.Site) && !r.pacer.outrunsSite(depot)
+	if !pace.isHedge {
+		return func(depot exnode.Depot) bool {
+			copyTime, _ := estimate(depot)
+			return copyTime <= min(allowedTime, max(r.pacer.repairTime, averagingTime))
+		}, func(exnode.Depot) bool { return true }
 	}
-	isTimely = func(depot exnode.Depot) bool {
-		copyTime, isKnown := estimate(depot)
-		return copyTime <= min(allowedTime, rivalTime/minSpeedup) && (!pace.isHedge || isKnown && !sharesLink(depot))
-	}
-	return isTimely, func(depot exnode.Depot) bool {
-		if !pace.isHedge || sharesLink(depot) {
-			return !pace.isHedge
-		} else if copyTime, isKnown := estimate(depot); isKnown {
-			return copyTime <= rivalTime/minSpeedup
+	rivalTime, sourceWait := never, time.Duration(0)
+	for _, rival := range r.batchesByExtent[extent.ExtentID] {
+		if !rival.isTrial {
+			rivalTime = min(rivalTime, rival.remainingTime)
 		}
+	}
+	for _, index := range sourceIndexes {
+		sourceWait = max(sourceWait, r.pacer.getLink(extent.resolved[index].Depot.Site).outbound.estimateWait(extent.Length))
+	}
+	isFaster := func(depot exnode.Depot, limit time.Duration) bool {
+		copyTime, isKnown := estimate(depot)
+		if !pace.isOverdue { // the links may be the cause
+			copyTime = max(copyTime, sourceWait, r.pacer.getLink(depot.Site).inbound.estimateWait(extent.Length))
+		}
+		return isKnown && copyTime <= min(limit, rivalTime/minSpeedup)
+	}
+	return func(depot exnode.Depot) bool { return isFaster(depot, allowedTime) }, func(depot exnode.Depot) bool {
+		_, isKnown := estimate(depot)
 		isOpen := slices.ContainsFunc(r.copies, func(batch *copyBatch) bool { return batch.target.ID == depot.ID })
-		return !r.pacer.now.Before(r.nextProbeAt) && (isOpen || r.pacer.getDepotQueue(depot).batchCount == 0)
+		return isFaster(depot, never) || pace.isOverdue && !isKnown && (isOpen || r.pacer.getDepotLoad(depot).batchCount == 0)
 	}
 }

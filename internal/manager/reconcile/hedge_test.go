@@ -15,6 +15,7 @@ const hedgeRepairWindow = 4 * time.Hour
 func (f *fixture) planCopiesAfter(d *dispatcher, batch *copyBatch, age time.Duration, part float64, silence time.Duration) []*copyBatch {
 	batch.startedAt, batch.reviewedAt = time.Now().Add(-age), time.Time{}
 	batch.recordProgress(int64(part * float64(batch.byteCount)))
+	batch.creditedCost = batch.receivedBytes.Load() // they arrived long ago
 	batch.progressAge.Store(int64(age - silence))
 	return f.planRound(d).copies
 }
@@ -64,12 +65,13 @@ func TestHedgeThatGainsNothingIsCancelledAndTheNextWaits(t *testing.T) {
 	hedge, isCancelled := f.planCopiesAfter(d, slow, time.Hour, 0.1, 0)[0], false
 	hedge.cancel = func() { isCancelled = true }
 
-	require.Empty(t, f.planCopiesAfter(d, hedge, 10*time.Minute, 0.01, 0))
+	require.Empty(t, f.planCopiesAfter(d, hedge, 59*time.Minute, 0.001, 0))
 
 	require.True(t, isCancelled)
 	d.finishTransfer(hedge, copyOutcome{})
 	d.finishBatch(hedge, copyOutcome{})
-	d.nextProbeAt = time.Now()
+	require.Empty(t, f.planCopiesAfter(d, slow, time.Hour, 0.1, 0))
+	slow.nextHedgeAt = time.Now()
 	require.Len(t, f.planCopiesAfter(d, slow, time.Hour, 0.1, 0), 1)
 }
 
@@ -115,9 +117,9 @@ func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
 
 func TestSlowDepotTakesNoRepairFromAnotherAtItsSite(t *testing.T) {
 	f := newTwoTargetFixture(t)
-	d, slow := newDispatcher(f.reconciler), f.Depots[5].Depot  // the emptier one
-	d.pacer.getLink(slow.Site).newCost.Add(64 * minWindowCost) // depot 4 has enlarged the site's window
-	(&copyBatch{link: d.pacer.getLink(slow.Site), queue: d.pacer.getDepotQueue(slow)}).addQueuedCost(maxBatchCost)
+	d, slow := newDispatcher(f.reconciler), f.Depots[5].Depot // the emptier one
+	running, _ := fillWindow(d, slow)
+	delete(running.charges, &running.link.inbound) // the site's window has room
 
 	copies := f.planRound(d).copies
 

@@ -98,21 +98,13 @@ func getTimeLimits(windowEnd time.Time, repairWindow time.Duration) (behind, lat
 // controlUsers projects the end of repair once in each control interval, and publishes the limits for users.
 func (r *round) controlUsers() {
 	repairWindow, now := r.snapshot.view.Settings().RepairWindow, time.Now()
-	interval := max(repairWindow/controlDivisor, controlHeartbeats*r.config.Resolver.Directory.GetHeartbeatInterval(), windowTime)
+	interval := max(repairWindow/controlDivisor, controlHeartbeats*r.config.Resolver.Directory.GetHeartbeatInterval(), averagingTime)
 	if now.Sub(r.controlledAt) < interval {
 		return
 	}
 	rates := r.pacer.takeQueuedRates(r.controlledAt)
 	r.controlledAt = now
 	projections, lateness := r.projectBacklog(rates, repairWindow)
-	for site, link := range r.pacer.sites {
-		projected := projections[site]
-		if link.farBehindCount++; projected == nil ||
-			projected.seconds <= farBehindFactor*max(time.Until(projected.windowEnd), repairWindow/2).Seconds() {
-			link.farBehindCount = 0
-		}
-		link.slots.isFarBehind = link.farBehindCount > trialIntervals/2
-	}
 	demands := r.listDemands(projections, rates, interval, repairWindow)
 	for link := range demands {
 		if r.userLimits[link] == nil {
@@ -174,11 +166,13 @@ func (r *round) listDemands(
 		if !batch.isReceiving() || batch.isTrial || !batch.isRepair {
 			continue
 		}
-		isLate := batch.isOverdue() && time.Since(batch.overdueSince) >= interval && slices.ContainsFunc(batch.items, r.lacksTimelyCopy)
-		isBehind := isLate
+		isLate := batch.isOverdue() && time.Since(batch.overdueSince) >= interval &&
+			slices.ContainsFunc(batch.items, func(item copyItem) bool { return r.lacksTimelyCopy(item.task.ExtentID) })
+		isBehind, isFarBehind := isLate, false
 		if projected := projections[site]; projected != nil {
 			behindTime, lateTime := getTimeLimits(projected.windowEnd, repairWindow)
 			isLate, isBehind = isLate || projected.seconds > lateTime.Seconds(), isBehind || projected.seconds > behindTime.Seconds()
+			isFarBehind = projected.seconds > farBehindFactor*max(time.Until(projected.windowEnd), repairWindow/2).Seconds()
 		}
 		if !isBehind && !isLate {
 			continue
@@ -188,7 +182,7 @@ func (r *round) listDemands(
 				demands[link] = &linkDemand{}
 			}
 			demands[link].isLate = demands[link].isLate || isLate
-			demands[link].isFarBehind = demands[link].isFarBehind || batch.link.farBehindCount > 0
+			demands[link].isFarBehind = demands[link].isFarBehind || isFarBehind
 			if pair := [2]linkDirection{link, {site, true}}; !isCounted[pair] {
 				demands[link].rate, isCounted[pair] = demands[link].rate+rates[site], true
 			}
@@ -197,17 +191,10 @@ func (r *round) listDemands(
 	return demands
 }
 
-// lacksTimelyCopy reports whether every running copy of an item's extent is overdue.
-func (d *dispatcher) lacksTimelyCopy(item copyItem) bool { return !d.isCopying(item.task.asHedge()) }
-
 func (b *copyBatch) listLinks() []linkDirection {
 	links := []linkDirection{{b.target.Site, true}}
-	for _, item := range b.items {
-		for _, source := range item.sources {
-			if link := (linkDirection{source.Depot.Site, false}); !slices.Contains(links, link) {
-				links = append(links, link)
-			}
-		}
+	for _, site := range b.sourceSites {
+		links = append(links, linkDirection{site, false})
 	}
 	return links
 }

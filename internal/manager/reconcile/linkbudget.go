@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A link's rate counts once it has had a queue for this part of the repair window, and at least windowTime.
+	// A link's rate counts once it has had a queue for this part of the repair window, and at least averagingTime.
 	measurementDivisor = 16
 	// A link may take this part of the repair window to receive the remaining repairs.
 	budgetDivisor = 2
@@ -32,7 +32,7 @@ type linkBudget struct {
 func newLinkBudget(samples map[exnode.Site]linkSample, repairWindow time.Duration) *linkBudget {
 	budget := &linkBudget{remainingBytes: siteBytes{}}
 	for site, sample := range samples {
-		if sample.duration >= max(windowTime, repairWindow/measurementDivisor) {
+		if sample.duration >= max(averagingTime, repairWindow/measurementDivisor) {
 			budget.remainingBytes[site] = int64(float64(sample.cost) / sample.duration.Seconds() * repairWindow.Seconds() / budgetDivisor)
 		}
 	}

@@ -1,7 +1,7 @@
 package reconcile
 
 import (
-	"math"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// A site's window is what it has received in about windowTime, and at least minWindowCost. So each site
-	// is given copies as fast as it completes them, and all sites finish within windowTime of each other.
-	windowTime    = 3 * time.Second
-	minWindowCost = 16 << 20
 	// busyHoldTime bridges the gaps between a user's transfers, and between heartbeats.
 	busyHoldTime = 2 * time.Second
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
@@ -26,51 +22,52 @@ type urgency struct {
 	priority priority
 	// A repair is paced to end by deadline, and must end by windowEnd. They are zero if the age of the damage is unknown.
 	deadline, windowEnd time.Time
-	isHedge             bool
+	// isHedge means that the extent has other copies, and isOverdue that none of them will end in time.
+	isHedge, isOverdue bool
 }
 
 func (u urgency) isBackground() bool { return u.priority != priorityLastReplica }
 
-// pacer decides when a site gets another copy; the receiving depot decides how to read it. At a site with user
-// transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
+// pacer measures the sites and depots, and decides when a site gets another copy; the receiving depot decides how to read it.
+// At a site with user transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
 type pacer struct {
 	now          time.Time
 	repairWindow time.Duration
 	bytesPerSite int64       // the repair backlog, if it were spread evenly
 	backlog      siteBacklog // as of the last complete scans
-	sites        map[exnode.Site]*siteLink
+	// remainingBytes is the repair backlog without what the running batches have received.
+	remainingBytes float64
+	repairTime     time.Duration // for remainingBytes, at the present rates
+	bestBatchRate  float64       // of all meters
+	windowTime     time.Duration // see windowTimeDivisor
+	sites          map[exnode.Site]*siteLink
 	// samples is replaced by each update. Any goroutine may read it, with getSamples.
 	samples atomic.Pointer[map[exnode.Site]linkSample]
 }
 
-// siteLink is the reconciler's use of one site's link. Running copies change its atomic fields.
+// siteLink is the reconciler's use of one site's link.
 type siteLink struct {
-	queuedCost, newCost atomic.Int64 // not yet received; received since the last update
-	recentCost          float64      // a sum that decays over windowTime
-	busyUntil           time.Time
-	userTransferCount   int
-	// Every update since queuedSince has found a queue, and sampledCost was received meanwhile.
-	queuedSince    time.Time
-	sampledCost    int64
-	depots         map[exnode.DepotID]*depotQueue
-	intervalCost   int64 // received since takeQueuedRates
-	farBehindCount int   // consecutive control intervals
-	slots          depotSlots
+	inbound, outbound meter
+	depots            map[exnode.DepotID]*depotLoad
+	busyUntil         time.Time
+	userTransferCount int
+	// Every update since queuedSince has found an inbound queue.
+	queuedSince time.Time
+	// receivedCost only grows. It was sampleStartCost at queuedSince, and intervalStartCost at the last takeQueuedRates.
+	receivedCost, sampleStartCost, intervalStartCost int64
 	// A direction admits a copy while its bucket is full.
-	inbound, outbound *rate.Limiter
+	inboundBucket, outboundBucket *rate.Limiter
 }
 
-func (l *siteLink) updateSample(now time.Time, newCost int64) linkSample {
+func (l *siteLink) updateSample(now time.Time) linkSample {
 	switch {
-	case l.queuedCost.Load() <= 0:
+	case l.inbound.queuedCost == 0:
 		l.queuedSince = time.Time{}
 		return linkSample{}
 	case l.queuedSince.IsZero():
-		l.queuedSince, l.sampledCost = now, 0
-	default:
-		l.sampledCost += newCost
+		l.queuedSince, l.sampleStartCost = now, l.receivedCost
 	}
-	return linkSample{cost: l.sampledCost, duration: now.Sub(l.queuedSince)}
+	return linkSample{cost: l.receivedCost - l.sampleStartCost, duration: now.Sub(l.queuedSince)}
 }
 
 func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
@@ -78,29 +75,43 @@ func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
 func (p *pacer) getLink(site exnode.Site) *siteLink {
 	if p.sites[site] == nil {
 		p.sites[site] = &siteLink{
-			inbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize), outbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize),
-			depots: map[exnode.DepotID]*depotQueue{},
+			inboundBucket:  rate.NewLimiter(minRepairRate, exnode.MaxExtentSize),
+			outboundBucket: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize),
+			depots:         map[exnode.DepotID]*depotLoad{},
 		}
 	}
 	return p.sites[site]
 }
 
-// update sets the time, the repair backlog, and the count of user transfers at each online site.
-func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exnode.Site]int) {
-	decay := math.Exp(-now.Sub(p.now).Seconds() / windowTime.Seconds())
+// update takes the time, the repair backlog, the count of user transfers at each online site, and the running batches.
+func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exnode.Site]int, batches []*copyBatch) {
+	elapsed := now.Sub(p.now)
+	for _, link := range p.sites {
+		link.inbound.advance(elapsed, p.repairWindow)
+		link.outbound.advance(elapsed, p.repairWindow)
+		maps.DeleteFunc(link.depots, func(_ exnode.DepotID, load *depotLoad) bool { return load.isUnused(p.repairWindow) })
+		for _, load := range link.depots {
+			load.inbound.advance(elapsed, p.repairWindow)
+			load.outbound.advance(elapsed, p.repairWindow)
+		}
+	}
+	p.now, p.bytesPerSite, p.remainingBytes = now, backlogBytes/int64(max(len(userTransfers), 1)), float64(backlogBytes)
+	for _, batch := range batches {
+		batch.creditMeters()
+	}
+	for _, batch := range batches {
+		batch.reportQueue()
+		p.remainingBytes = max(0, p.remainingBytes-float64(min(batch.creditedCost, batch.byteCount)))
+	}
+	p.repairTime = p.estimateRepairTime((*meter).getRate)
+	p.windowTime = min(max(p.repairTime/windowTimeDivisor, averagingTime), maxWindowTime)
+	p.bestBatchRate = 0
 	samples := map[exnode.Site]linkSample{}
 	for site, link := range p.sites {
-		newCost := link.newCost.Swap(0)
-		link.recentCost = link.recentCost*decay + float64(newCost)
-		link.updateDepots(decay)
-		link.intervalCost += newCost
-		if samples[site] = link.updateSample(now, newCost); samples[site].duration == 0 {
-			link.slots = depotSlots{updatedAt: now}
-		}
-		link.slots.update(now, newCost, getLongestObservation(p.repairWindow))
+		p.bestBatchRate = max(p.bestBatchRate, link.inbound.bestBatchRate)
+		samples[site] = link.updateSample(now)
 	}
 	p.samples.Store(&samples)
-	p.now, p.bytesPerSite = now, backlogBytes/int64(max(len(userTransfers), 1))
 	for site, transferCount := range userTransfers {
 		p.getLink(site).userTransferCount = transferCount
 		if transferCount > 0 {
@@ -119,29 +130,22 @@ func (p *pacer) getSamples() map[exnode.Site]linkSample {
 func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }
 
 func (p *pacer) isPaced(site exnode.Site, work urgency) bool {
-	return work.priority != priorityLastReplica && work.priority.isRepair() && !work.isHedge && p.isBusy(site) && p.now.Before(work.deadline)
+	return work.isBackground() && work.priority.isRepair() && !work.isOverdue && p.isBusy(site) && p.now.Before(work.deadline)
 }
 
 // isDue allows for the time until the next round.
-func (p *pacer) isDue(direction *rate.Limiter) bool {
-	return direction.TokensAt(p.now.Add(pollInterval)) >= float64(direction.Burst())
+func (p *pacer) isDue(bucket *rate.Limiter) bool {
+	return bucket.TokensAt(p.now.Add(pollInterval)) >= float64(bucket.Burst())
 }
 
-// admitsSource reports whether site may send another copy now.
+// admitsSource reports whether the pace lets site send another copy now.
 func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
-	return !p.isPaced(site, work) || p.isDue(p.getLink(site).outbound)
+	return !p.isPaced(site, work) || p.isDue(p.getLink(site).outboundBucket)
 }
 
-// computeWindow returns the window of site, or of one of its depots, that has received recentCost.
-func (p *pacer) computeWindow(site exnode.Site, recentCost float64, work urgency) float64 {
-	window := max(recentCost, minWindowCost)
-	switch {
-	case !work.isBackground():
-		window = 2*window + exnode.MaxExtentSize // the most urgent copies wait for no others
-	case !work.priority.isRepair() && p.isBusy(site):
-		window = minWindowCost / 4
-	}
-	return window
+// admitsTarget reports whether the pace lets site receive another copy now.
+func (p *pacer) admitsTarget(site exnode.Site, work urgency) bool {
+	return !p.isPaced(site, work) || p.isDue(p.getLink(site).inboundBucket)
 }
 
 // takeQueuedRates returns the bytes per second, at least 1, of each site that has had a queue ever since the previous call at previousAt.
@@ -149,25 +153,27 @@ func (p *pacer) takeQueuedRates(previousAt time.Time) map[exnode.Site]float64 {
 	rates := map[exnode.Site]float64{}
 	for site, link := range p.sites {
 		if !link.queuedSince.IsZero() && !link.queuedSince.After(previousAt) {
-			rates[site] = max(1, float64(link.intervalCost)/p.now.Sub(previousAt).Seconds())
+			rates[site] = max(1, float64(link.receivedCost-link.intervalStartCost)/p.now.Sub(previousAt).Seconds())
 		}
-		link.intervalCost = 0
+		link.intervalStartCost = link.receivedCost
 	}
 	return rates
 }
 
 // chargeRates charges target with a copy of length bytes, and each of sources with an equal part of it.
 func (p *pacer) chargeRates(sources []exnode.Replica, target exnode.Site, length int64, work urgency) {
-	p.chargeRate(target, p.getLink(target).inbound, length, p.backlog.inbound[target], work)
+	p.chargeRate(target, p.getLink(target).inboundBucket, length, p.backlog.inbound[target], work)
 	for _, source := range sources {
-		p.chargeRate(source.Depot.Site, p.getLink(source.Depot.Site).outbound, length/int64(len(sources)), p.backlog.outbound[source.Depot.Site], work)
+		site := source.Depot.Site
+		p.chargeRate(site, p.getLink(site).outboundBucket, length/int64(len(sources)), p.backlog.outbound[site], work)
 	}
 }
 
-func (p *pacer) chargeRate(site exnode.Site, direction *rate.Limiter, length, backlogBytes int64, work urgency) {
+func (p *pacer) chargeRate(site exnode.Site, bucket *rate.Limiter, length, backlogBytes int64, work urgency) {
 	if p.isPaced(site, work) {
 		// A link that has more than its share falls behind, and the rate rises as the deadline nears.
-		direction.SetLimitAt(p.now, rate.Limit(max(float64(max(p.bytesPerSite, backlogBytes, length))/work.deadline.Sub(p.now).Seconds(), minRepairRate)))
-		direction.ReserveN(p.now, int(length))
+		neededRate := float64(max(p.bytesPerSite, backlogBytes, length)) / work.deadline.Sub(p.now).Seconds()
+		bucket.SetLimitAt(p.now, rate.Limit(max(neededRate, minRepairRate)))
+		bucket.ReserveN(p.now, int(length))
 	}
 }

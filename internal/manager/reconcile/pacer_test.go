@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,8 +21,8 @@ func simulateRepair(level priority, userTransfers map[exnode.Site]int) time.Dura
 	p, start := newPacer(), time.Now()
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
-		p.update(now, backlogBytes, userTransfers)
-		for ; backlogBytes > 0 && p.admitsSource("a", work) && p.admitsTarget(exnode.Depot{Site: "b"}, work, false); backlogBytes -= length {
+		p.update(now, backlogBytes, userTransfers, nil)
+		for ; backlogBytes > 0 && p.admitsSource("a", work) && p.admitsTarget("b", work); backlogBytes -= length {
 			p.chargeRates([]exnode.Replica{{Depot: exnode.Depot{Site: "a"}}}, "b", length, work)
 		}
 	}
@@ -36,24 +37,33 @@ func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
 	}
 }
 
+// The link serves its batches in order, so those that wait seem slow.
 func TestWindowFillsALinkWhoseConnectionsAreSlow(t *testing.T) {
 	const streamRate, streamBytes = 6e6 / 8, 1 << 20 // CUBIC at 80 ms and 0.1% loss
 	for _, megabits := range []float64{50, 100, 1000, 10_000} {
-		p, capacity, sentBytes, work := newPacer(), megabits*1e6/8, 0.0, urgency{priority: 2}
-		link, target := p.getLink("a"), exnode.Depot{Site: "a"}
-		batch := &copyBatch{link: link, queue: p.getDepotQueue(target)}
-		const duration = time.Minute
-		for range duration / pollInterval {
-			for p.admitsTarget(target, work, true) {
-				batch.addQueuedCost(maxBatchCost)
+		synctest.Test(t, func(t *testing.T) {
+			p, capacity, sentBytes, work := newPacer(), megabits*1e6/8, 0.0, urgency{priority: 2}
+			link := p.getLink("a")
+			var batches []*copyBatch
+			const duration = time.Minute
+			for range duration / pollInterval {
+				for p.hasSiteRoom("a", openingShare, work) {
+					batches = append(batches, &copyBatch{link: link, cost: maxBatchCost, charges: map[*meter]float64{}, startedAt: time.Now()})
+					batches[len(batches)-1].chargeMeter(&link.inbound, maxBatchCost)
+				}
+				time.Sleep(pollInterval)
+				// A stream is half done on average.
+				byteCount := int64(min(capacity, streamRate*link.inbound.queuedCost/(streamBytes/2)) * pollInterval.Seconds())
+				for _, batch := range batches {
+					part := min(byteCount, batch.cost-batch.receivedBytes.Load())
+					batch.recordProgress(batch.receivedBytes.Load() + part)
+					byteCount, sentBytes = byteCount-part, sentBytes+float64(part)
+				}
+				p.update(time.Now(), 0, nil, batches)
 			}
-			byteCount := min(capacity, streamRate*float64(link.queuedCost.Load()/(streamBytes/2))) * pollInterval.Seconds() // a stream is half done on average
-			sentBytes += byteCount
-			batch.recordProgress(int64(sentBytes))
-			p.update(p.now.Add(pollInterval), 0, nil)
-		}
-		require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
-		require.Less(t, float64(link.queuedCost.Load()), capacity*windowTime.Seconds()+maxBatchCost, "%v Mbit/s", megabits)
+			require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
+			require.Less(t, link.inbound.queuedCost, capacity*averagingTime.Seconds()+maxBatchCost, "%v Mbit/s", megabits)
+		})
 	}
 }
 
@@ -62,7 +72,9 @@ func TestRoomForOneBatchCarriesManySmallCopies(t *testing.T) {
 	f.SaveFile("/file", 8, 1)
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
 	d := newDispatcher(f.reconciler)
-	d.pacer.getLink(f.Depots[2].Site).queuedCost.Store(openingShare*minWindowCost - 1)
+	running, _ := fillWindow(d, f.Depots[2].Depot)
+	running.creditedCost = running.cost - (openingShare*initialWindowCost - 1)
+	running.recordProgress(running.creditedCost)
 
 	f.runRoundToCompletion(d)
 
@@ -76,7 +88,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 	for range 100 {
 		tasks := make([]task, random.IntN(20))
 		for index := range tasks {
-			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2), random.IntN(2) == 0}
+			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2), random.Uint32N(2), random.IntN(2) == 0}
 		}
 		expected = append(expected, tasks...)
 		queue.addTasks(tasks)

@@ -20,7 +20,7 @@ const (
 	penaltyDuration = time.Minute
 )
 
-// peer holds the recent failures of one depot. Its rates are in its [depotQueue].
+// peer holds the recent failures of one depot. Its rates are in its [depotLoad].
 type peer struct {
 	asSource, asTarget roleRecord
 	trial              sourceTrial
@@ -101,12 +101,12 @@ func (t *peerTable) listPenalizedSites(now time.Time) []exnode.Site {
 
 // recordPenalties penalizes the sources that were unreachable, and a target that did not answer
 // or reached no online source, with its site. Only delivered bytes clear a penalty.
-func (d *dispatcher) recordPenalties(target exnode.Depot, outcome copyOutcome, now time.Time) {
+func (d *dispatcher) recordPenalties(target exnode.Depot, outcome copyOutcome, hasOtherSources bool, now time.Time) {
 	isCutOff := errors.Is(outcome.targetErr, depotclient.ErrUnreachable)
 	for source, err := range outcome.sourceErrs {
 		if errors.Is(err, depotclient.ErrUnreachable) {
 			d.peers.get(source).asSource.unansweredAt = now
-			isCutOff = isCutOff || d.config.Resolver.Directory.Get(source).Online
+			isCutOff = isCutOff || !hasOtherSources && d.config.Resolver.Directory.Get(source).Online
 		} else if err == nil && len(outcome.copied) > 0 {
 			d.peers.get(source).asSource.unansweredAt = time.Time{}
 		}

@@ -15,7 +15,7 @@ func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
 	f := newFixture(t, 2)
 	d, source, target, now := newDispatcher(f.reconciler), f.Depots[1].ID, f.Depots[2].Depot, time.Now()
 	record := func(sourceErr, targetErr error, copiedCount int) {
-		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, now)
+		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, false, now)
 	}
 	getSourcePenalty := func(now time.Time) time.Duration {
 		penalties, _ := d.peers.listPenalties(now)
@@ -35,15 +35,19 @@ func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
 	require.Empty(t, d.peers.listPenalizedSites(now))
 }
 
-func TestSilentSourceFailsNoCopy(t *testing.T) {
+func TestSilentSourceCostsOneRetryAndNoPenaltyOfTheTarget(t *testing.T) {
 	f := newFixture(t, 4)
-	f.SaveFile("/file", 4, 1, 2, 3)
+	f.SaveFile("/file", 1, 1, 2, 3)
 	f.StopDepot(1)
 	f.Depots[2].Pause() // the directory still lists it as online
+	d := newDispatcher(f.reconciler)
 
-	f.runRoundToCompletion(newDispatcher(f.reconciler))
+	for range 2 {
+		f.runRoundToCompletion(d)
+		require.Empty(t, d.peers.listPenalizedSites(time.Now()))
+	}
 
-	require.Equal(t, 4*audittest.ExtentLength, f.readMetric("copied_bytes_total"))
+	require.Equal(t, audittest.ExtentLength, f.readMetric("copied_bytes_total"))
 }
 
 func TestTargetWithoutFillGetsItsCopiesFromTheSources(t *testing.T) {
@@ -69,7 +73,7 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.
 	f.StopDepot(1)
 	f.Depots[4].Stop() // the directory still lists it as online
 	d := newDispatcher(f.reconciler)
-	releaseWindow := fillWindow(d, f.Depots[5].Site)
+	_, releaseWindow := fillWindow(d, f.Depots[5].Depot)
 
 	for range 3 {
 		f.runRoundToCompletion(d)

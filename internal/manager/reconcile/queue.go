@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,7 +17,9 @@ const (
 	maxDeferredTasks = 512
 	// trashSizeClass exceeds every size class, and so puts the trash and uncommitted uploads after the saved files of its priority.
 	trashSizeClass = 64
-	priorityCount  = int(priorityRemoval) + 1
+	// Smaller files stay in the catalog's order, in which they are cheapest to read and to commit.
+	minShuffledSize = 1 << 20
+	priorityCount   = int(priorityRemoval) + 1
 )
 
 // task is an extent that needed work when it was scanned.
@@ -24,9 +27,11 @@ type task struct {
 	catalog.ExtentID
 	priority priority
 	// sizeClass puts small files first, so that a huge augment does not delay a small
-	// one. It is coarse, so that files of similar size are read in the catalog's order.
+	// one. It is coarse, so that files of similar size share batches.
 	sizeClass int
-	// isHedge means that the extent's copies are overdue. It comes after the first copies of other extents.
+	// rank shuffles the tasks of a size class, so that the head of the queue has the same mix of sources as all of them.
+	rank uint32
+	// isHedge means that the extent's copies are slow. It comes before first copies, because they occupy windows meanwhile.
 	isHedge bool
 }
 
@@ -40,17 +45,22 @@ func newTask(extent *extentState, level priority) task {
 	if extent.isRemoved || extent.content.IsPending() {
 		sizeClass += trashSizeClass
 	}
-	return task{ExtentID: extent.ExtentID, priority: level, sizeClass: sizeClass}
+	next := task{ExtentID: extent.ExtentID, priority: level, sizeClass: sizeClass}
+	if level.isRepair() && extent.content.Size >= minShuffledSize {
+		next.rank = uint32(rand.NewPCG(uint64(extent.Content), uint64(extent.Offset/minShuffledSize)).Uint64())
+	}
+	return next
 }
 
 func compareTasks(a, b task) int {
 	if a.priority == b.priority && a.isHedge != b.isHedge {
 		if a.isHedge {
-			return 1
+			return -1
 		}
-		return -1
+		return 1
 	}
-	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
+	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.rank, b.rank),
+		cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
 }
 
 // taskQueue holds tasks, most urgent first.
@@ -104,7 +114,7 @@ type taskCursor struct {
 }
 
 func (c *taskCursor) beginPass(now time.Time) {
-	if now.Sub(c.acceptedAt) > windowTime {
+	if now.Sub(c.acceptedAt) > averagingTime {
 		c.start = c.end
 	}
 	c.deferredCount, c.end = 0, task{}

@@ -25,8 +25,7 @@ type round struct {
 	onlineSites       []exnode.Site
 	currentPenalties  map[exnode.DepotID]time.Duration
 	subtractAdoptions func(*extentState, plan) plan
-	hedgeBySource     map[exnode.Site]*copyBatch // the hedge that each site is sending
-	isFull            map[siteClass]bool
+	isFull            map[depotClass]bool
 
 	copies       []*copyBatch
 	removals     []*removalBatch
@@ -45,7 +44,7 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Sorted(maps.Keys(userTransfers)),
 		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
-		hedgeBySource: map[exnode.Site]*copyBatch{}, isFull: map[siteClass]bool{},
+		isFull: map[depotClass]bool{},
 	}
 }
 
@@ -85,7 +84,7 @@ func (r *round) acceptTask(next task) bool {
 func (r *round) addCopies(extent *extentState, work plan, isHedge bool) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
 	pace := r.snapshot.getUrgency(extent, work.priority)
-	pace.isHedge = isHedge
+	pace.isHedge, pace.isOverdue = isHedge, isHedge && r.lacksTimelyCopy(extent.ExtentID)
 	// A deferred copy that mayWait counts toward the target, so that no other site stands in for it.
 	tryCopy := func(sites []exnode.Site, mayWait bool) {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {

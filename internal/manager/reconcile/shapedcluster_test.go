@@ -39,7 +39,7 @@ import (
 
 const shapedCapacity = 4 << 30
 
-var targetSeed = flag.Uint64("target-seed", 0, "seed of the choice of targets in a shapedCluster")
+var targetSeed = flag.Uint64("target-seed", 0, "seed of the network and of the choice of targets in a shapedCluster")
 
 // shapedCluster runs real depots, heartbeats and a reconciler on shaped links, in simulated time. Each depot is a host.
 type shapedCluster struct {
@@ -187,6 +187,15 @@ func (c *shapedCluster) store(target *shapedDepot, key exnode.ManageKey, data []
 
 // saveFile saves a file with k = 3. Each extent has a replica on lost, and on one depot of each of the sources.
 func (c *shapedCluster) saveFile(extentCount int, extentLength int64, lost *shapedDepot, sources ...[]*shapedDepot) {
+	c.saveExtents(extentCount, extentLength, lost, func(index int) (chosen []*shapedDepot) {
+		for _, depots := range sources {
+			chosen = append(chosen, depots[index%len(depots)])
+		}
+		return chosen
+	})
+}
+
+func (c *shapedCluster) saveExtents(extentCount int, extentLength int64, lost *shapedDepot, chooseSources func(index int) []*shapedDepot) {
 	ctx, data := catalogtest.WithUser(c.ctx, "alice"), newRandomBytes(extentLength)
 	token := c.catalog.MustOpenUpload(ctx, &pb.Policy{MinReplicas: 3})
 	update := &pb.FileUpdate{Path: []byte("/file"), Commit: catalogtest.NewCommit(int64(extentCount) * extentLength)}
@@ -194,8 +203,8 @@ func (c *shapedCluster) saveFile(extentCount int, extentLength int64, lost *shap
 		lostSeed := exnode.NewKeySeed() // nothing reads that replica
 		extent := &pb.StoredExtent{Offset: int64(index) * extentLength, Length: extentLength}
 		extent.Replicas = []*pb.StoredReplica{{DepotNumber: uint32(lost.number), KeySeed: lostSeed[:]}}
-		for _, depots := range sources {
-			seed, source := exnode.NewKeySeed(), depots[index%len(depots)]
+		for _, source := range chooseSources(index) {
+			seed := exnode.NewKeySeed()
 			digest := c.store(source, seed.DeriveManageKey(token.GetEpoch(), "/file", extent.Offset), data)
 			extent.Digest = digest[:]
 			extent.Replicas = append(extent.Replicas, &pb.StoredReplica{DepotNumber: uint32(source.number), KeySeed: seed[:]})

@@ -24,12 +24,12 @@ func TestTwoSlowDepotsLeaveTheSiteWindowToAThird(t *testing.T) {
 	})
 }
 
-func TestSlowHostsDoNotDelayRepairAtASiteOfManyHosts(t *testing.T) {
+func TestRepairFindsTheFastHostsAmongManySlowOnes(t *testing.T) {
 	runShapedCluster(t, 2*time.Minute, func(c *shapedCluster) {
 		lost := c.saveAtThreeSites(24, 4<<20)
 		c.getSite("target").Inbound.SetRate(10e6)
 		for index, target := range c.addDepots("target", 16, 0) {
-			target.host.Inbound.SetRate([]float64{3e6, 3e6, 3e6, 5e4}[index%4])
+			target.host.Inbound.SetRate([]float64{3e6, 5e4, 5e4, 2e5}[index%4])
 		}
 
 		require.Less(t, c.repairLoss(lost, nil), c.repairWindow)
@@ -48,14 +48,14 @@ func TestRepairUsesManyHostsThatAreEachSlow(t *testing.T) {
 }
 
 func TestManyDepotsBehindOneLinkGetEachExtentOnce(t *testing.T) {
-	const byteCount = 64 << 20 // the link needs 41 s of W
+	const byteCount = 92 << 20 // the link needs 56 s of W
 	for _, extentLength := range []int64{1 << 20, byteCount / 8} {
 		t.Run(fmt.Sprint(extentLength), func(t *testing.T) {
 			runShapedCluster(t, time.Minute, func(c *shapedCluster) {
 				lost, targets := c.saveAtThreeSites(int(byteCount/extentLength), extentLength), c.addDepots("target", 20, 0)
 				c.getSite("target").Inbound.SetRate(2e6)
 
-				require.Less(t, c.repairLoss(lost, nil), 46*time.Second)
+				require.Less(t, c.repairLoss(lost, nil), c.repairWindow)
 				require.EqualValues(t, byteCount, sumReceivedBytes(targets))
 			})
 		})

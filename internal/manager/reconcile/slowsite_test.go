@@ -17,7 +17,7 @@ func TestRepairDoesNotWaitForTheLinkOfAPinnedSite(t *testing.T) {
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 3, Sites: []string{"site-04"}})
 	f.StopDepot(1)
 	d := newDispatcher(f.reconciler)
-	releaseWindow := fillWindow(d, "site-04")
+	_, releaseWindow := fillWindow(d, f.Depots[4].Depot)
 
 	f.runRoundsUntilRepaired(d)
 
@@ -31,12 +31,10 @@ func TestRepairDoesNotWaitForTheLinkOfAPinnedSite(t *testing.T) {
 // newDispatcherWithBusyLink returns a dispatcher whose window at site-04 has been full for a minute, in which the site received receivedBytes.
 func (f *fixture) newDispatcherWithBusyLink(receivedBytes int64) *dispatcher {
 	d := newDispatcher(f.reconciler)
-	link := d.pacer.getLink("site-04")
-	link.queuedCost.Add(1 << 40)
-	d.pacer.getDepotQueue(f.Depots[4].Depot).queuedCost.Add(1 << 40)
-	d.pacer.update(time.Now().Add(-time.Minute), 0, nil)
-	link.newCost.Add(receivedBytes)
-	d.pacer.update(time.Now(), 0, nil)
+	batch, _ := fillWindow(d, f.Depots[4].Depot)
+	d.pacer.update(time.Now().Add(-time.Minute), 0, nil, d.batches)
+	batch.recordProgress(receivedBytes)
+	d.pacer.update(time.Now(), 0, nil, d.batches)
 	return d
 }
 
@@ -81,6 +79,8 @@ func TestRepairUsesAnExcludedSiteIfTheOthersAreTooSlow(t *testing.T) {
 	require.Empty(t, f.planRound(f.newDispatcherWithBusyLink(40*audittest.ExtentLength)).copies)
 
 	copies := f.planRound(f.newDispatcherWithBusyLink(2 * audittest.ExtentLength)).copies
-	require.Len(t, copies, 1)
-	require.EqualValues(t, "site-05", copies[0].target.Site)
+	require.NotEmpty(t, copies)
+	for _, batch := range copies {
+		require.EqualValues(t, "site-05", batch.target.Site)
+	}
 }

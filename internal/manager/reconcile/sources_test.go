@@ -30,7 +30,8 @@ func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
 	for index := range extent.resolved {
 		indexes = append(indexes, index)
 	}
-	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}), wire.MaxChainLength)
+	current.peers.get(exnode.DepotID{}).asSource.doublings = 1
+	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}).indexes, wire.MaxChainLength)
 }
 
 func TestLastReplicaIsCopiedFromARunningDepotThatIsKeptOffline(t *testing.T) {

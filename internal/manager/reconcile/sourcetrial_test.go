@@ -17,7 +17,7 @@ func TestSilentSourceOfLastResortGetsOneCopyAtATimeOutsideTheWindow(t *testing.T
 	for range 4 {
 		for _, batch := range f.planRound(d).copies {
 			require.Len(t, batch.items, 1)
-			require.Zero(t, d.pacer.getLink(batch.target.Site).queuedCost.Load())
+			require.Zero(t, d.pacer.getLink(batch.target.Site).inbound.queuedCost)
 			require.Empty(t, f.planRound(d).copies)
 			offsets = append(offsets, batch.items[0].task.Offset)
 			d.finishTransfer(batch, copyOutcome{})

@@ -26,7 +26,7 @@ func TestDeferredTasksHideNoOthersOfTheirPriority(t *testing.T) {
 					return isReady(next)
 				})
 				require.LessOrEqual(t, offerCount, 2*maxDeferredTasks+1)
-				time.Sleep(2 * windowTime)
+				time.Sleep(2 * averagingTime)
 			}
 			require.False(t, slices.ContainsFunc(queue.tasks, isReady))
 		}

@@ -1,0 +1,88 @@
+package reconcile
+
+import (
+	"math"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Each site's link and each depot has a window in each direction: what it carries in a few seconds. So every one of them
+// gets copies as fast as it completes them, and no capacity needs to be known. Slow depots can fill their site's window
+// while fast ones are idle, so an idle depot takes a repair beyond it (journal/repair-on-many-hosts.md).
+
+const (
+	// A site starts with initialWindowCost, which its depots divide. A measured window of repairs can fall to minWindowCost.
+	initialWindowCost, minWindowCost = 4 << 20, 1 << 20
+	// A window covers this part of the rest of the repair, but from averagingTime to maxWindowTime.
+	// A long one fills paths whose copies take seconds to start, and a short one lets all sites finish together.
+	windowTimeDivisor = 8
+	maxWindowTime     = 3 * averagingTime
+	// A batch is opened only while less than openingShare of the windows is in use, so that it can be large.
+	openingShare = 0.75
+	// Beyond its window and minBatchCount, a meter needs minBatchRate for each batch. Slower ones would seem silent and time out.
+	minBatchCount, minBatchRate = 4, 2 * exnode.BlockSize
+	// maxDepotBatches bounds the batches that wait for one depot's syncs.
+	maxDepotBatches = 64
+)
+
+// computeWindow returns the window of measured, which starts from leastCost and belongs to site.
+func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Site, work urgency) float64 {
+	if work.priority.isRepair() && work.isBackground() && measured.recentSeconds > 1 {
+		leastCost = minWindowCost
+	}
+	window := max(measured.getRate()*p.windowTime.Seconds(), leastCost)
+	switch {
+	case !work.isBackground():
+		window = 2*window + 8*leastCost // the most urgent copies wait for no others
+	case !work.priority.isRepair() && p.isBusy(site):
+		window = initialWindowCost
+	}
+	return window
+}
+
+// hasSiteRoom reports whether less than share of the inbound window of site is in use.
+func (p *pacer) hasSiteRoom(site exnode.Site, share float64, work urgency) bool {
+	inbound := &p.getLink(site).inbound
+	return inbound.limitingCost < share*p.computeWindow(inbound, initialWindowCost, site, work)
+}
+
+// hasDepotRoom reports whether less than share of the inbound window of target is in use.
+func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) bool {
+	inbound := &r.pacer.getDepotLoad(target).inbound
+	leastCost := max(initialWindowCost/max(1, len(r.snapshot.space.depots[target.Site])), minWindowCost)
+	return inbound.limitingCost < share*r.pacer.computeWindow(inbound, float64(leastCost), target.Site, work)
+}
+
+// hasSourceRoom reports whether source and its site can send another copy.
+func (p *pacer) hasSourceRoom(source exnode.Depot, work urgency) bool {
+	hasRoom := func(outbound *meter) bool {
+		return outbound.limitingCost < p.computeWindow(outbound, initialWindowCost, source.Site, work) ||
+			outbound.hasRateForBatch() && minSpeedup*outbound.bestBatchRate >= p.bestBatchRate
+	}
+	return hasRoom(&p.getDepotLoad(source).outbound) && hasRoom(&p.getLink(source.Site).outbound)
+}
+
+func (m *meter) hasRateForBatch() bool {
+	return float64(m.receivingCount) < minBatchCount+m.getRate()/minBatchRate
+}
+
+// admitsIdleDepots reports whether the idle depots at site may take a repair beyond its window. If the site's link is the
+// limit, that only lengthens its queue. So the queue may grow, doubling each second, up to the site's share of the backlog
+// among the sites that could take the copy, which together receive totalRate.
+func (p *pacer) admitsIdleDepots(site exnode.Site, cost int64, totalRate float64) bool {
+	link := p.getLink(site)
+	rate, queuedCost := link.inbound.getRate(), link.inbound.queuedCost+float64(cost)
+	return !link.queuedSince.IsZero() && link.inbound.hasRateForBatch() &&
+		queuedCost <= initialWindowCost*math.Exp2(p.now.Sub(link.queuedSince).Seconds()) &&
+		(totalRate <= rate || queuedCost*totalRate <= p.remainingBytes*rate)
+}
+
+// estimateRepairTime returns how long the backlog takes at the sum of getRate over the sites.
+func (p *pacer) estimateRepairTime(getRate func(*meter) float64) time.Duration {
+	totalRate := 1.0
+	for _, link := range p.sites {
+		totalRate += getRate(&link.inbound)
+	}
+	return scaleDuration(time.Second, p.remainingBytes/totalRate)
+}
