@@ -25,6 +25,9 @@ import (
 // setupFactor speeds up links and disks during work that is not measured.
 const setupFactor = 100
 
+// clusterFlags has, for some scenarios, further flags of "cluster up".
+var clusterFlags = map[string]func() []string{}
+
 // trial is one run of a scenario with one binary, on a cluster of its own.
 type trial struct {
 	*localcluster.Cluster
@@ -62,7 +65,7 @@ func runTrial(ctx context.Context, name, binary, directory string) (err error) {
 			err = errors.Join(err, t.ScaleResources("*/*", setupFactor), t.Kill(t.Nodes()...), t.saveLogs())
 		}
 	}()
-	if err := t.runUnmeasured(func() error { return t.startCluster(binary) }); err != nil {
+	if err := t.runUnmeasured(func() error { return t.startCluster(binary, clusterFlags[name]) }); err != nil {
 		return err
 	}
 	return s.run(t)
@@ -74,7 +77,7 @@ func (t *trial) runUnmeasured(step func() error) error {
 }
 
 // startCluster moves each depot to its host and its disk after the creation, which works with every release.
-func (t *trial) startCluster(binary string) (err error) {
+func (t *trial) startCluster(binary string, listFlags func() []string) (err error) {
 	topology := &localcluster.Topology{}
 	for index, s := range t.network {
 		entry := localcluster.Site{Name: localcluster.FormatSiteName(index), Address: getAddress(index, 1), Manager: s.hasManager}
@@ -83,7 +86,11 @@ func (t *trial) startCluster(binary string) (err error) {
 		}
 		topology.Sites = append(topology.Sites, entry)
 	}
-	if t.Cluster, err = testbed.CreateCluster(t.ctx, t.directory, binary, topology); err != nil {
+	var flags []string
+	if listFlags != nil {
+		flags = listFlags()
+	}
+	if t.Cluster, err = testbed.CreateClusterWithFlags(t.ctx, t.directory, binary, topology, flags...); err != nil {
 		return err
 	}
 	if err := t.Stop(t.Depots()...); err != nil {

@@ -60,11 +60,19 @@ func StartCluster(ctx context.Context, directory, binary string, topology *local
 
 // CreateCluster has binary create and start a cluster, so that the catalog has the format of its release. The caller must call Down.
 func CreateCluster(ctx context.Context, directory, binary string, topology *localcluster.Topology) (*localcluster.Cluster, error) {
+	return CreateClusterWithFlags(ctx, directory, binary, topology)
+}
+
+// CreateClusterWithFlags is CreateCluster with further flags of "cluster up".
+func CreateClusterWithFlags(
+	ctx context.Context, directory, binary string, topology *localcluster.Topology, flags ...string,
+) (*localcluster.Cluster, error) {
 	topologyPath, clusterDirectory := filepath.Join(directory, "topology.json"), filepath.Join(directory, "cluster")
 	if err := errors.Join(os.MkdirAll(directory, 0o700), jsonfile.Write(topologyPath, topology)); err != nil {
 		return nil, err
 	}
-	if output, err := exec.CommandContext(ctx, binary, "cluster", "up", "--dir", clusterDirectory, "--topology", topologyPath).CombinedOutput(); err != nil {
+	arguments := append([]string{"cluster", "up", "--dir", clusterDirectory, "--topology", topologyPath}, flags...)
+	if output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("cluster up: %w: %s", err, output)
 	}
 	return localcluster.Open(localcluster.Options{Directory: clusterDirectory, Binary: binary})
