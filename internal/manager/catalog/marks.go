@@ -51,20 +51,58 @@ func (r *reader) getFirstMark(id UploadID, prefix key) (Mark, error) {
 }
 
 // ListMarks describes the uploads that have marks in a tree, in order of ID.
-func (r *reader) ListMarks(tree Tree) (marks []Mark, err error) {
+func (r *reader) ListMarks(tree Tree) ([]Mark, error) {
 	whole, err := r.readWholeSummary(tree.id, tree.directory)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range slices.Sorted(maps.Keys(whole.marks)) {
+	return r.describeMarks(tree, slices.Sorted(maps.Keys(whole.marks)))
+}
+
+func (r *reader) describeMarks(tree Tree, ids []UploadID) (marks []Mark, _ error) {
+	for _, id := range ids {
 		mark, err := r.getMark(id)
 		if err != nil {
 			return nil, err
 		}
-		mark.IsDirect = slices.Contains(tree.directory.directMarks, id)
+		_, mark.IsDirect = slices.BinarySearch(tree.directory.directMarks, id)
 		marks = append(marks, mark)
 	}
 	return marks, nil
+}
+
+// maxSampledMarks bounds the open uploads of one state that SampleMarks names for a directory, and for those below it.
+const maxSampledMarks = 8
+
+// SampleMarks is ListMarks without most of the marks of a job that has many open uploads.
+func (r *reader) SampleMarks(tree Tree) ([]Mark, error) {
+	whole, err := r.readWholeSummary(tree.id, tree.directory)
+	if err != nil {
+		return nil, err
+	}
+	return r.describeMarks(tree, r.sampleUploads(slices.Sorted(maps.Keys(whole.marks)), tree.directory))
+}
+
+// sampleUploads takes the sorted uploads that have marks at or below directory. It keeps all that have ended.
+func (r *reader) sampleUploads(ids []UploadID, directory *Directory) (sample []UploadID) {
+	if len(ids) <= maxSampledMarks {
+		return ids
+	}
+	type class struct{ isInterrupted, isDirect bool }
+	counts, isOmitted := map[class]int{}, make([]bool, len(ids))
+	for _, upload := range slices.Concat(r.uploadRows.active, r.uploadRows.interrupted) {
+		if index, isMarked := slices.BinarySearch(ids, upload.ID); isMarked {
+			_, isDirect := slices.BinarySearch(directory.directMarks, upload.ID)
+			counts[class{upload.Interrupted, isDirect}]++
+			isOmitted[index] = counts[class{upload.Interrupted, isDirect}] > maxSampledMarks
+		}
+	}
+	for index, id := range ids {
+		if !isOmitted[index] {
+			sample = append(sample, id)
+		}
+	}
+	return sample
 }
 
 // ListMarksAt describes the uploads that have yet to finish a canonical path. If that is

@@ -58,7 +58,11 @@ func (a *Access) ListPlaceholderMarks(entry Entry) ([]Mark, error) {
 	case entry.IsDirectory():
 		return nil, nil
 	case entry.isUnsaved() && exnode.HasMarkerName(entry.Path) && a.MayRead(*entry.above):
-		return r.listDirectMarks(entry.parent)
+		directory, err := r.getDirectory(entry.parent)
+		if err != nil {
+			return nil, err
+		}
+		return r.describeDirectMarks(entry.parent, r.sampleUploads(directory.directMarks, directory))
 	}
 	uploads, err := r.listUploadsWithName(entry.parent, entry.name)
 	if err != nil {

@@ -64,11 +64,10 @@ func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, e
 			FreeBytes:     max(0, estimate.GetFreeBytes()-addedBytes-drainedCount*estimate.GetMaxDepotFreeBytes()),
 		})
 	}
-	for upload, err := range r.ScanActiveUploads() {
-		if err != nil {
-			return pool, err
+	for _, upload := range r.uploadRows.active {
+		if upload.RemainingBytes != 0 {
+			pool.Reserved.AddBytes(upload.Policy, upload.RemainingBytes)
 		}
-		pool.Reserved.AddBytes(upload.Policy, upload.getReservedBytes())
 	}
 	return pool, nil
 }
@@ -116,14 +115,11 @@ func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
 	}
 	var replaced Upload
 	ownerBytes := min(remainingBytes, admission.MaxRequestBytes)
-	for other, err := range t.ScanActiveUploads() {
-		switch {
-		case err != nil:
-			return err
-		case other.ID == upload.ID:
-			replaced = other
-		case other.Owner == upload.Owner:
-			ownerBytes += other.getReservedBytes()
+	for _, other := range t.uploadRows.active {
+		if other.ID == upload.ID {
+			replaced = *other
+		} else if other.Owner == upload.Owner {
+			ownerBytes += other.RemainingBytes
 		}
 	}
 	// The quota is enforced as extents are registered. This check avoids sending bytes that cannot be saved.

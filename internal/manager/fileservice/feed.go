@@ -2,7 +2,6 @@ package fileservice
 
 import (
 	"path"
-	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -40,11 +39,15 @@ func (f *changeFeed) countUploads() error {
 	if err != nil {
 		return err
 	}
+	hasMark := make(map[catalog.UploadID]bool, len(marks))
+	for _, mark := range marks {
+		hasMark[mark.Upload] = true
+	}
 	for upload, err := range f.view.ScanUploads() {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(marks, func(mark catalog.Mark) bool { return mark.Upload == upload.ID }) {
+		if !hasMark[upload.ID] {
 			mayAdd, err := f.mayAddWithoutMark(upload, exists, root.GetOutputPath() != "")
 			if mayAdd && err == nil {
 				mayAdd, err = f.view.MayOwnerWriteRoot(upload)

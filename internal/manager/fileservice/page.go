@@ -158,7 +158,7 @@ func (p *page) describeTree(directory catalog.Entry, isReadable bool) (*pb.Tree,
 		return nil, err
 	}
 	message := &pb.Tree{Files: totals.Files + totals.Symlinks, Directories: totals.Directories, Bytes: totals.Bytes, HasUncountedEntries: totals != tree.Totals}
-	marks, err := p.view.ListMarks(tree)
+	marks, err := p.view.SampleMarks(tree)
 	message.NameChangeTimeUnixNanos, message.LastRemoval = tree.GetNameChangeTime(), uint64(tree.LastRemoval)
 	message.Version, message.Unfinished = uint64(tree.Version), encodeMarks(marks)
 	return message, err
