@@ -38,6 +38,7 @@ type call struct {
 	request *http.Request
 	body    []byte
 	periods *callValidity
+	dueAt   time.Time // the start of the call, plus the time for which the manager is expected to work or wait
 }
 
 // run gives up after timeout. It waits up to serverTime longer for an attempt at a manager that is still ready.
@@ -46,7 +47,7 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 	if len(c.body) >= minLargeRequestBytes {
 		maxTime += queueTimeFactor * min(timeout, time.Hour)
 	}
-	c.periods = c.newValidity(parent, timeout, maxTime)
+	c.periods, c.dueAt = c.newValidity(parent, timeout, maxTime), time.Now().Add(serverTime)
 	attemptCtx, _, stop := wait.WithStallTimeout(parent, maxTime, context.DeadlineExceeded)
 	defer stop()
 	retryCtx, _, stopRetries := wait.WithStallTimeout(attemptCtx, timeout, context.DeadlineExceeded)
@@ -101,14 +102,14 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 	searchCtx, stopSearch := context.WithCancel(retryCtx)
 	defer stopSearch()
 	defer time.AfterFunc(probeInterval, func() {
-		for ; searchCtx.Err() == nil; _ = wait.Sleep(searchCtx, probeInterval) {
+		for ; searchCtx.Err() == nil; _ = wait.Sleep(searchCtx, c.getProbeDelay()) {
 			if successor, isFound := c.client.findSuccessor(searchCtx, index, moveCount); isFound {
 				cancel(moveError{successor})
 				return
 			}
 		}
 		for ctx.Err() == nil && current.startProbe().waitForResult(ctx, max(probeTimeout, c.client.timeout/3)) == ready {
-			_ = wait.Sleep(ctx, probeInterval) // the loop checks ctx
+			_ = wait.Sleep(ctx, c.getProbeDelay()) // the loop checks ctx
 		}
 		cancel(moveError{index})
 	}).Stop()
@@ -128,6 +129,11 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 		current.recordFailure()
 	}
 	return response, err
+}
+
+// getProbeDelay grows with the time for which the call is overdue, so that the probes of a queue of calls do not lengthen it.
+func (c call) getProbeDelay() time.Duration {
+	return min(max(probeInterval, time.Since(c.dueAt)/probeDelayDivisor), maxProbeDelay)
 }
 
 // computeRetryDelay is random, so that the clients of a group that has been unavailable do not return at once.

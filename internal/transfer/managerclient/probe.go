@@ -10,6 +10,8 @@ import (
 
 const (
 	probeInterval = 400 * time.Millisecond
+	// A call that is overdue probes once in that time over probeDelayDivisor, and at least once in maxProbeDelay.
+	probeDelayDivisor, maxProbeDelay = 3, 5 * time.Second
 	// probeTimeout covers a round trip to the manager and its own to a quorum. A later answer still counts, until maxProbeTime.
 	probeTimeout = 600 * time.Millisecond
 	maxProbeTime = 20 * time.Second
