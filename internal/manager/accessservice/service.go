@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,8 @@ type Service struct {
 	Logger      *slog.Logger
 	// ChooseRelays returns a few depots of each site.
 	ChooseRelays func() []*pb.Depot
+
+	loadedSum atomic.Uint64 // of the revoked names that LoadRevocations last copied
 }
 
 // Run copies the catalog's revoked names to s.Revocations until ctx ends.
@@ -46,6 +49,10 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) LoadRevocations() {
 	view := s.Catalog.OpenLocalView()
 	defer view.Close()
+	sum := view.SumRevokedNames()
+	if sum != 0 && sum == s.loadedSum.Load() {
+		return
+	}
 	for name, err := range view.ScanRevokedNames() {
 		if err != nil {
 			s.Logger.Debug("reading the revoked names failed", "error", err)
@@ -53,6 +60,7 @@ func (s *Service) LoadRevocations() {
 		}
 		s.Revocations.Add(name)
 	}
+	s.loadedSum.Store(sum)
 }
 
 // CreateToken records a token, unless its site's name looks misspelt.

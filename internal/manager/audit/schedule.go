@@ -86,6 +86,11 @@ func (s *scheduler) runTick(ctx context.Context, isLeader bool) {
 	if err != nil {
 		s.config.Logger.Error("cannot read the audit's backlogs", "error", err)
 	}
+	for number := range s.tasks.Range {
+		if depot, _ := view.Depots().Get(number.(catalog.DepotNumber)); depot.Forgotten {
+			s.tasks.Delete(number)
+		}
+	}
 	changes := &pb.SetAuditBacklogsCommand{}
 	for index, depot := range view.Depots().List() {
 		plan := planCycle(view.Time(), view.Settings().RepairWindow, depot.ID, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)

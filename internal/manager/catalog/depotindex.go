@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
@@ -41,12 +43,33 @@ func decodeDepotUsage(_, value []byte) (DepotUsage, error) {
 	return DepotUsage{Replicas: decodeInt64(value), Bytes: decodeInt64(value[8:]), LastAdded: Revision(decodeInt64(value[16:]))}, nil
 }
 
+const usagePageSize = 64
+
+// usageTable has the usage of each depot, by number. A command copies only the pages that it changes, since most depots are forgotten in time.
+type usageTable []*[usagePageSize]DepotUsage
+
+// withUsages returns a table that shares its unchanged pages with u.
+func (u usageTable) withUsages(usages map[DepotNumber]DepotUsage) usageTable {
+	changed := slices.Clone(u)
+	for number, usage := range usages {
+		index := int(number / usagePageSize)
+		changed = append(changed, make(usageTable, max(0, index+1-len(changed)))...)
+		if changed[index] == nil {
+			changed[index] = new([usagePageSize]DepotUsage)
+		} else if index < len(u) && changed[index] == u[index] {
+			changed[index] = new(*u[index])
+		}
+		changed[index][number%usagePageSize] = usage
+	}
+	return changed
+}
+
 // GetDepotUsage returns what the catalog lists on a depot. It does no I/O.
 func (s *state) GetDepotUsage(number DepotNumber) DepotUsage {
-	if number < 1 || int(number) > len(s.depotUsage) {
-		return DepotUsage{}
+	if index := int(number / usagePageSize); index < len(s.depotUsage) && s.depotUsage[index] != nil {
+		return s.depotUsage[index][number%usagePageSize]
 	}
-	return s.depotUsage[number-1]
+	return DepotUsage{}
 }
 
 // SumBytesBySite returns the bytes that the catalog lists at each site. It does no I/O.
@@ -78,12 +101,9 @@ func (t *transaction) flushDepotUsage() {
 	if len(t.changedDepotUsage) == 0 {
 		return
 	}
-	usages := make([]DepotUsage, len(t.depots.rows))
-	copy(usages, t.depotUsage)
 	for number, usage := range t.changedDepotUsage {
-		usages[number-1] = usage
 		t.rememberDepot(number)
 		t.setRow(newKey(tableDepotUsage).withDepot(number), usage.encode())
 	}
-	t.depotUsage = usages
+	t.depotUsage = t.depotUsage.withUsages(t.changedDepotUsage)
 }

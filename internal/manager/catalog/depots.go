@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -56,17 +57,19 @@ func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 type DepotTable struct {
 	rows    []Depot // at the depot's number minus one
 	numbers map[exnode.DepotID]DepotNumber
+	listed  atomic.Pointer[[]Depot] // caches List
 }
 
 func newDepotTable() *DepotTable { return &DepotTable{numbers: map[exnode.DepotID]DepotNumber{}} }
 
 // List returns the depots that are not forgotten, in order of number. The caller must not modify the slice.
 func (t *DepotTable) List() []Depot {
-	isForgotten := func(depot Depot) bool { return depot.Forgotten }
-	if !slices.ContainsFunc(t.rows, isForgotten) {
-		return t.rows
+	listed := t.listed.Load()
+	if listed == nil {
+		listed = new(slices.Clip(slices.DeleteFunc(slices.Clone(t.rows), func(depot Depot) bool { return depot.Forgotten })))
+		t.listed.Store(listed)
 	}
-	return slices.DeleteFunc(slices.Clone(t.rows), isForgotten)
+	return *listed
 }
 
 // HasHadSite reports whether any depot is at site, forgotten ones included.
@@ -115,7 +118,7 @@ func (r *reader) loadDepots() error {
 		}
 		r.depots.rows = append(r.depots.rows, depot)
 		r.depots.numbers[depot.ID] = depot.Number
-		r.depotUsage = append(r.depotUsage, usage)
+		r.depotUsage = r.depotUsage.withUsages(map[DepotNumber]DepotUsage{depot.Number: usage})
 		r.counters.Allocations += usage.Replicas
 	}
 	return nil
@@ -183,5 +186,6 @@ func (t *transaction) writeDepot(depot Depot) {
 		t.depots.numbers[depot.ID] = depot.Number
 	}
 	t.depots.rows[depot.Number-1] = depot
+	t.depots.listed.Store(nil)
 	t.setMessage(newKey(tableDepot).withDepot(depot.Number), depot.EncodeRecord())
 }

@@ -76,8 +76,8 @@ type state struct {
 	lastGuarded   DirectoryID // see backfillGuards
 	counters      Counters
 	depots        *DepotTable
-	depotUsage    []DepotUsage // at the depot's number minus one
-	ledger        ledger       // its maps are replaced, never modified
+	depotUsage    usageTable
+	ledger        ledger // its maps are replaced, never modified
 	uploadRows    uploadTable
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest

@@ -28,7 +28,7 @@ type Announcer struct {
 
 // NewManagerListClient returns a client of the depot at address.
 func NewManagerListClient(client *http.Client, address string) pbconnect.ManagerListServiceClient {
-	// A response can have every revoked name, like that of a heartbeat.
+	// A response can have every revoked name.
 	return pbconnect.NewManagerListServiceClient(client, "https://"+address, connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
 }
 

@@ -8,6 +8,7 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ const (
 
 	reasonRenewalFailing = "no manager can renew its leases"
 	reasonStalledRead    = "a read of its data files does not return; check its disk, and restart it"
+	reasonMostlyStopped  = "its process is stopped most of the time; check its host for suspension, swapping or throttling"
 )
 
 type record struct {
@@ -66,6 +68,7 @@ type record struct {
 type Directory struct {
 	logger      *slog.Logger
 	revocations *identity.Revocations
+	incarnation uint64
 	startedAt   time.Time
 	arrivals    chan struct{}
 	// transitionCount rises whenever a depot goes online or offline.
@@ -84,7 +87,7 @@ type Directory struct {
 func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
 	return &Directory{
 		logger: logger, revocations: revocations, startedAt: time.Now(), tickedAt: time.Now(), heartbeatInterval: minHeartbeatInterval,
-		arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
+		incarnation: rand.Uint64(), arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
 	}
 }
 
@@ -159,7 +162,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		return
 	}
 	record := d.ensureRecord(id)
-	isBlocked := record.HasStalledRead || record.isUnreadable || record.isReportedUnreadable || record.isPortFiltered
+	isBlocked := record.HasStalledRead || record.IsMostlyStopped || record.isUnreadable || record.isReportedUnreadable || record.isPortFiltered
 	if grantedAt.After(record.LastGrantAt) && !isBlocked {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
@@ -221,7 +224,7 @@ func (d *Directory) advanceTick() {
 			activeCount++
 		}
 		switch {
-		case record.IsOffline() && record.HeartbeatCount > 0 && silence > max(record.MaxLease, forgetTimeout):
+		case record.IsOffline() && (record.HeartbeatCount > 0 || record.getBlocker() == "") && silence > max(record.MaxLease, forgetTimeout):
 			delete(d.records, id) // its leases have ended, and getEntry reports an unknown depot as offline
 		case record.IsOffline():
 		case d.IsRevoked(record.NodeName):

@@ -31,6 +31,8 @@ type Status struct {
 	ReclaimableBytes int64
 	// HasStalledRead means that a read of its disk does not return. That keeps the depot offline.
 	HasStalledRead bool
+	// IsMostlyStopped keeps it offline too; see stopMonitor. The [Sender] sets it.
+	IsMostlyStopped bool
 	// FileSystemID is equal for the depots on one file system, or zero if unknown. FileSystemFreeBytes is its free space beyond the reserve.
 	FileSystemID        uint64
 	FileSystemFreeBytes int64

@@ -74,8 +74,8 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	if record.getBlocker() == "" {
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
-	} else if record.HasStalledRead {
-		d.markOffline(beat.depot.ID, reasonStalledRead)
+	} else if record.HasStalledRead || record.IsMostlyStopped {
+		d.markOffline(beat.depot.ID, record.getBlocker())
 	}
 	d.shareDiskSpace(record)
 	return result, nil
@@ -88,7 +88,7 @@ func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, holdTi
 	if record.incarnation == beat.incarnation && record.directBeat != nil {
 		delay = max(0, now.Sub(record.repliedAt))
 	}
-	if d.listeningTime-record.directBeatAt <= d.getSilenceTimeout() { // a longer silence was an outage
+	if d.listeningTime-record.directBeatAt <= d.getSilenceTimeout() && !beat.status.IsMostlyStopped { // a longer silence was an outage
 		d.recordDelay(delay)
 	}
 	record.directBeat, record.directBeatAt, record.repliedAt = beat.direct, d.listeningTime, now.Add(holdTime)

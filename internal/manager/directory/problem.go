@@ -26,6 +26,8 @@ func (r *record) getBlocker() string {
 		return fmt.Sprintf("no manager can open a new connection to %s; open the port in the firewall", r.Address)
 	case r.HasStalledRead:
 		return reasonStalledRead
+	case r.IsMostlyStopped:
+		return reasonMostlyStopped
 	case r.isUnreadable || r.isReportedUnreadable:
 		return "the leading manager receives no data from it; check the firewall and the path MTU"
 	case r.renewalFailing:

@@ -41,7 +41,7 @@ type Sender struct {
 	// Announcements delivers the lists that an [Announcer] has sent.
 	Announcements <-chan []string
 	// OnManagersChanged, OnRevocations and OnEpoch receive what the replies say. They are
-	// never called concurrently. Revoked names from a lagging manager may be incomplete.
+	// never called concurrently. OnRevocations gets the names that may be new.
 	OnManagersChanged func(addresses []string)
 	OnRevocations     func(names []string)
 	OnEpoch           func(epoch uint64)
@@ -69,6 +69,8 @@ type senderSession struct {
 	startedAt   time.Time
 	updates     chan clusterUpdate
 	problems    problemLog
+	stops       stopMonitor
+	revoked     identity.Revocations // as the replies have named them
 
 	epochMutex   sync.Mutex
 	highestEpoch uint64
@@ -95,6 +97,7 @@ func (s Sender) Run(ctx context.Context) {
 	}
 	defer session.client.CloseIdleConnections()
 	defer session.workers.Wait()
+	session.workers.Go(func() { session.stops.run(ctx) })
 	session.setManagers(ctx, slices.Sorted(slices.Values(s.Managers)))
 	for {
 		select {
@@ -111,6 +114,7 @@ func (s Sender) Run(ctx context.Context) {
 func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 	if names := update.cluster.GetRevokedNames(); len(names) > 0 {
 		s.OnRevocations(names)
+		s.revoked.Add(names...)
 	}
 	if s.cancels[update.manager] != nil {
 		s.lists[update.manager], s.epochs[update.manager] = update.cluster.GetManagerAddresses(), update.cluster.GetEpoch()
@@ -241,6 +245,7 @@ func (s *senderSession) getEpochAge() (epoch uint64, age time.Duration) {
 func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
 	status := s.GetStatus()
 	epoch, epochAge := s.getEpochAge()
+	_, revokedDigest := s.revoked.GetLog()
 	return &pb.HeartbeatRequest{
 		DepotSecret:        s.Secret[:],
 		Address:            s.Address,
@@ -264,6 +269,6 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		HasStalledRead:     status.HasStalledRead,
 
 		ReclaimableBytes: status.ReclaimableBytes, FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
-		Epoch: epoch, EpochAgeNanos: int64(epochAge),
+		Epoch: epoch, EpochAgeNanos: int64(epochAge), RevokedNamesDigest: revokedDigest, IsMostlyStopped: s.stops.isMostlyStopped.Load(),
 	}
 }

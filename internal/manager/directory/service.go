@@ -3,7 +3,6 @@ package directory
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -53,7 +52,7 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	if err := s.checkFirstAddress(beat.depot); err != nil {
 		return nil, err
 	}
-	cluster := s.describeCluster()
+	cluster := s.describeCluster(request)
 	beat.direct, beat.isHeld = request, bytes.Equal(cluster.GetDigest(), request.GetClusterDigest())
 	recorded, err := s.Directory.recordHeartbeat(beat)
 	if err != nil {
@@ -123,16 +122,6 @@ func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time
 	return now.Add(-phase).Truncate(interval).Add(phase + interval).Sub(now)
 }
 
-func (s *Service) describeCluster() *pb.ClusterInfo {
-	managers, revoked := s.ListManagers(), s.Directory.revocations.List()
-	var epoch uint64
-	if s.GetEpoch != nil {
-		epoch = s.GetEpoch()
-	}
-	digest := sha256.Sum256(fmt.Append(nil, managers, revoked, epoch))
-	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked, Epoch: epoch}
-}
-
 func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (heartbeat, error) {
 	secret, err := exnode.ParseBytes[exnode.DepotSecret](request.GetDepotSecret())
 	if err != nil {
@@ -155,6 +144,7 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		OutboundBytes:   request.GetOutboundBytes(),
 		DeficitBytes:    max(0, request.GetDeficitBytes()),
 		HasStalledRead:  request.GetHasStalledRead(),
+		IsMostlyStopped: request.GetIsMostlyStopped(),
 
 		ReclaimableBytes: max(0, request.GetReclaimableBytes()),
 		FileSystemID:     request.GetFileSystemId(), FileSystemFreeBytes: request.GetFileSystemFreeBytes(),

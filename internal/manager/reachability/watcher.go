@@ -78,8 +78,22 @@ func (w *Watcher) Run(ctx context.Context) {
 	})
 	for wait.Sleep(ctx, max(watchInterval, intervalDelayFactor*w.GetGroupStatus().Delay)) == nil {
 		w.checkPorts(ctx)
+		w.deleteUnlistedLinks()
 	}
 	loops.Wait()
+}
+
+// deleteUnlistedLinks runs once there are more links than depots.
+func (w *Watcher) deleteUnlistedLinks() {
+	depots := w.ListDepots()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if previous := w.links; len(previous) > len(depots) {
+		w.links = make(map[exnode.DepotID]link, len(depots))
+		for _, depot := range depots {
+			w.links[depot.ID] = previous[depot.ID]
+		}
+	}
 }
 
 func (w *Watcher) getLink(id exnode.DepotID) link {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func (d *simulatedDepot) getRenewalCount() int {
@@ -84,5 +85,25 @@ func TestRestartedManagerLearnsOfRecentUploadsWithoutASweep(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		require.Equal(t, previousCount, s.depots[0].getRenewalCount())
 		require.Zero(t, s.managers[0].resolver.Leases.GetCoverage(s.depots[0].ID).UnknownSince)
+	})
+}
+
+func TestForgottenDepotLeavesNoStateAndIsRenewedIfItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		s.depots[0].deleteAllocations()
+		time.Sleep(testMaxLease)
+		s.applyCommand(&pb.Command{Operation: &pb.Command_ForgetDepots{ForgetDepots: &pb.ForgetDepotsCommand{DepotNumbers: []uint32{1}}}})
+		time.Sleep(testSettings.MinLease)
+		for _, manager := range s.managers {
+			manager.renewer.mutex.Lock()
+			require.Empty(t, manager.renewer.states)
+			manager.renewer.mutex.Unlock()
+			require.Zero(t, manager.resolver.Leases.GetCoverage(s.depots[0].ID))
+		}
+
+		s.saveFile(s.managers[0], s.depots[0], 1)
+		time.Sleep(3 * testMaxLease)
+		requireLeaseMargin(t, healthyMargin, s.depots...)
 	})
 }

@@ -118,6 +118,7 @@ func (r *Renewer) Run(ctx context.Context) {
 	})
 	workers.Go(func() { r.repeatPass(ctx, timing.getPollInterval, func() { r.proposeAbsences(ctx) }) })
 	workers.Go(func() { r.repeatPass(ctx, timing.getTailInterval, r.storeSweeps) })
+	workers.Go(func() { r.repeatPass(ctx, timing.getTailInterval, r.deleteForgottenDepots) })
 	r.repeatPass(ctx, timing.getPollInterval, func() { r.startDueSweeps(ctx, &workers) })
 }
 
@@ -227,7 +228,7 @@ func (r *Renewer) ensureState(id exnode.DepotID) *depotState {
 func (r *Renewer) beginAttempt(id exnode.DepotID) (failureCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	state := r.states[id]
+	state := r.ensureState(id)
 	state.inFlight, state.attemptedAt = true, time.Now()
 	return state.failureCount
 }
@@ -247,5 +248,26 @@ func (r *Renewer) finishAttempt(sweep dueSweep, err error) {
 	state.failureCount++
 	if state.failureCount == 1 {
 		r.config.Logger.Warn("sweep failed", "depot", depot.ID, "address", depot.Address, "error", err)
+	}
+}
+
+// deleteForgottenDepots deletes what is known about the depots that the catalog has forgotten. One that returns is swept at once.
+func (r *Renewer) deleteForgottenDepots() {
+	view := r.config.Catalog.OpenLocalView()
+	defer view.Close()
+	isForgotten := func(id exnode.DepotID) bool {
+		depot, _ := view.Depots().GetByID(id)
+		return depot.Forgotten
+	}
+	r.config.Resolver.Leases.DeleteDepots(view.Revision(), isForgotten)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, state := range r.states {
+		if isForgotten(id) && !state.inFlight {
+			if delete(r.states, id); state.overdue {
+				r.config.Resolver.Directory.SetRenewalFailing(id, false)
+			}
+			r.sweepCursors.Delete(id)
+		}
 	}
 }

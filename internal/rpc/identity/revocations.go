@@ -1,7 +1,9 @@
 package identity
 
 import (
+	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -9,28 +11,45 @@ import (
 // never issued again, so the set only grows and a stale update is harmless.
 // The zero value is empty and safe for concurrent use.
 type Revocations struct {
-	names sync.Map
+	set sync.Map
+
+	mutex  sync.Mutex
+	names  []string // in the order in which they were added
+	digest []byte   // nil if it is outdated
 }
 
 // Add marks names as revoked.
 func (r *Revocations) Add(names ...string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, name := range names {
-		r.names.Store(name, struct{}{})
+		if _, isKnown := r.set.LoadOrStore(name, struct{}{}); !isKnown {
+			r.names, r.digest = append(r.names, name), nil
+		}
 	}
 }
 
 // Contains reports whether name is revoked.
 func (r *Revocations) Contains(name string) bool {
-	_, isRevoked := r.names.Load(name)
+	_, isRevoked := r.set.Load(name)
 	return isRevoked
 }
 
 // List returns the revoked names in ascending order.
 func (r *Revocations) List() []string {
-	var names []string
-	for name := range r.names.Range {
-		names = append(names, name.(string))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Sorted(slices.Values(r.names))
+}
+
+// GetLog returns the names in the order in which they were added, and a digest that
+// depends only on the set. It takes constant time unless the set has changed. The caller must modify neither.
+func (r *Revocations) GetLog() (names []string, digest []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.digest == nil {
+		sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(r.names)), "\x00")))
+		r.digest = sum[:16]
 	}
-	slices.Sort(names)
-	return names
+	return slices.Clip(r.names), r.digest
 }

@@ -407,12 +407,14 @@ type HeartbeatRequest struct {
 	FileSystemId        uint64 `protobuf:"fixed64,52,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`                       // equal for the depots of one host that share a file system; zero if unknown
 	FileSystemFreeBytes int64  `protobuf:"varint,53,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"` // beyond the reserve, and without caches; may be negative
 	// The highest ClusterInfo.epoch that this process has received, and the time since it first did.
-	Epoch            uint64      `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	EpochAgeNanos    int64       `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
-	ReclaimableBytes int64       `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // the rise of free_bytes less deficit_bytes once the disk space of freed allocations is reclaimed
-	UsedLinks        []*SiteLink `protobuf:"bytes,150,rep,name=used_links,json=usedLinks,proto3" json:"used_links,omitempty"`                       // the limited links across which users have lately transferred
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Epoch              uint64      `protobuf:"varint,54,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	EpochAgeNanos      int64       `protobuf:"varint,55,opt,name=epoch_age_nanos,json=epochAgeNanos,proto3" json:"epoch_age_nanos,omitempty"`
+	ReclaimableBytes   int64       `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"`        // the rise of free_bytes less deficit_bytes once the disk space of freed allocations is reclaimed
+	UsedLinks          []*SiteLink `protobuf:"bytes,150,rep,name=used_links,json=usedLinks,proto3" json:"used_links,omitempty"`                              // the limited links across which users have lately transferred
+	RevokedNamesDigest []byte      `protobuf:"bytes,270,opt,name=revoked_names_digest,json=revokedNamesDigest,proto3" json:"revoked_names_digest,omitempty"` // of those that this process has received from any manager
+	IsMostlyStopped    bool        `protobuf:"varint,271,opt,name=is_mostly_stopped,json=isMostlyStopped,proto3" json:"is_mostly_stopped,omitempty"`         // the process has lately been stopped for seconds at a time, most of the time
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -627,6 +629,20 @@ func (x *HeartbeatRequest) GetUsedLinks() []*SiteLink {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetRevokedNamesDigest() []byte {
+	if x != nil {
+		return x.RevokedNamesDigest
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetIsMostlyStopped() bool {
+	if x != nil {
+		return x.IsMostlyStopped
+	}
+	return false
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`                           // unset if cluster_digest is current
@@ -692,8 +708,8 @@ type ClusterInfo struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Digest           []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	ManagerAddresses []string               `protobuf:"bytes,2,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
-	RevokedNames     []string               `protobuf:"bytes,3,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the catalog; each restore or recovery raises it
+	RevokedNames     []string               `protobuf:"bytes,3,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"` // a bounded number of those that the depot may lack
+	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // of the catalog; each restore or recovery raises it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -838,7 +854,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\x80\b\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\xe0\b\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -869,7 +885,9 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x0fepoch_age_nanos\x187 \x01(\x03R\repochAgeNanos\x12,\n" +
 	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytes\x124\n" +
 	"\n" +
-	"used_links\x18\x96\x01 \x03(\v2\x14.depotfs.v1.SiteLinkR\tusedLinks\"\x99\x01\n" +
+	"used_links\x18\x96\x01 \x03(\v2\x14.depotfs.v1.SiteLinkR\tusedLinks\x121\n" +
+	"\x14revoked_names_digest\x18\x8e\x02 \x01(\fR\x12revokedNamesDigest\x12+\n" +
+	"\x11is_mostly_stopped\x18\x8f\x02 \x01(\bR\x0fisMostlyStopped\"\x99\x01\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x127\n" +

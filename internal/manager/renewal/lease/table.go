@@ -9,6 +9,7 @@ package lease
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -220,6 +221,15 @@ func (t *Table) GetCoverage(depot exnode.DepotID) Coverage {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.findDepot(depot).getCoverage()
+}
+
+// DeleteDepots deletes the depots for which isForgotten holds at revision.
+func (t *Table) DeleteDepots(revision exnode.Version, isForgotten func(exnode.DepotID) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.depots, func(id exnode.DepotID, leases *depotLeases) bool {
+		return leases.lastAdded <= revision && isForgotten(id)
+	})
 }
 
 func (t *Table) findDepot(depot exnode.DepotID) *depotLeases {
