@@ -30,6 +30,7 @@ func (s *Server) newCache() *cache.Cache {
 		Directory: filepath.Join(s.config.Directory, CacheDirectoryName), FileSystem: cmp.Or(s.config.FileSystem, disk.OS),
 		DiskQueue: s.diskQueue, Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
 		Fetch: s.fetchForCache, Probe: s.peers.Probe, Logger: s.config.Logger,
+		IsWidelyRead: func(ctx context.Context, announced *fetch.Range) bool { return s.fetcher.IsWidelyRead(ctx, announced) },
 	})
 }
 

@@ -170,6 +170,9 @@ func (a *attempt) applyResults(ctx context.Context) {
 		if a.isCancelled {
 			task.replacedCount++
 		}
+		if a.source.kind == kindSiteCache && a.err == nil && task.isBulk() {
+			a.job.config.Cache.setDeclining(a.source.Depot.ID, errors.Is(result.Err, depotclient.ErrNoSpace))
+		}
 		switch {
 		case result.Err == nil, errors.Is(result.Err, errReplaced), ctx.Err() != nil && !IsReplicaFault(result.Err):
 		case a.source.kind != kindReplica:

@@ -145,6 +145,7 @@ type Fetcher struct {
 	// announcements is keyed by the tracker's read key. isAlone means that the last one found no peer.
 	announcements *lru.Cache[exnode.ReadKey, *announcement]
 	isAlone       atomic.Bool
+	widelyReadAt  atomic.Pointer[time.Time]
 }
 
 // New returns a Fetcher. It needs no closing.

@@ -32,7 +32,7 @@ type job struct {
 	// streamFreed tells the first job in the queue that it may have room.
 	streamFreed chan struct{}
 	number      uint64
-	startedAt    time.Time
+	startedAt   time.Time
 
 	// mutex is held by the event loop except while it waits, and by attempts while they deliver a block.
 	mutex         sync.Mutex

@@ -10,6 +10,13 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 )
 
+const (
+	// An extent is widely read if minWidePeerCount other caches read it, which with one more are twice its replicas away from the writer.
+	minWidePeerCount = 3
+	// wideReadRetention is how long one such extent speaks for the others.
+	wideReadRetention = 30 * time.Second
+)
+
 // AnnounceFunc is [depotclient.Client.Announce].
 type AnnounceFunc func(ctx context.Context, tracker exnode.Replica, cache exnode.Depot) (peers []exnode.Depot, err error)
 
@@ -26,6 +33,14 @@ func (a *announcement) getPeers() []exnode.Depot {
 		return nil
 	}
 	return *a.peers.Load()
+}
+
+// IsWidelyRead announces a range with AnnouncedCache, without waiting. It reports whether
+// recent announcements have found so many caches that the replicas need their help.
+func (f *Fetcher) IsWidelyRead(ctx context.Context, announced *Range) bool {
+	(&job{Fetcher: f, operation: getOperation(ctx)}).startAnnouncement(ctx, &task{Range: *announced})
+	foundAt := f.widelyReadAt.Load()
+	return foundAt != nil && time.Since(*foundAt) < wideReadRetention
 }
 
 // announceTasks waits for the peers only if there are likely to be some, so a lone reader waits only once.
@@ -62,6 +77,9 @@ func (j *job) startAnnouncement(ctx context.Context, t *task) *announcement {
 		peers, _ := j.config.Announce(ctx, tracker, t.AnnouncedCache)
 		started.peers.Store(&peers)
 		j.isAlone.Store(len(peers) == 0)
+		if len(peers) >= minWidePeerCount {
+			j.widelyReadAt.Store(new(time.Now()))
+		}
 	}()
 	return started
 }

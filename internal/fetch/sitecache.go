@@ -22,6 +22,8 @@ const (
 	// One depot caches the extents that start in each stripeBytes of a file, so that one reader keeps many depots busy.
 	// It also caches consecutive small files with about groupBytes in all, so that they share requests.
 	stripeBytes, groupBytes = SectionBytes, 16 << 20
+	// A depot that declines is asked for the start of one in sampledExtentDivisor extents.
+	sampledExtentDivisor = 2
 )
 
 // SiteCache assigns extents to the depots at the reader's site, in the same way for every reader.
@@ -39,11 +41,16 @@ type SiteCache struct {
 	depots    []exnode.Depot
 	listedAt  time.Time
 	repliedAt map[exnode.DepotID]time.Time
+	// isDeclining has the depots that left their last bulk range to the reader.
+	isDeclining map[exnode.DepotID]bool
 }
 
 // NewSiteCache returns a SiteCache, which the caller must close. listDepots returns the site's usable caches.
 func NewSiteCache(listDepots func(context.Context) ([]exnode.Depot, error)) *SiteCache {
-	c := &SiteCache{listDepots: listDepots, firstList: make(chan struct{}), getFirstWaitStart: sync.OnceValue(time.Now), repliedAt: map[exnode.DepotID]time.Time{}}
+	c := &SiteCache{
+		listDepots: listDepots, firstList: make(chan struct{}), getFirstWaitStart: sync.OnceValue(time.Now),
+		repliedAt: map[exnode.DepotID]time.Time{}, isDeclining: map[exnode.DepotID]bool{},
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.endFirstList = sync.OnceFunc(func() { close(c.firstList) })
 	return c
@@ -99,6 +106,19 @@ func (c *SiteCache) recordReply(id exnode.DepotID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.repliedAt[id] = time.Now()
+}
+
+func (c *SiteCache) setDeclining(id exnode.DepotID, isDeclining bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isDeclining[id] = isDeclining
+}
+
+// isWorthAsking limits the bulk requests to a depot that declines them. All readers ask for the same few ranges, so it still finds those that they share.
+func (c *SiteCache) isWorthAsking(id exnode.DepotID, t *task) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.isDeclining[id] || !t.isBulk() || t.Offset == t.Extent.Offset && t.Extent.Digest[0]%sampledExtentDivisor == 0
 }
 
 // getSilence returns the time since a depot replied to any request. One with busy cores serves its requests unevenly.

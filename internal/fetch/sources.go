@@ -68,7 +68,8 @@ func (j *job) listUntriedSources(t *task, now time.Time) []source {
 		}
 	}
 	if !t.skipsSiteCache {
-		if cache, exists := j.config.Cache.chooseDepot(&t.Range, func(cache exnode.Depot) bool { return isUsable(kindSiteCache, cache) }); exists {
+		cache, exists := j.config.Cache.chooseDepot(&t.Range, func(cache exnode.Depot) bool { return isUsable(kindSiteCache, cache) })
+		if exists && j.config.Cache.isWorthAsking(cache.ID, t) {
 			sources = append(sources, newCacheSource(kindSiteCache, cache, t.Extent))
 		}
 	}

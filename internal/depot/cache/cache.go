@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/suvela/depotfs/exnode"
@@ -41,10 +42,11 @@ type Config struct {
 	Lease time.Duration
 	// GetFreeBytes returns the space that allocations could still take, which includes that of the cache.
 	GetFreeBytes func() int64
-	// Fetch is [fetch.Fetcher.Fetch], and Probe is [depotclient.Client.Probe].
-	Fetch  func(context.Context, []*fetch.Range)
-	Probe  func(context.Context, exnode.Depot, []exnode.ReadKey) ([]depotclient.Allocation, error)
-	Logger *slog.Logger
+	// Fetch and IsWidelyRead are those of [fetch.Fetcher], and Probe is [depotclient.Client.Probe].
+	IsWidelyRead func(context.Context, *fetch.Range) bool
+	Fetch        func(context.Context, []*fetch.Range)
+	Probe        func(context.Context, exnode.Depot, []exnode.ReadKey) ([]depotclient.Allocation, error)
+	Logger       *slog.Logger
 }
 
 // Cache is safe for concurrent use.
@@ -52,8 +54,10 @@ type Cache struct {
 	config              Config
 	wakeWriter          chan struct{}
 	hitBytes, missBytes atomic.Int64
-	// diskBusyAt is when the writer, which owns it, last found other work in the disk's queue.
-	diskBusyAt time.Time
+	// sharedAt is when a reader of this site last asked for a block that another had asked for.
+	sharedAt atomic.Pointer[time.Time]
+	// declined has the first block of each range that was recently left to its reader.
+	declined *lru.Cache[blockKey, struct{}]
 	// evictionMutex is held until evicted files are deleted, so that Evict also waits for those. It is taken before mutex.
 	evictionMutex sync.Mutex
 
@@ -72,7 +76,8 @@ type Cache struct {
 // New returns an empty cache without touching the disk. It writes blocks only while Run runs.
 func New(config Config) *Cache {
 	files, _ := simplelru.NewLRU[extentKey, *extentFile](math.MaxInt, nil) // fails only for a size below 1
-	return &Cache{config: config, wakeWriter: make(chan struct{}, 1), blocks: map[blockKey]*block{}, files: files}
+	declined, _ := lru.New[blockKey, struct{}](declinedRangeCount)
+	return &Cache{config: config, declined: declined, wakeWriter: make(chan struct{}, 1), blocks: map[blockKey]*block{}, files: files}
 }
 
 // Status is a snapshot of a cache's counters.

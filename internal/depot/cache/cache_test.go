@@ -47,10 +47,10 @@ var (
 // fixture is a running cache, and a source that has one extent and sends a block every blockTime.
 type fixture struct {
 	*Cache
-	t                       *testing.T
-	freeBytes, fetchedBytes atomic.Int64
-	isFreed, isUnreachable  atomic.Bool
-	diskQueue               fakeDiskQueue
+	t                                    *testing.T
+	freeBytes, fetchedBytes              atomic.Int64
+	isFreed, isUnreachable, isWidelyRead atomic.Bool
+	diskQueue                            fakeDiskQueue
 }
 
 func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixture)) {
@@ -60,6 +60,7 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		f.Cache = New(Config{
 			Directory: filepath.Join(t.TempDir(), "cache"), FileSystem: disk.OS, DiskQueue: &f.diskQueue, Lease: testLease,
 			GetFreeBytes: f.freeBytes.Load, Fetch: f.fetchFromSource, Probe: f.probeSource, Logger: slog.New(slog.DiscardHandler),
+			IsWidelyRead: func(context.Context, *fetch.Range) bool { return f.isWidelyRead.Load() },
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup

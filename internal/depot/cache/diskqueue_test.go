@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,13 +10,17 @@ import (
 
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/diskqueue"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // fakeDiskQueue is that of a hard disk, and counts its turns.
-type fakeDiskQueue struct{ backlogBytes, prefetchCount, writeBackCount atomic.Int64 }
+type fakeDiskQueue struct {
+	isBusy                        atomic.Bool
+	prefetchCount, writeBackCount atomic.Int64
+}
 
 func (q *fakeDiskQueue) GetLoad() diskqueue.Load {
-	return diskqueue.Load{BacklogBytes: q.backlogBytes.Load(), IsSlow: true}
+	return diskqueue.Load{Utilization: map[bool]float64{true: 1}[q.isBusy.Load()], IsSlow: true}
 }
 
 func (q *fakeDiskQueue) Prefetch(diskqueue.Requester, ...diskqueue.Range) error {
@@ -30,19 +35,42 @@ func (q *fakeDiskQueue) WriteBack(diskqueue.Requester, disk.File, int64, int64) 
 
 func TestBusyDiskIsNotWrittenAndReadersStillShareAFill(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		f.diskQueue.backlogBytes.Store(1)
+		f.diskQueue.isBusy.Store(true)
 		require.Positive(t, f.checkRead(0, blockCount))
-		time.Sleep(minDiskIdleTime)
+		time.Sleep(maxBacklogAge / 2)
 		require.Zero(t, f.checkRead(0, blockCount))
+		require.Empty(t, f.listFilePaths())
 
-		f.diskQueue.backlogBytes.Store(0)
-		time.Sleep(minDiskIdleTime / 2)
-		require.Empty(t, f.listFilePaths(), "a short gap is not used")
-
-		time.Sleep(minDiskIdleTime)
+		f.diskQueue.isBusy.Store(false)
+		time.Sleep(time.Second)
 		require.Len(t, f.listFilePaths(), 1)
 		require.EqualValues(t, 1, f.diskQueue.writeBackCount.Load())
 		require.Zero(t, f.checkRead(0, blockCount))
 		require.EqualValues(t, 1, f.diskQueue.prefetchCount.Load())
+	})
+}
+
+func TestCacheWithABusyDiskLoadsBulkRangesOnlyWhileTheyAreShared(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		isServed := func(number int) bool {
+			item := newNumberedItem(number)
+			item.UsesPeers = true
+			return !bytes.Equal([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_NO_SPACE)}, f.serveItems(item).Bytes())
+		}
+		require.True(t, isServed(0), "the disk is idle")
+		f.diskQueue.isBusy.Store(true)
+		require.False(t, isServed(1))
+		require.True(t, isServed(1), "a second reader asks")
+		require.True(t, isServed(2))
+		time.Sleep(sharingRetention / 2)
+		require.True(t, isServed(3))
+		require.True(t, isServed(3))
+		time.Sleep(sharingRetention - 2*time.Second)
+		require.True(t, isServed(4), "the hit has renewed the sharing")
+		time.Sleep(2 * time.Second)
+		require.False(t, isServed(5))
+		require.True(t, isServed(0), "the cache has it")
+		f.isWidelyRead.Store(true)
+		require.True(t, isServed(6))
 	})
 }

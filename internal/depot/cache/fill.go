@@ -48,22 +48,27 @@ func (f *fill) claimItemLocked(item wire.CachedLoadItem, parts []part) {
 	}
 }
 
+// newRange returns an empty range of the item's extent, for the cache at depot.
+func newRange(item wire.CachedLoadItem, depot exnode.Depot) *fetch.Range {
+	extent := exnode.Extent{Length: item.AllocationLength, Digest: item.Digest, Replicas: item.Replicas}
+	empty := &fetch.Range{Extent: extent, AvoidedSites: item.AvoidedSites}
+	if item.UsesPeers {
+		empty.AnnouncedCache = depot
+	}
+	return empty
+}
+
 // addRange adds a range of one block.
 func (f *fill) addRange(item wire.CachedLoadItem, first blockKey) *fetch.Range {
 	var addHashes sync.Once
-	added := &fetch.Range{
-		Extent: exnode.Extent{Length: first.length, Digest: first.digest, Replicas: item.Replicas}, AvoidedSites: item.AvoidedSites,
-		Offset: int64(first.index) * exnode.BlockSize, Length: first.getLength(),
-		OnQueued: func() { f.queuedAt.Store(new(time.Now())) },
-		OnBlock: func(offset int64, data []byte, hashes exnode.BlockHashes) error {
-			addHashes.Do(func() { f.cache.addBlock(blockKey{first.extentKey, hashesIndex}, hashes, item.Replicas) })
-			f.cache.missBytes.Add(int64(len(data)))
-			f.cache.addBlock(blockKey{first.extentKey, int(offset / exnode.BlockSize)}, data, item.Replicas)
-			return nil
-		},
-	}
-	if item.UsesPeers {
-		added.AnnouncedCache = f.depot
+	added := newRange(item, f.depot)
+	added.Offset, added.Length = int64(first.index)*exnode.BlockSize, first.getLength()
+	added.OnQueued = func() { f.queuedAt.Store(new(time.Now())) }
+	added.OnBlock = func(offset int64, data []byte, hashes exnode.BlockHashes) error {
+		addHashes.Do(func() { f.cache.addBlock(blockKey{first.extentKey, hashesIndex}, hashes, item.Replicas) })
+		f.cache.missBytes.Add(int64(len(data)))
+		f.cache.addBlock(blockKey{first.extentKey, int(offset / exnode.BlockSize)}, data, item.Replicas)
+		return nil
 	}
 	f.ranges = append(f.ranges, added)
 	return added

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
@@ -23,7 +25,10 @@ const (
 	diskUser = "site cache"
 )
 
-var errNotLoaded = errors.New("the block could not be loaded from any source")
+var (
+	errNotLoaded = errors.New("the block could not be loaded from any source")
+	errDeclined  = fmt.Errorf("%w: %w", errNotLoaded, depoterr.ErrNoSpace)
+)
 
 // Response receives the body of a response.
 type Response interface {
@@ -72,8 +77,10 @@ func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, isV1 bool, resp
 	defer r.holdBlock(nil)
 	defer r.activeFills.Wait()
 	defer cancel()
-	for _, item := range load.Items {
-		r.parts = append(r.parts, listParts(item))
+	for index, item := range load.Items {
+		if r.parts = append(r.parts, listParts(item)); len(item.Replicas) > 0 && c.shouldDecline(ctx, item, load.Cache) {
+			r.Items[index].Replicas = nil
+		}
 	}
 	r.startFill()
 	for itemIndex := range load.Items {
@@ -115,7 +122,7 @@ func (r *request) startFill() bool {
 	return true
 }
 
-// writeItem ends an item with the outcome IO_ERROR at the first part that cannot be loaded.
+// writeItem ends an item at the first part that cannot be loaded, with the outcome IO_ERROR, or NO_SPACE if the cache has declined it.
 func (r *request) writeItem(itemIndex int) error {
 	parts := r.parts[itemIndex]
 	defer func() { r.parts[itemIndex] = nil }()
@@ -139,6 +146,9 @@ func (r *request) writeItem(itemIndex int) error {
 			r.hasOutput = true
 			if parts[index].claimed == nil {
 				r.cache.hitBytes.Add(int64(len(data)))
+				if r.Items[itemIndex].UsesPeers { // the request of another site's cache never does
+					r.cache.recordSharing()
+				}
 			}
 		}
 	}
@@ -171,6 +181,8 @@ func (r *request) readPart(next *part, item wire.CachedLoadItem) ([]byte, error)
 			return found.record[:length], nil
 		case file != nil && r.file.readRecord(file, next.key, record):
 			return record[:length], nil
+		case !hasSources && item.UsesPeers:
+			return nil, errDeclined
 		case !hasSources, hasFailed, len(r.fills) == maxFillsPerRequest:
 			return nil, errNotLoaded
 		case r.startFill(): // another request's fill has failed, or the block was evicted or damaged

@@ -26,8 +26,6 @@ const (
 	fileOverhead = 16 << 10
 	// maxBacklogAge is how long a block that cannot be written stays in memory.
 	maxBacklogAge = 10 * time.Second
-	// A hard disk is written only once it has had no other work for minDiskIdleTime, so shorter gaps are left for replicas and reads.
-	minDiskIdleTime = 2 * time.Second
 	// The kernel writes an extent below minWriteBackBytes together with others.
 	minWriteBackBytes = 1 << 20
 	blocksPerSection  = wire.SectionBytes / exnode.BlockSize
@@ -93,14 +91,6 @@ func (c *Cache) writeBacklog(ctx context.Context, limitBytes int64) (isBlocked b
 	}
 	wait.Notify(c.wakeWriter)
 	return false
-}
-
-func (c *Cache) isDiskBusy() bool {
-	load := c.config.DiskQueue.GetLoad()
-	if load.BacklogBytes > 0 {
-		c.diskBusyAt = time.Now()
-	}
-	return load.IsSlow && time.Since(c.diskBusyAt) < minDiskIdleTime
 }
 
 // writeBackSection counts a record that was written to the open file, and takes a turn of the disk once its section

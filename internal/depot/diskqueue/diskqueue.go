@@ -83,6 +83,7 @@ type Queue struct {
 	expressLimit, sampleLimit *rate.Limiter
 	express                   expressSet
 	meter                     meter
+	utilization               utilization
 	backlogBytes              atomic.Int64
 }
 
@@ -117,13 +118,17 @@ func (q *Queue) updateLimits() {
 type Load struct {
 	BacklogBytes   int64   // of the requests that wait or run
 	BytesPerSecond float64 // while the disk was busy; zero before the first step has ended
+	Utilization    float64 // the recent share of the time with requests other than those of ClassIdle
 	IsSlow         bool    // see [Queue.IsSlow]
 	IsAdvancing    bool    // false while steps run and none has ended for stallTimeout
 }
 
 // GetLoad returns the current load.
 func (q *Queue) GetLoad() Load {
-	return Load{BacklogBytes: q.backlogBytes.Load(), BytesPerSecond: q.meter.getByteRate(), IsSlow: q.IsSlow(), IsAdvancing: q.meter.isAdvancing()}
+	return Load{
+		BacklogBytes: q.backlogBytes.Load(), BytesPerSecond: q.meter.getByteRate(), Utilization: q.utilization.addRequests(0),
+		IsSlow: q.IsSlow(), IsAdvancing: q.meter.isAdvancing(),
+	}
 }
 
 // IsSlow reports whether the disk has the measured rate of a hard disk, so that each seek and sync matters.

@@ -31,6 +31,10 @@ type request struct {
 func (q *Queue) runRequest(requester Requester, isWrite bool, ranges []Range, start startFunc) (err error) {
 	r := &request{Requester: requester, queue: q, start: start, unsubmittedBytes: countBytes(ranges)}
 	r.Context = cmp.Or(r.Context, context.Background())
+	if r.Class != ClassIdle {
+		q.utilization.addRequests(1)
+		defer q.utilization.addRequests(-1)
+	}
 	q.backlogBytes.Add(r.unsubmittedBytes)
 	defer func() {
 		q.backlogBytes.Add(-r.unsubmittedBytes)

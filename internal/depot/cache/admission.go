@@ -1,0 +1,39 @@
+package cache
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+)
+
+const (
+	// Above maxDiskUtilization by other work, a hard disk is not written, so that replicas and reads do not wait for the cache.
+	maxDiskUtilization = 0.15
+	// sharingRetention is how long one shared block makes a cache with a busy disk load for every reader.
+	sharingRetention = 30 * time.Second
+	// declinedRangeCount is a few seconds of requests at any rate.
+	declinedRangeCount = 1 << 12
+)
+
+func (c *Cache) isDiskBusy() bool {
+	load := c.config.DiskQueue.GetLoad()
+	return load.IsSlow && load.Utilization > maxDiskUtilization
+}
+
+func (c *Cache) recordSharing() { c.sharedAt.Store(new(time.Now())) }
+
+// shouldDecline reports whether the reader should load a bulk item itself. Bytes that nobody shares and that the disk
+// cannot keep would only take this depot's link from its replicas. A second request for a declined range shows sharing.
+func (c *Cache) shouldDecline(ctx context.Context, item wire.CachedLoadItem, depot exnode.Depot) bool {
+	if sharedAt := c.sharedAt.Load(); !item.UsesPeers || sharedAt != nil && time.Since(*sharedAt) < sharingRetention || !c.isDiskBusy() {
+		return false
+	}
+	first := blockKey{extentKey{item.Key, item.Digest, item.AllocationLength}, int(item.Offset / exnode.BlockSize)}
+	if wasDeclined, _ := c.declined.ContainsOrAdd(first, struct{}{}); wasDeclined {
+		c.recordSharing()
+		return false
+	}
+	return !c.config.IsWidelyRead(ctx, newRange(item, depot))
+}
