@@ -140,7 +140,11 @@ func (j job) measureRanks(ctx context.Context) error {
 		getLocalPath := func(kind string, rank int) string {
 			return filepath.Join(j.directory, fmt.Sprint(kind, rankCount, "-", rank))
 		}
-		getRemotePath := func(rank int) string { return fmt.Sprintf("/job-%d/rank-%d", rankCount, rank) }
+		root := fmt.Sprint("/job-", rankCount)
+		if _, err := j.Admin.MakeDirectory(ctx, root, nil); err != nil {
+			return err
+		}
+		getRemotePath := func(rank int) string { return root + "/" + filepath.Base(getLocalPath("source", rank)) }
 		contents := make([]byte, rankCount*rankFileSize)
 		rand.Read(contents)
 		for rank := range rankCount {
@@ -149,7 +153,7 @@ func (j job) measureRanks(ctx context.Context) error {
 			}
 		}
 		err := errors.Join(
-			j.runRanks(ctx, "put", rankCount, func(rank int) []string { return []string{getLocalPath("source", rank), getRemotePath(rank)} }),
+			j.runRanks(ctx, "put", rankCount, func(rank int) []string { return []string{getLocalPath("source", rank), root + "/"} }),
 			j.runRanks(ctx, "get", rankCount, func(rank int) []string { return []string{getRemotePath(rank), getLocalPath("copy", rank)} }))
 		if err != nil {
 			return err

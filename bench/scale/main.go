@@ -8,6 +8,7 @@
 //	go run ./bench/scale ingest     the renewals that saving 12 million replicas causes, while none is due
 //	go run ./bench/scale uploads    the leader's work for 300 idle uploads, and for a tenth
 //	go run ./bench/scale ranks      2,000 processes each put a file into one directory and get it; -faults kills the leader's site
+//	go run ./bench/scale churn      1,000 times, a depot and a user join, save and purge a run, and are revoked
 //
 // Flags after the scenario override its parameters. The exit status is 1 if a
 // lease lapsed, a request failed or a read returned wrong bytes.
@@ -55,18 +56,19 @@ var scenarios = map[string]scenario{
 	"ingest":  {maxLease: 72 * time.Hour, leaseSpread: 1, fileCount: 4e6, allocationCount: 12e6},
 	"uploads": {maxLease: 72 * time.Hour, leaseSpread: 1, runJob: job.measureIdleUploads, clientCount: 300, duration: 15 * time.Second},
 	"ranks":   {maxLease: 72 * time.Hour, leaseSpread: 1, runJob: job.measureRanks, clientCount: 2000, depotCount: 200},
+	"churn":   {maxLease: time.Minute, leaseSpread: 1, runJob: job.measureChurn, clientCount: 1000, siteCount: 6, depotCount: 12, duration: 5 * time.Second},
 }
 
 func main() {
 	log.SetFlags(log.Ltime)
 	log.SetOutput(os.Stdout)
 	if len(os.Args) < 2 || scenarios[os.Args[1]].maxLease == 0 {
-		fmt.Fprintln(os.Stderr, "usage: scale startup|storm|cpu|catalog|ingest|uploads|ranks [flags]")
+		fmt.Fprintln(os.Stderr, "usage: scale startup|storm|cpu|catalog|ingest|uploads|ranks|churn [flags]")
 		os.Exit(2)
 	}
 	s := scenarios[os.Args[1]]
 	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
-	flags.IntVar(&s.siteCount, "sites", 40, "number of sites")
+	flags.IntVar(&s.siteCount, "sites", cmp.Or(s.siteCount, 40), "number of sites")
 	flags.IntVar(&s.depotCount, "depots", cmp.Or(s.depotCount, 1000), "number of depots")
 	flags.IntVar(&s.fileCount, "files", s.fileCount, "number of files to save")
 	flags.IntVar(&s.allocationCount, "allocations", s.allocationCount, "number of allocations to create")
