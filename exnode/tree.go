@@ -16,6 +16,7 @@ type Tree struct {
 	// HasUncountedEntries means that a subdirectory which the caller may not list has entries.
 	HasUncountedEntries bool
 	// Unfinished names the uploads that have not saved all that they have for the directory or one below it.
+	// Of many active or interrupted ones it has a sample, with at least one direct mark of each state that has any.
 	// A regular file that is listed by itself has those that may have saved only a part of it.
 	Unfinished []UnfinishedMark
 }
