@@ -46,6 +46,7 @@ type runModel struct {
 	flags                []string
 	removesSource        bool
 	hasAttemptID         bool
+	shardCount           int // if set, that many watches share the only disk
 	startTime            time.Time
 
 	history    runHistory
@@ -82,6 +83,17 @@ func TestWatchedRunsKeepTheirInvariants(t *testing.T) {
 				defer func() { <-slots }()
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newRunModel(t, cluster.ForTest(t), reader, seed).runChain() })
 			})
+			if seed%2 == 0 { // it has one disk
+				slots <- struct{}{}
+				runs.Go(func() {
+					defer func() { <-slots }()
+					t.Run(fmt.Sprint("shards of seed ", seed), func(t *testing.T) {
+						m := newRunModel(t, cluster.ForTest(t), reader, seed)
+						m.shardCount, m.hasAttemptID, m.remotePath = 2+int(seed/2%2), true, m.remotePath+"-shards"
+						m.runChain()
+					})
+				})
+			}
 		}
 		runs.Wait()
 	}()
@@ -181,7 +193,7 @@ func (m *runModel) startJob(keepsDisks bool) {
 		}
 	}
 	m.untilFile, m.watches = m.t.TempDir()+"/status", nil
-	for host := range m.disks {
+	for host := range max(len(m.disks), m.shardCount) {
 		m.watches = append(m.watches, m.startWatch(host))
 	}
 }
@@ -205,9 +217,11 @@ func (m *runModel) recordDue(layout outputLayout, version *modelVersion) {
 }
 
 func (m *runModel) startWatch(host int) *harness.Command {
-	arguments := []string{"put", m.disks[host], m.remotePath, "--watch", "--until-file", m.untilFile, "--min-age", modelMinAge.String()}
+	arguments := []string{"put", m.disks[host%len(m.disks)], m.remotePath, "--watch", "--until-file", m.untilFile, "--min-age", modelMinAge.String()}
 	if len(m.disks) > 1 {
 		arguments = append(arguments, "--part", fmt.Sprintf("%d/%d", host, len(m.disks)))
+	} else if m.shardCount > 0 {
+		arguments = append(arguments, "--shard", fmt.Sprintf("%d/%d", host, m.shardCount))
 	}
 	if m.hasAttemptID {
 		arguments = append(arguments, "--attempt", fmt.Sprint("job", m.jobNumber))
@@ -217,7 +231,7 @@ func (m *runModel) startWatch(host int) *harness.Command {
 
 // injectFault is called at each instant at which the simulation can be interrupted. It returns errJobEnded if it has been.
 func (m *runModel) injectFault() error {
-	host, faultCount := m.random.IntN(len(m.disks)), 60*len(m.disks)
+	host, faultCount := m.random.IntN(len(m.watches)), 60*len(m.disks)
 	choice, pause := m.random.IntN(faultCount), time.Duration(m.random.Int64N(int64(2*modelMinAge)))
 	switch mayEnd := m.jobNumber < modelJobLimit; {
 	case choice < 6:
@@ -253,12 +267,20 @@ func (m *runModel) resumeLater(process *os.Process, delay time.Duration) {
 func (m *runModel) restartWatch(host int, pause time.Duration) {
 	harness.WaitUntil(m.t, "the attempt has begun", func() bool {
 		uploads, _ := m.client.ListUploads(m.t.Context(), m.remotePath)
-		return slices.ContainsFunc(uploads, func(upload client.Upload) bool { return upload.Attempt == fmt.Sprint("job", m.jobNumber) })
+		return slices.ContainsFunc(uploads, func(upload client.Upload) bool { return upload.Attempt == m.getAttemptID() })
 	})
 	time.Sleep(pause)
 	m.logEvent("restart watch %d", host)
 	m.killWatch(m.watches[host])
 	m.watches[host] = m.startWatch(host)
+}
+
+// getAttemptID returns the ID of the current job as the catalog lists it.
+func (m *runModel) getAttemptID() string {
+	if m.shardCount > 0 {
+		return fmt.Sprintf("job%d (%d shards)", m.jobNumber, m.shardCount)
+	}
+	return fmt.Sprint("job", m.jobNumber)
 }
 
 func (m *runModel) killWatch(watch *harness.Command) {
@@ -296,6 +318,12 @@ func (m *runModel) endJob() {
 
 // waitForAllUploads returns once each watch has reached the catalog. One that first does so after a later job is that job's successor.
 func (m *runModel) waitForAllUploads() {
+	harness.WaitUntil(m.t, "each shard has an upload", func() bool {
+		uploads, _ := m.client.ListUploads(m.t.Context(), m.remotePath)
+		return len(slices.DeleteFunc(uploads, func(upload client.Upload) bool {
+			return upload.Attempt != m.getAttemptID() || !upload.Shard.IsDivided()
+		})) == m.shardCount
+	})
 	for host, disk := range m.disks {
 		line := fmt.Appendln(nil, "job", m.jobNumber)
 		require.NoError(m.t, os.WriteFile(fmt.Sprintf("%s/stale%d.log", disk, host), line, 0o644))

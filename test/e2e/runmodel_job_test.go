@@ -77,6 +77,9 @@ func (m *runModel) planParts(layout outputLayout, step int) (parts []hostPart, c
 		for _, path := range part.paths {
 			if contents[path] == "" {
 				contents[path] = strings.Repeat(fmt.Sprintln(path, m.random.Uint64()), 1+m.random.IntN(300))
+				if m.shardCount > 0 && m.random.IntN(20) == 0 {
+					contents[path] = strings.Repeat(contents[path], 1+twoPieceSize/len(contents[path]))
+				}
 			}
 		}
 		parts, part.version.disks = append(parts, part), append(part.version.disks, part.disk)

@@ -169,6 +169,41 @@ func testShardedWatchesPublishAndRemove(t *testing.T, user harness.User) {
 	require.Equal(t, 1, strings.Count(run.log.String(), "removed "+run.source+"/plt1/level/data\n"))
 }
 
+// The shard that removes an output has the depots re-read all of it, and not only its own share.
+func TestShardChecksAllOfAnOutputBeforeItsRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
+	run, owner := newWatchedRun(t, cluster.User, "/run"), client.Shard{Count: 2}
+	if !owner.Owns("/run/plt1") {
+		owner.Index = 1
+	}
+	name := "a"
+	for owner.Owns("/run/plt1/" + name) {
+		name += "a"
+	}
+	flags := []string{"--output", "rename:plt#", "--remove-source"}
+	watches := []*harness.Command{run.startShard("0/2", flags...), run.startShard("1/2", flags...)}
+	files := run.renameIntoPlace("plt1", name, string(sampledata.GenerateBytes("plot", 1<<20)))
+	run.waitUntilPublished("plt1", files)
+	cluster.Kill(cluster.Depots()...)
+	for _, path := range listAllocationFiles(t, cluster) {
+		require.NoError(t, os.WriteFile(path, make([]byte, 2<<20), 0o600))
+	}
+	cluster.Start(cluster.Depots()...)
+	cluster.WaitUntilReady()
+
+	run.renameIntoPlace("plt2", "a", "newer")
+	harness.WaitUntil(t, "the damage is found", func() bool {
+		require.NotContains(t, run.log.String(), "removed "+run.source+"/plt1/", "its only replicas are damaged")
+		return strings.Contains(run.log.String(), "has been removed, replaced or damaged")
+	})
+	for _, watch := range watches {
+		run.endWatch(watch)
+	}
+	run.requireWhole("plt1", files)
+	run.requireLocalNames()
+}
+
 func testShardedWatchesOfAFailedJob(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/failed")
 	runJob := func(attempt, status string, write func()) {

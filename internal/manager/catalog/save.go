@@ -185,8 +185,10 @@ func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error
 // saveEntry registers the extents of an update, and applies its commit.
 func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) (err error) {
 	path, commit := string(update.GetPath()), update.GetCommit()
-	if update.GetPiece() != nil {
-		result.Join, err = s.joinPieces(path, update.GetPiece())
+	if commit == nil && update.GetPiece() != nil {
+		if err = s.updateContent(update, extents, result); err == nil && len(result.GetDeficientExtents()) == 0 {
+			result.Join, err = s.joinPieces(path, update.GetPiece())
+		}
 		return err
 	} else if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)

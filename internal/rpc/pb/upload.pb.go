@@ -896,7 +896,7 @@ type FileUpdate struct {
 	Seal *Seal `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
 	// If set, the update only deletes the staged file or tree at path, if there is one.
 	DiscardsStaged bool `protobuf:"varint,101,opt,name=discards_staged,json=discardsStaged,proto3" json:"discards_staged,omitempty"`
-	// If set, the update only joins the pending file with those of the other shards, if they have the rest of that version.
+	// Without a commit: unless an extent is deficient, join the pending file with those of the other shards, if they have the rest.
 	Piece         *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -139,8 +139,7 @@ func isFromOtherDisk(entry *localsource.Entry, remote *exnode.File) bool {
 
 // trustsTimes reports whether a matching fingerprint may stand for the bytes of entry. It never justifies a removal.
 func (p *pipeline) trustsTimes(entry *localsource.Entry) bool {
-	_, isRemovalCandidate := p.removals.candidatePaths.Load(entry.RelativePath)
-	return !p.options.Checksum && !isRemovalCandidate && entry.HasReliableTimes()
+	return !p.options.Checksum && !p.removals.isCandidate(entry.RelativePath) && entry.HasReliableTimes()
 }
 
 func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.Entry) (c comparison, err error) {

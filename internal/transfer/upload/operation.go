@@ -170,8 +170,8 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	}
 	return func() (session.Saved, error) {
 		defer source.reader.close()
-		if source.isPiece {
-			return file.Commit(nil, source.checkSource)
+		if source.joinPiece != nil {
+			return source.joinPiece(file)
 		}
 		message := o.encodeCommit(source)
 		return file.Commit(message, func() (err error) {

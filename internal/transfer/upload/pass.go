@@ -370,7 +370,7 @@ func (p *pass) recordSent(version sentVersion, o *output, err error) {
 		p.needsRepeat.Store(true)
 		return
 	}
-	if source.isPiece && p.mayRepeat && isSourceConflict(err) { // a snapshot would have each shard send the whole file
+	if source.joinPiece != nil && p.mayRepeat && isSourceConflict(err) { // a snapshot would have each shard send the whole file
 		p.session.ReleaseReservation(source.getUnqueuedBytes())
 		p.needsRepeat.Store(true)
 		if err = p.session.DiscardPendingFile(p.ctx, source.path); err == nil {

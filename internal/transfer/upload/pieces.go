@@ -77,26 +77,26 @@ func (p *pipeline) resumePendingFile(remotePath string, content exnode.ContentID
 
 // startPiece is startFile for a source that setExtents has given the remainder of a piece. The source then counts as a file of that length.
 func (p *pipeline) startPiece(request sendRequest, source *sourceFile, onDone func(sentVersion, error)) {
-	source.isPiece = true
+	source.joinPiece = func(file *session.File) (session.Saved, error) { return p.joinPiece(request, file) }
 	source.reader.md5.giveUp()
 	source.size, source.skippedBytes = request.getSentSize(), source.skippedBytes-(request.Size()-request.getSentSize())
-	source.checkSource = func() error { return checkEntry(request.Entry, request.requiresStableSource) }
 	p.startFile(source, func(saved session.Saved, err error) {
-		if err == nil {
-			saved, err = p.joinPiece(request, source.path, saved.Content)
-		}
 		onDone(sentVersion{Saved: saved, entry: request.Entry, source: source}, err)
 	})
 }
 
-// joinPiece commits the file if content has the last piece. Otherwise its result is zero.
-func (p *pipeline) joinPiece(request sendRequest, remotePath string, content exnode.ContentID) (session.Saved, error) {
-	entry := request.Entry
-	piece := &pb.Piece{SourceVersion: entry.EncodeSharedVersion(), FileSize: entry.Size(), NeedsReread: !entry.HasReliableTimes()}
-	result, err := p.session.JoinPiece(p.ctx, remotePath, piece)
-	if err != nil || !result.GetIsJoined() {
-		p.sentPieces.Store(remotePath, sentPiece{content, piece.GetSourceVersion()})
+// joinPiece commits the whole file if pending is its last piece. Otherwise its result is zero.
+func (p *pipeline) joinPiece(request sendRequest, pending *session.File) (session.Saved, error) {
+	entry, remotePath := request.Entry, p.getTaskPath(request.task)
+	registered, result, err := pending.JoinPiece(func() (*pb.Piece, error) {
+		piece := &pb.Piece{SourceVersion: entry.EncodeSharedVersion(), FileSize: entry.Size(), NeedsReread: !entry.HasReliableTimes()}
+		return piece, checkEntry(entry, request.requiresStableSource)
+	})
+	if err != nil {
 		return session.Saved{}, err
+	} else if !result.GetIsJoined() {
+		p.sentPieces.Store(remotePath, sentPiece{registered.Content, entry.EncodeSharedVersion()})
+		return session.Saved{}, nil
 	}
 	source, _ := p.newSourceFile(request.task) // only a symbolic link can fail
 	source.declaration, source.data, source.skippedBytes = request.declaration, entry, entry.Size()
@@ -104,7 +104,7 @@ func (p *pipeline) joinPiece(request sendRequest, remotePath string, content exn
 		if result.GetNeedsReread() {
 			file := entry.NewReader()
 			defer file.Close()
-			if err := p.rereadFile(entry.Path, file, p.listPendingExtents(content)); err != nil {
+			if err := p.rereadFile(entry.Path, file, p.listPendingExtents(registered.Content)); err != nil {
 				return err
 			}
 		}

@@ -34,6 +34,11 @@ type removedFile struct {
 	isExpiring   bool
 }
 
+func (l *removalLog) isCandidate(relativePath string) bool {
+	_, isCandidate := l.candidatePaths.Load(relativePath)
+	return isCandidate
+}
+
 func (l *removalLog) addFile(file removedFile) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

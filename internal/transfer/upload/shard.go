@@ -83,11 +83,9 @@ func (p *pipeline) endShard(isWhole bool) error {
 }
 
 func (p *pipeline) reportShare() {
-	message := fmt.Sprintf("shard %v has saved its share; %s is complete only once", p.options.Shard, p.root)
-	if indexes := p.shardStatus.GetUnsavedIndexes(); len(indexes) > 0 {
-		p.sendNotice(fmt.Sprintf("%s the other shards have saved theirs: %v", message, indexes))
-	} else if end, _ := p.readEnd(); end != runFailed {
-		p.sendNotice(message + " the last shard has compared it with the source")
+	if end, _ := p.readEnd(); end != runFailed {
+		p.sendNotice(fmt.Sprintf("shard %v has saved its share; %s is complete only once the other shards have saved theirs: %v",
+			p.options.Shard, p.root, p.shardStatus.GetUnsavedIndexes()))
 	}
 }
 
@@ -111,9 +109,9 @@ func (p *pass) reviewLastPlan() (isSent bool) {
 	return true
 }
 
-// findPiece reports false if the current pass has no share of t.
+// findPiece reports false if the current pass has no share of t. A shard checks all of a source that it is to remove.
 func (p *pipeline) findPiece(t task) (shard.Piece, bool) {
-	if !p.share.IsDivided() || t.IsDir() {
+	if !p.share.IsDivided() || t.IsDir() || p.removals.isCandidate(t.RelativePath) {
 		return shard.Piece{End: t.Size(), Count: 1}, true
 	}
 	return p.share.FindPiece(getFinalPath(p.getTaskPath(t)), t.Size())

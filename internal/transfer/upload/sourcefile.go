@@ -21,8 +21,8 @@ type sourceFile struct {
 	declaration *session.Declaration
 	// preservesOnlyCopy lets a directory displace a remote file whose source was removed, to a numbered name.
 	preservesOnlyCopy bool
-	// isPiece means that the extents are only registered, as one shard's share of the file.
-	isPiece bool
+	// joinPiece, if set, replaces the commit, because the extents are one shard's share of the file.
+	joinPiece func(*session.File) (session.Saved, error)
 	// sent, if set, collects the digests of extents.
 	sent *sentExtents
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.

@@ -61,7 +61,10 @@ type File struct {
 
 	pendingMode *uint32
 	minReplicas int
-	scheduler   *replicate.Scheduler
+	// piece, once set, travels with each update, and join is the last answer to it.
+	piece     *pb.Piece
+	join      *pb.JoinResult
+	scheduler *replicate.Scheduler
 
 	parent        context.Context
 	ctx           context.Context // ends with the file's first error
@@ -218,7 +221,6 @@ func (f *File) Abort() {
 
 // Commit saves the file once all its batches are stored. checkSource, if set, is called just
 // before, and can veto the commit. Success means that the file passes the health rule now.
-// With a nil commit, the batches are only registered, and the file stays pending.
 func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
 	defer f.cancel(nil)
 	f.isQueued.Store(true)
@@ -248,7 +250,7 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		}
 		return Saved{}, err
 	}
-	if commit != nil {
+	if commit != nil { // see JoinPiece
 		commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
 	}
 	reply, err := f.registerBatches(batches, commit)

@@ -87,10 +87,13 @@ func listExtents(jobs []*replicate.Job) (extents []*replicate.Extent) {
 func (f *File) sendJobs(jobs []*replicate.Job, commit *pb.FileCommit, attempt int) (saveReply, error) {
 	update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(listExtents(jobs)), Commit: commit, MinReplicas: uint32(f.minReplicas)}
 	if commit == nil {
-		update.PendingMode = f.pendingMode
+		update.PendingMode, update.Piece = f.pendingMode, f.piece
 	}
 	// The failure of another batch must not end this wait. The update could then follow those of the file's next attempt.
 	reply, err := f.session.saveUpdate(f.parent, update, attempt)
+	if update.Piece != nil {
+		f.join = reply.GetJoin()
+	}
 	// Even after an error the replicas may be listed, so only a manager may free them.
 	for _, job := range jobs {
 		f.scheduler.Release(job)

@@ -6,14 +6,16 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// JoinPiece follows the Commit of a File without a commit. It states that the pending file at path has all of the shard's share.
-func (s *Session) JoinPiece(ctx context.Context, path string, piece *pb.Piece) (*pb.JoinResult, error) {
-	for {
-		reply, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Piece: piece}, 0)
-		if err != nil || !reply.GetJoin().GetMustRepeat() {
-			return reply.GetJoin(), err
-		}
+// JoinPiece is Commit for a shard's share of a file, which stays pending. getPiece stands for checkSource.
+func (f *File) JoinPiece(getPiece func() (*pb.Piece, error)) (Saved, *pb.JoinResult, error) {
+	pending, err := f.Commit(nil, func() (err error) {
+		f.piece, err = getPiece()
+		return err
+	})
+	for err == nil && f.join.GetMustRepeat() {
+		_, err = f.sendJobs(nil, nil, 0)
 	}
+	return pending, f.join, err
 }
 
 // EndShard states that the shard has saved its share. If that completes the transfer, it also does the work of FinishRun.
