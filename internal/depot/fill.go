@@ -52,6 +52,14 @@ func (t *loadTracker) addWaits(waitCount int) {
 	t.meter.AddWaits(time.Now(), waitCount)
 }
 
+// finishCommit ends the wait of a commit of byteCount bytes.
+func (t *loadTracker) finishCommit(byteCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.meter.AddWaits(time.Now(), -1)
+	t.meter.RecordSealed(byteCount)
+}
+
 func (t *loadTracker) recordSent(byteCount int) {
 	t.outboundBytes.Add(int64(byteCount))
 	t.mutex.Lock()
@@ -142,7 +150,7 @@ func (c *fillCall) enterQueue() bool {
 	defer load.mutex.Unlock()
 	slotCount := c.countSlots()
 	hasSlots := slotCount <= max(0, load.freeSlots) || load.slotsByCaller[c.caller] == 0
-	if !hasSlots || !load.meter.Admits(time.Now(), c.describe(), c.request.MaxQueuedBytes) {
+	if !hasSlots || !load.meter.Admits(time.Now(), c.describe()) {
 		return false
 	}
 	c.addSlotsLocked(slotCount)
@@ -190,7 +198,10 @@ func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCo
 }
 
 func (c *fillCall) describe() placement.Fill {
-	return placement.Fill{Size: c.byteCount, IsLocal: c.request.Local, IsRelay: c.request.Relay, IsBackground: c.request.Background, WriterRate: c.request.WriterRate}
+	return placement.Fill{
+		Size: c.byteCount, IsLocal: c.request.Local, IsRelay: c.request.Relay, IsBackground: c.request.Background,
+		WriterRate: c.request.WriterRate, MaxQueuedBytes: c.request.MaxQueuedBytes, MaxUnsealedBytes: c.request.MaxUnsealedBytes,
+	}
 }
 
 func (c *fillCall) countReceivedBytes() int64 {
@@ -271,7 +282,7 @@ func (c *fillCall) getFetcher() *fetch.Fetcher {
 func (c *fillCall) sealItems(receivedAt time.Time) *pb.FillResponse {
 	c.transfer.setActivity(depotclient.ActivityDisk)
 	c.batch.Requester = c.transfer.newDiskRequester()
-	outcomes, deadline := c.server.commitBatch(c.batch, time.Duration(c.request.LeaseNanos))
+	outcomes, deadline := c.server.commitBatch(c.batch, c.countReceivedBytes(), time.Duration(c.request.LeaseNanos))
 	c.leaveQueue()
 	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.getLoad()}
 	for index, outcome := range outcomes {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -72,6 +73,8 @@ type storeHop struct {
 	next        *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
 	eventMutex  sync.Mutex
 	waitForSlot func(onWait func()) // see beginUpload
+	// committedBytes had been received when the last commit began.
+	committedBytes atomic.Int64
 }
 
 // sendEvent ignores a failure, since that also ends the request's context and body.
@@ -136,15 +139,16 @@ func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {
 }
 
 func (h *storeHop) commitBatch(batch *store.Batch) {
-	if outcomes, deadline := h.server.commitBatch(batch, h.options.Lease); len(outcomes) > 0 {
+	byteCount := h.transfer.processedBytes.Load()
+	if outcomes, deadline := h.server.commitBatch(batch, byteCount-h.committedBytes.Swap(byteCount), h.options.Lease); len(outcomes) > 0 {
 		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Outcomes: outcomes, LeaseNanos: encodeLease(deadline, h.receivedAt)})
 	}
 }
 
-// commitBatch is [store.Batch.Commit] with encoded results.
-func (s *Server) commitBatch(batch *store.Batch, lease time.Duration) ([]pb.ItemOutcome, time.Time) {
+// commitBatch is [store.Batch.Commit] with encoded results. byteCount is the batch's size, for the depot's load.
+func (s *Server) commitBatch(batch *store.Batch, byteCount int64, lease time.Duration) ([]pb.ItemOutcome, time.Time) {
 	s.load.addWaits(1)
-	defer s.load.addWaits(-1)
+	defer s.load.finishCommit(byteCount)
 	results, deadline := batch.Commit(lease)
 	outcomes := make([]pb.ItemOutcome, len(results))
 	for index, err := range results {

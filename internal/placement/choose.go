@@ -19,6 +19,14 @@ const reserveDivisor = 10
 
 func (s *sitePool) hasReserve() bool { return s.freeBytes >= s.capacityBytes/reserveDivisor }
 
+// minWriterFreeShare is the least free share at which the writer's site is preferred, relative to that of the pool.
+const minWriterFreeShare = 0.6
+
+// hasRoomForWriter keeps one writer from filling its own site while the others are half empty.
+func (p *Pool) hasRoomForWriter(site *sitePool) bool {
+	return site.hasReserve() && site.getFreeShare() >= minWriterFreeShare*p.total.getFreeShare()
+}
+
 // Request describes the replicas needed by one extent, or by a batch of
 // extents that travel together. Only Count and Length are required.
 type Request struct {
@@ -29,7 +37,7 @@ type Request struct {
 	ExcludedSites []exnode.Site
 	// PinnedSites are chosen first. One that has no usable depot is replaced by another site.
 	PinnedSites []exnode.Site
-	// WriterSite is chosen next, unless it is nearly full, and is returned first.
+	// WriterSite is chosen next, unless it is nearly full or much fuller than the pool, and is returned first.
 	WriterSite exnode.Site
 	// RemainingBytes is what the caller has yet to place, before replication.
 	// When that barely fits, the sites with the most free space are chosen, so
@@ -92,7 +100,7 @@ func (p *Pool) listSites(request *Request) (required, others []*sitePool, err er
 		slices.SortStableFunc(others, func(a, b *sitePool) int { return cmp.Compare(b.freeBytes, a.freeBytes) })
 	}
 	requireSites(func(site *sitePool) bool {
-		return isScarce || site.name == request.WriterSite && site.hasReserve()
+		return isScarce || site.name == request.WriterSite && p.hasRoomForWriter(site)
 	})
 	if index := slices.IndexFunc(required, func(site *sitePool) bool { return site.name == request.WriterSite }); index > 0 {
 		required[0], required[index] = required[index], required[0]

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,6 +22,12 @@ const (
 	outboundQueueFactor = 1.5
 	// A depot is saturated if it waits for its disk or its rate limit for this share of the time.
 	saturatedUtilization = 0.9
+	// A disk's rate is averaged over diskTimeConstant of its busy time. It is forgotten after diskRateRetention of idle time, so that a slow disk is tried again.
+	diskTimeConstant, diskRateRetention = 5 * time.Second, 30 * time.Second
+	// A commit counts as at least minCommitBytes, which a disk writes in the time of a sync.
+	minCommitBytes = 1 << 20
+	// maxUnsealedCredit bounds the unsealed bytes that a disk is assumed to be working on.
+	maxUnsealedCredit = 16 << 20
 	// reportRetention is how long a sign of a writer or of saturation stands.
 	reportRetention = 3 * time.Second
 )
@@ -64,21 +71,24 @@ func (m *RateMeter) GetRate() float64 {
 
 // LoadMeter is a depot's account of its fills. It is not safe for concurrent use.
 type LoadMeter struct {
-	received    RateMeter
-	queuedBytes int64
+	// received measures the fills from other sites, and intake all of them.
+	received, intake                         RateMeter
+	queuedBytes, missingBytes, unsealedBytes int64
 	// writerRate shows the link's rate sooner than received, if that is the same in both directions.
-	writerRate              int64
-	outboundBytes           float64
-	outboundAt, localFillAt time.Time
+	writerRate                        int64
+	outboundBytes                     float64
+	outboundAt, localFillAt, readerAt time.Time
 
-	waitCount     int
-	waitsChangeAt time.Time
-	utilization   float64 // a moving average of whether waitCount is positive
+	waitCount             int
+	waitsChangeAt, busyAt time.Time
+	utilization           float64 // a moving average of whether waitCount is positive
+	// The time for which waitCount was positive, and the bytes that were sealed. Both decay with that time.
+	busySeconds, sealedBytes float64
 }
 
 // NewLoadMeter returns the meter of an idle depot.
 func NewLoadMeter() *LoadMeter {
-	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}}
+	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}, intake: RateMeter{TimeConstant: linkRateTimeConstant}}
 }
 
 // Fill describes a fill to a LoadMeter.
@@ -86,12 +96,21 @@ type Fill struct {
 	Size                           int64
 	IsLocal, IsRelay, IsBackground bool
 	WriterRate                     int64
+	// MaxQueuedBytes and MaxUnsealedBytes are those of the request, and may be nil.
+	MaxQueuedBytes, MaxUnsealedBytes *int64
 }
 
 // RecordFill takes the changes in the bytes that fill expects, in those that it has received, and in the number of fills.
-func (m *LoadMeter) RecordFill(now time.Time, fill Fill, queuedBytes, receivedBytes int64, fillCount int) {
+func (m *LoadMeter) RecordFill(now time.Time, fill Fill, missingBytes, receivedBytes int64, fillCount int) {
+	wasReceiving := m.missingBytes > 0
+	m.missingBytes, m.unsealedBytes = m.missingBytes+missingBytes, m.unsealedBytes+int64(fillCount)*fill.Size
+	if isReceiving := m.missingBytes > 0; isReceiving != wasReceiving {
+		m.intake.Record(now, receivedBytes, cmp.Compare(missingBytes, 0))
+	} else {
+		m.intake.Record(now, receivedBytes, 0)
+	}
 	if fill.IsRelay && fillCount != 0 {
-		m.addOutboundBytes(now, queuedBytes)
+		m.addOutboundBytes(now, missingBytes)
 	}
 	if fill.IsLocal {
 		if m.localFillAt = now; fillCount > 0 {
@@ -103,9 +122,12 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, queuedBytes, receivedBy
 		m.received.Record(now, receivedBytes, fillCount)
 	}
 	if !fill.IsBackground {
-		m.queuedBytes += queuedBytes
+		m.queuedBytes += missingBytes
 	}
 }
+
+// RecordReader takes a block that the depot's cache has loaded from another site.
+func (m *LoadMeter) RecordReader(now time.Time) { m.readerAt = now }
 
 // RecordSent takes bytes that the depot has sent to another site.
 func (m *LoadMeter) RecordSent(now time.Time, byteCount int64) { m.addOutboundBytes(now, -byteCount) }
@@ -118,21 +140,45 @@ func (m *LoadMeter) addOutboundBytes(now time.Time, byteCount int64) {
 
 // AddWaits takes waits for the depot's disk or rate limit that have started or, if negative, ended.
 func (m *LoadMeter) AddWaits(now time.Time, waitCount int) {
-	decay := math.Exp(-2 * now.Sub(m.waitsChangeAt).Seconds() / measurementWindow.Seconds())
+	seconds := now.Sub(m.waitsChangeAt).Seconds()
+	decay := math.Exp(-2 * seconds / measurementWindow.Seconds())
 	m.utilization = decay*m.utilization + (1-decay)*float64(min(m.waitCount, 1))
+	if m.waitCount > 0 {
+		decay = math.Exp(-seconds / diskTimeConstant.Seconds())
+		m.busySeconds, m.sealedBytes, m.busyAt = decay*m.busySeconds+(1-decay)*diskTimeConstant.Seconds(), decay*m.sealedBytes, now
+	} else if now.Sub(m.busyAt) > diskRateRetention {
+		m.busySeconds, m.sealedBytes = 0, 0
+	}
 	m.waitsChangeAt, m.waitCount = now, m.waitCount+waitCount
+}
+
+// RecordSealed takes the bytes of a commit that has ended.
+func (m *LoadMeter) RecordSealed(byteCount int64) {
+	m.sealedBytes += float64(max(byteCount, minCommitBytes))
+}
+
+// getDiskRate takes the fills that wait for the disk for half stored, so a disk that hangs has a falling rate before any is sealed.
+func (m *LoadMeter) getDiskRate() int64 {
+	if m.busySeconds == 0 || m.sealedBytes == 0 && m.busySeconds < measurementWindow.Seconds() {
+		return 0
+	}
+	return 1 + int64((m.sealedBytes+float64(min(m.unsealedBytes-m.missingBytes, maxUnsealedCredit))/2)/m.busySeconds)
 }
 
 // GetLoad returns the depot's report.
 func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	m.AddWaits(now, 0)
 	m.addOutboundBytes(now, 0)
-	if now.Sub(m.received.updatedAt) > linkRateRetention {
-		m.received.peakRate = 0
+	for _, meter := range []*RateMeter{&m.received, &m.intake} {
+		if now.Sub(meter.updatedAt) > linkRateRetention {
+			meter.peakRate = 0
+		}
 	}
 	load := &pb.DepotLoad{
 		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(m.received.GetRate()),
-		Saturated: m.utilization > saturatedUtilization, HasWriter: now.Sub(m.localFillAt) < reportRetention,
+		MissingBytes: m.missingBytes, UnsealedBytes: m.unsealedBytes, IntakeRate: int64(m.intake.GetRate()), DiskRate: m.getDiskRate(),
+		Saturated: m.utilization > saturatedUtilization,
+		HasWriter: now.Sub(m.localFillAt) < reportRetention, HasReader: now.Sub(m.readerAt) < reportRetention,
 	}
 	if load.HasWriter {
 		load.LinkRate = max(load.LinkRate, m.writerRate)
@@ -140,10 +186,11 @@ func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	return load
 }
 
-// Admits reports whether the depot takes a fill with the given max_queued_bytes, which may be nil.
-func (m *LoadMeter) Admits(now time.Time, fill Fill, maxQueuedBytes *int64) bool {
+// Admits reports whether the depot takes a fill.
+func (m *LoadMeter) Admits(now time.Time, fill Fill) bool {
 	load := m.GetLoad(now)
-	return maxQueuedBytes == nil || !load.GetSaturated() && countQueuedBytes(load, fill.IsRelay) <= *maxQueuedBytes
+	return (fill.MaxQueuedBytes == nil || countQueuedBytes(load, fill.IsRelay) <= *fill.MaxQueuedBytes) &&
+		(fill.MaxUnsealedBytes == nil || m.unsealedBytes <= *fill.MaxUnsealedBytes)
 }
 
 // countQueuedBytes returns the longest queue that a new fill would have to pass.

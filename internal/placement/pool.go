@@ -15,25 +15,28 @@ type Pool struct {
 	sites         []*sitePool
 	sitesByName   map[exnode.Site]*sitePool
 	depots        map[exnode.DepotID]*pooledDepot
-	ownTransfers  map[exnode.DepotID]int    // outlives Update
-	reports       map[exnode.DepotID]report // outlives Update
-	transferCount int                       // the sum of ownTransfers
+	ownTransfers  map[exnode.DepotID]int         // outlives Update
+	states        map[exnode.DepotID]*depotState // outlives Update
+	transferCount int                            // the sum of ownTransfers
 	maxLinkRate   float64
 	longLease     time.Duration // the median MaxLease
 	penalties     map[exnode.DepotID]time.Duration
+	total         usage
+	typical       typicalRates
+	uploadBytes   int64 // the highest Request.RemainingBytes of ChooseTarget so far
 }
 
 type sitePool struct {
 	usage
 	name   exnode.Site
 	depots []*pooledDepot
-	// linkRate is the highest rate of its depots, in bytes per second. Only those in reporting have sent a report.
-	linkRate  float64
-	reporting []exnode.DepotID
+	// linkRate is the highest rate that one of its depots has reported, in bytes per second.
+	linkRate float64
 }
 
 type pooledDepot struct {
 	usage
+	*depotState
 	candidate Candidate
 	site      *sitePool
 }
@@ -62,7 +65,7 @@ func (u *usage) getFreeShare() float64 {
 
 // NewPool returns a pool of the given candidates, which draws from random.
 func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
-	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, reports: map[exnode.DepotID]report{}}
+	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, states: map[exnode.DepotID]*depotState{}}
 	pool.Update(candidates)
 	return pool
 }
@@ -71,7 +74,7 @@ func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
 func (p *Pool) Update(candidates []Candidate) {
 	p.sites, p.depots = nil, make(map[exnode.DepotID]*pooledDepot, len(candidates))
 	sitesByName := map[exnode.Site]*sitePool{}
-	p.sitesByName, p.maxLinkRate = sitesByName, 0
+	p.sitesByName, p.maxLinkRate, p.total = sitesByName, 0, usage{}
 	leases := make([]time.Duration, 0, len(candidates))
 	for _, candidate := range candidates {
 		site := sitesByName[candidate.Site]
@@ -79,18 +82,17 @@ func (p *Pool) Update(candidates []Candidate) {
 			site = &sitePool{name: candidate.Site}
 			sitesByName[candidate.Site], p.sites = site, append(p.sites, site)
 		}
-		depot := &pooledDepot{candidate: candidate, site: site}
+		if p.states[candidate.ID] == nil {
+			p.states[candidate.ID] = &depotState{}
+		}
+		depot := &pooledDepot{depotState: p.states[candidate.ID], candidate: candidate, site: site}
 		site.depots, p.depots[candidate.ID] = append(site.depots, depot), depot
 		p.addUsage(candidate.ID, usage{
 			capacityBytes: candidate.CapacityBytes,
 			freeBytes:     candidate.FreeBytes,
 			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
 		})
-		p.raiseLinkRate(site, candidate.LinkRate)
-		if reported, exists := p.reports[candidate.ID]; exists {
-			site.reporting = append(site.reporting, candidate.ID)
-			p.raiseLinkRate(site, reported.load.GetLinkRate())
-		}
+		p.raiseLinkRate(site, max(candidate.LinkRate, depot.load.GetLinkRate()))
 		leases = append(leases, candidate.MaxLease)
 	}
 	if len(leases) > 0 {
@@ -135,5 +137,6 @@ func (p *Pool) addUsage(depot exnode.DepotID, change usage) {
 	if pooled := p.depots[depot]; pooled != nil {
 		pooled.add(change)
 		pooled.site.add(change)
+		p.total.add(change)
 	}
 }

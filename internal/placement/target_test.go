@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -64,46 +63,24 @@ func TestSiteWithALongOutboundQueueIsLastRatherThanARelay(t *testing.T) {
 	require.InDelta(t, 333, countTargets(t, pool, TargetRequest{Request: Request{Count: 1, Length: 1000}})[formatSite(0)], 60)
 }
 
-func TestClientsUseTheSameDepotUntilItIsSaturated(t *testing.T) {
-	candidates := buildCandidates(1000, 5)
-	pools := []*Pool{newSeededPool(candidates), newSeededPool(slices.Concat(candidates[2:], candidates[:2]))}
-	isUsed := map[exnode.DepotID]bool{}
-	for range len(candidates) + 1 {
-		var targets []Target
-		for _, pool := range pools {
-			pool.OrderDepots(testTime)
-			target, err := pool.ChooseTarget(testTime, TargetRequest{Request: Request{Count: 1, Length: 1}})
-			require.NoError(t, err)
-			pool.RecordLoad(testTime, target.ID, &pb.DepotLoad{FreeBytes: 1000, Saturated: true})
-			targets = append(targets, target)
-		}
-		if len(isUsed) == len(candidates) {
-			require.Nil(t, targets[0].MaxQueuedBytes, "a site whose depots are all saturated must not refuse")
-		} else {
-			require.Equal(t, targets[0], targets[1])
-			require.NotContains(t, isUsed, targets[0].ID)
-			isUsed[targets[0].ID] = true
-		}
-	}
-}
-
 func TestLoadMeterReportsQueuesRateAndSaturation(t *testing.T) {
-	meter, fill := NewLoadMeter(), Fill{Size: 100e6, IsRelay: true}
+	meter, fill := NewLoadMeter(), Fill{Size: 100e6, IsRelay: true, MaxQueuedBytes: new(int64(10e6))}
 	meter.RecordFill(testTime, fill, fill.Size, 0, 1)
 	now := testTime.Add(time.Second)
 	meter.RecordFill(now, fill, -90e6, 90e6, 0)
 	load := meter.GetLoad(now)
 	require.EqualValues(t, 10e6, load.GetQueuedBytes())
 	require.EqualValues(t, 90e6, load.GetLinkRate())
-	require.True(t, meter.Admits(now, Fill{}, new(int64(10e6))))
-	require.False(t, meter.Admits(now, fill, new(int64(10e6))), "the first relay has yet to be sent")
+	require.True(t, meter.Admits(now, Fill{MaxQueuedBytes: fill.MaxQueuedBytes}))
+	require.False(t, meter.Admits(now, fill), "the first relay has yet to be sent")
 	meter.RecordSent(now, fill.Size)
-	require.True(t, meter.Admits(now, fill, new(int64(10e6))))
+	require.True(t, meter.Admits(now, fill))
 
 	meter.AddWaits(now, 1)
 	now = now.Add(2 * time.Second)
-	require.False(t, meter.Admits(now, Fill{}, new(int64(10e6))))
-	require.True(t, meter.Admits(now, Fill{}, nil))
+	require.True(t, meter.GetLoad(now).GetSaturated())
+	require.False(t, meter.Admits(now, Fill{MaxUnsealedBytes: new(fill.Size - 1)}))
+	require.True(t, meter.Admits(now, Fill{}))
 	require.Zero(t, meter.GetLoad(now.Add(2*linkRateRetention)).GetLinkRate())
 }
 

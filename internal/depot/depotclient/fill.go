@@ -11,7 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
 
-// ErrBusy is the error of a Fill that the depot refused because of FillRequest.MaxQueuedBytes. It had no effect.
+// ErrBusy is the error of a Fill that the depot refused because of its load. It had no effect.
 var ErrBusy = errors.New("depot is busy")
 
 // FillRequest has Target create allocations whose blocks arrive in any order.
@@ -25,8 +25,8 @@ type FillRequest struct {
 	IdleTimeout time.Duration
 	// StartedIdleTimeout replaces a shorter IdleTimeout once a block has arrived.
 	StartedIdleTimeout time.Duration
-	// MaxQueuedBytes, if set, makes the call fail with ErrBusy if Target is saturated or has a longer queue.
-	MaxQueuedBytes *int64
+	// The call fails with ErrBusy if the queue of Target's site exceeds MaxQueuedBytes, or its own fills MaxUnsealedBytes. Both may be nil.
+	MaxQueuedBytes, MaxUnsealedBytes *int64
 	// IsLocal means that the blocks come from Target's own site.
 	IsLocal bool
 	// IsRelay means that another site is going to pull the items from Target.
@@ -97,6 +97,7 @@ func (r FillRequest) encode() *pb.FillRequest {
 	message := &pb.FillRequest{
 		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background, StartedIdleTimeoutNanos: int64(r.StartedIdleTimeout),
 		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay, WriterRate: r.WriterRate,
+		MaxUnsealedBytes: r.MaxUnsealedBytes,
 	}
 	depotIndexes := map[exnode.Depot]uint32{}
 	for _, item := range r.Items {

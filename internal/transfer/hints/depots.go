@@ -92,7 +92,7 @@ func predictTargets(depots []exnode.Depot) []exnode.Depot {
 	}
 	pool := placement.NewPool(candidates, nil)
 	pool.OrderDepots(time.Now())
-	return pool.ListFirstDepots(time.Now(), placement.Request{})
+	return pool.ListFirstDepots(placement.Request{})
 }
 
 // PrepareDownload starts the connections for a download.

@@ -62,6 +62,8 @@ type hop struct {
 
 	startedAt, answeredAt, progressedAt time.Time
 	queuedAt                            time.Time // see recordQueued
+	completedAt                         time.Time // when it had received all its bytes
+	unreportedBytes                     int64     // see [placement.Pool.AddUnreportedBytes]
 	receivedBytes                       int64
 	stalledTime                         time.Duration     // since progressedAt, without the waits for the client, the upstream or the disk
 	samples                             [2]progressSample // the older one first
@@ -98,6 +100,14 @@ func (h *hop) hasLateUpstream() bool {
 // isWaitingForStream reports whether the client itself holds the hop back.
 func (h *hop) isWaitingForStream() bool {
 	return h.isReadable && len(h.unsent) > 0 && h.writeCount == 0
+}
+
+// isPushing reports whether the client has yet to send the first replica of a ranged batch.
+func (b *batch) isPushing() bool {
+	isUnsent := func(h *hop) bool {
+		return h.method == methodWrite && h.isCounted() && (len(h.unsent) > 0 || h.writeCount > 0)
+	}
+	return b.isRanged && b.hasData() && (len(b.hops) == 0 && len(b.extents[0].Sites) == 0 || slices.ContainsFunc(b.hops, isUnsent))
 }
 
 func (b *batch) hasData() bool { return b.extents[0].Data != nil }

@@ -16,8 +16,6 @@ const (
 	maxDirectBytes = 32 << 10
 	// After maxFailedPulls, the client sends a batch itself: it may reach depots that cannot reach each other.
 	maxFailedPulls = 2
-	// The writer's site is passed over while one of its depots is saturated and has had a batch for maxLocalTime.
-	maxLocalTime = 2 * placement.QueueTime
 	// An upload that has moved no byte for maxRefusedTime joins queues of any length.
 	maxRefusedTime = 8 * placement.QueueTime
 )
@@ -84,7 +82,10 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 		var err error
 		if h.target, err = s.chooseTarget(b, now); err == nil {
 			if b.hasData() && now.Before(s.lacksFillUntil[h.target.ID]) {
-				if h = (&hop{method: methodStore, target: h.target}); !s.hasFreeStream() {
+				h = &hop{method: methodStore, target: h.target}
+			}
+			if h.method == methodStore {
+				if s.isStoringLocally = h.target.Site == s.config.WriterSite; !s.mayStore(b.byteCount) {
 					return
 				}
 			}
@@ -125,7 +126,7 @@ func (s *Scheduler) planPush(b *batch) *hop {
 		s.startHashing(b)
 	case b.isRanged:
 		return &hop{method: methodWrite, unsent: []byteRange{{0, b.byteCount}}}
-	case s.hasFreeStream():
+	case s.mayStore(b.byteCount):
 		return &hop{method: methodStore}
 	}
 	return nil
@@ -177,7 +178,7 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		Count: s.countRequiredSites(b) - len(sites), Length: b.byteCount, RemainingBytes: s.config.GetRemainingBytes(),
 		ExcludedSites: append(sites, s.config.Policy.ExcludedSites...), PinnedSites: s.config.Policy.PinnedSites,
 	}}
-	if b.hasData() && !s.isWriterSiteSlow(now) {
+	if b.hasData() && s.isWriterSiteKeepingUp(now) {
 		request.WriterSite = s.config.WriterSite
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
@@ -202,7 +203,7 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		b.ignoresQueues = true
 	}
 	if b.ignoresQueues {
-		target.MaxQueuedBytes = nil
+		target.MaxQueuedBytes, target.MaxUnsealedBytes = nil, nil
 	}
 	return target, err
 }
@@ -221,16 +222,4 @@ func (s *Scheduler) chooseDespiteExclusions(b *batch, now time.Time, request pla
 func (s *Scheduler) hasLongLease(b *batch) bool {
 	return slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isCounted() && s.pool.IsLeaseLong(h.target.Candidate) }) ||
 		slices.ContainsFunc(b.extents[0].Replicas, func(replica Replica) bool { return s.pool.IsLeaseLong(*replica.Depot) })
-}
-
-func (s *Scheduler) isWriterSiteSlow(now time.Time) bool {
-	return slices.ContainsFunc(s.batches, func(b *batch) bool {
-		return slices.ContainsFunc(b.hops, func(h *hop) bool {
-			return h.isLocal && now.Sub(h.startedAt) > maxLocalTime && s.pool.IsSaturated(now, h.target.ID)
-		})
-	})
-}
-
-func (s *Scheduler) hasFreeStream() bool {
-	return s.streamCount < s.flow.GetLimit() && !s.flow.IsPaced()
 }

@@ -66,7 +66,15 @@ type fakeDepots struct {
 	allocations map[exnode.ReadKey]*fakeAllocation
 	fills       map[exnode.ReadKey]*fakeFill
 	meters      map[exnode.DepotID]*placement.LoadMeter
-	isConnected map[[2]string]bool
+	isConnected map[[2]host]bool
+	disks       map[exnode.DepotID]*fakeDisk // a depot without one syncs at once
+}
+
+// fakeDisk syncs one fill at a time.
+type fakeDisk struct {
+	rate        float64 // bytes per second
+	idleAt      time.Time
+	storedBytes int64
 }
 
 // fakeFill is a store or a fill in progress.
@@ -84,16 +92,17 @@ func (f *fakeFill) addBytes(byteCount int64) {
 	}
 }
 
-// fakeClient is the depots as a client at one site reaches them.
+// fakeClient is the depots as one client reaches them.
 type fakeClient struct {
 	*fakeDepots
-	site exnode.Site
+	host
 }
 
 func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 	f := &fakeDepots{
 		faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}, fills: map[exnode.ReadKey]*fakeFill{},
-		meters: map[exnode.DepotID]*placement.LoadMeter{}, isConnected: map[[2]string]bool{},
+		meters: map[exnode.DepotID]*placement.LoadMeter{}, isConnected: map[[2]host]bool{}, disks: map[exnode.DepotID]*fakeDisk{},
+		network: fluidNetwork{rates: map[host]float64{}, budgets: map[linkDirection]*linkBudget{}},
 	}
 	for index := range siteCount * depotsPerSite {
 		f.candidates = append(f.candidates, placement.Candidate{
@@ -108,7 +117,7 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 // startScheduler returns a scheduler with k = 3 for a writer at site-0.
 func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
-		Depots: fakeClient{f, "site-0"}, Candidates: f.candidates,
+		Depots: fakeClient{f, host{"site-0", "client"}}, Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
 		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxRate: f.maxRate, MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
 		GetRemainingBytes: func() int64 { return 0 },
@@ -182,10 +191,10 @@ func (f *fakeDepots) countAllocations() int {
 }
 
 // computeRequestTime returns the time until the first response, which includes the handshakes of the caller's first request.
-func (f *fakeDepots) computeRequestTime(caller string, from exnode.Site, to exnode.Depot) time.Duration {
+func (f *fakeDepots) computeRequestTime(caller host, to exnode.Depot) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	pair, roundTrip := [2]string{caller, to.ID.String()}, f.network.getRoundTrip(from, to.Site)
+	pair, roundTrip := [2]host{caller, getHost(to)}, f.network.getRoundTrip(caller.site, to.Site)
 	if !f.isConnected[pair] {
 		f.isConnected[pair] = true
 		return 3 * roundTrip
@@ -194,14 +203,14 @@ func (f *fakeDepots) computeRequestTime(caller string, from exnode.Site, to exno
 }
 
 func (c fakeClient) sendRequest(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
-	_ = sleep(ctx, c.computeRequestTime(string(c.site), c.site, depot))
+	_ = sleep(ctx, c.computeRequestTime(c.host, depot))
 	return c.connect(ctx, depot, stallTimeout)
 }
 
 // newFlow returns a flow of byteCount bytes into fill.
-func (f *fakeDepots) newFlow(from exnode.Site, to exnode.Depot, fill *fakeFill, byteCount int64) *fluidFlow {
+func (f *fakeDepots) newFlow(from host, to exnode.Depot, fill *fakeFill, byteCount int64) *fluidFlow {
 	maxRate := float64(byteCount) / (transferTime + f.getFault(to).slowness).Seconds()
-	return &fluidFlow{from: from, to: to.Site, size: float64(byteCount), maxRate: maxRate, startsAt: time.Now(), onBytes: fill.addBytes}
+	return &fluidFlow{from: from, to: getHost(to), size: float64(byteCount), maxRate: maxRate, startsAt: time.Now(), onBytes: fill.addBytes}
 }
 
 // waitForBytes reports progress until fill is complete or idle, or ctx ends.
@@ -237,7 +246,7 @@ func (c fakeClient) Store(ctx context.Context, request depotclient.StoreRequest)
 	}
 	current, err := c.sendRequest(ctx, depot, request.StallTimeout)
 	if err == nil {
-		defer c.network.startFlow(c.newFlow(c.site, depot, fill, fill.size))()
+		defer c.network.startFlow(c.newFlow(c.host, depot, fill, fill.size))()
 		fill.waitForBytes(ctx, 0, func(byteCount int64) { request.OnProgress(depotclient.HopProgress{ReceivedBytes: byteCount}) })
 	}
 	if ctx.Err() != nil {
@@ -261,7 +270,7 @@ func (c fakeClient) Write(ctx context.Context, request depotclient.WriteRequest)
 	} else if c.getFault(request.Target).dropsWrites {
 		return sleep(ctx, paused.silence)
 	}
-	flow := c.newFlow(c.site, request.Target, fill, request.Length)
+	flow := c.newFlow(c.host, request.Target, fill, request.Length)
 	defer c.network.startFlow(flow)()
 	select {
 	case <-flow.done:
@@ -270,17 +279,16 @@ func (c fakeClient) Write(ctx context.Context, request depotclient.WriteRequest)
 	return sleep(ctx, c.network.getRoundTrip(c.site, request.Target.Site))
 }
 
-func (f *fakeDepots) updateMeter(depot exnode.Depot, update func(*placement.LoadMeter)) *pb.DepotLoad {
+func (f *fakeDepots) updateMeter(depot exnode.Depot, update func(*placement.LoadMeter)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	update(f.meters[depot.ID])
-	load := f.meters[depot.ID].GetLoad(time.Now())
-	load.FreeBytes = 1 << 40
-	return load
 }
 
-func (f *fakeDepots) getLoad(depot exnode.Depot) *pb.DepotLoad {
-	return f.updateMeter(depot, func(*placement.LoadMeter) {})
+func (f *fakeDepots) getLoad(depot exnode.Depot) (load *pb.DepotLoad) {
+	f.updateMeter(depot, func(meter *placement.LoadMeter) { load = meter.GetLoad(time.Now()) })
+	load.FreeBytes = 1 << 40
+	return load
 }
 
 func (c fakeClient) GetStatus(ctx context.Context, depot exnode.Depot) (*pb.GetDepotStatusResponse, error) {
@@ -295,6 +303,7 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 		fill.size += item.Length
 	}
 	described := placement.Fill{Size: fill.size, IsLocal: request.IsLocal, IsRelay: request.IsRelay, WriterRate: request.WriterRate}
+	described.MaxQueuedBytes, described.MaxUnsealedBytes = request.MaxQueuedBytes, request.MaxUnsealedBytes
 	recordLoad := func(queuedBytes, receivedBytes int64, transferCount int) func(*placement.LoadMeter) {
 		return func(meter *placement.LoadMeter) {
 			meter.RecordFill(time.Now(), described, queuedBytes, receivedBytes, transferCount)
@@ -302,12 +311,13 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 	}
 	fill.onBytes = func(byteCount int64) { f.updateMeter(request.Target, recordLoad(-byteCount, byteCount, 0)) }
 	isAdmitted, key := false, request.Items[0].Key.ReadKey()
-	request.OnLoad(f.updateMeter(request.Target, func(meter *placement.LoadMeter) {
-		if isAdmitted = meter.Admits(time.Now(), described, request.MaxQueuedBytes); isAdmitted {
+	f.updateMeter(request.Target, func(meter *placement.LoadMeter) {
+		if isAdmitted = meter.Admits(time.Now(), described); isAdmitted {
 			f.fills[key] = fill
 			recordLoad(fill.size, 0, 1)(meter)
 		}
-	}))
+	})
+	request.OnLoad(f.getLoad(request.Target))
 	if !isAdmitted {
 		return nil, nil
 	}
@@ -343,8 +353,8 @@ func (f *fakeDepots) inspectSources(target exnode.Depot, item depotclient.FillIt
 
 func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) (stop func()) {
 	source := request.Items[0].Sources[0].Depot
-	flow := f.newFlow(source.Site, request.Target, fill, fill.size)
-	flow.startsAt = time.Now().Add(f.computeRequestTime(request.Target.ID.String(), request.Target.Site, source))
+	flow := f.newFlow(getHost(source), request.Target, fill, fill.size)
+	flow.startsAt = time.Now().Add(f.computeRequestTime(getHost(request.Target), source))
 	flow.onBytes = func(byteCount int64) {
 		fill.addBytes(byteCount)
 		f.updateMeter(source, func(meter *placement.LoadMeter) { meter.RecordSent(time.Now(), byteCount) })
@@ -360,6 +370,27 @@ func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) 
 		return limit
 	}
 	return f.network.startFlow(flow)
+}
+
+// waitForDisk syncs a complete fill. The disk does that even if ctx ends.
+func (f *fakeDepots) waitForDisk(ctx context.Context, depot exnode.Depot, fill *fakeFill, onProgress func(int64)) {
+	disk, syncedAt := f.disks[depot.ID], time.Now()
+	if disk == nil || fill.receivedBytes.Load() < fill.size {
+		return
+	}
+	f.updateMeter(depot, func(meter *placement.LoadMeter) {
+		meter.AddWaits(time.Now(), 1)
+		syncedAt = syncedAt.Add(max(0, time.Until(disk.idleAt)) + time.Duration(float64(fill.size)/disk.rate*float64(time.Second)))
+		disk.idleAt, disk.storedBytes = syncedAt, disk.storedBytes+fill.size
+	})
+	for time.Now().Before(syncedAt) && sleep(ctx, min(time.Until(syncedAt), wire.ProgressInterval)) == nil {
+		onProgress(fill.size)
+	}
+	f.updateMeter(depot, func(meter *placement.LoadMeter) {
+		if meter.AddWaits(time.Now(), -1); ctx.Err() == nil {
+			meter.RecordSealed(fill.size)
+		}
+	})
 }
 
 func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (results []depotclient.FillResult, err error) {
@@ -381,10 +412,12 @@ func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (
 		defer c.startPull(request, fill)()
 	}
 	request.OnProgress(0)
-	fill.waitForBytes(ctx, request.IdleTimeout, func(byteCount int64) {
+	reportProgress := func(byteCount int64) {
 		request.OnLoad(c.getLoad(request.Target))
 		request.OnProgress(byteCount)
-	})
+	}
+	fill.waitForBytes(ctx, request.IdleTimeout, reportProgress)
+	c.waitForDisk(ctx, request.Target, fill, reportProgress)
 	for _, item := range request.Items {
 		byteCount, sourceErrs := c.inspectSources(request.Target, item)
 		result := depotclient.FillResult{Err: depotclient.ErrIncomplete, SourceErrs: sourceErrs}

@@ -37,6 +37,8 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 	}
 	s.leases.startRefreshing(h.replicas)
 	s.pool.StartTransfer(h.target.ID, b.byteCount)
+	s.pool.RecordPlaced(h.target.ID, len(h.extents), b.byteCount)
+	s.setUnreportedBytes(h, b.byteCount)
 	stallTimeout := s.computeStallTimeout(b)
 	var run func() []outcome
 	if h.method == methodStore {
@@ -63,7 +65,9 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
 	request.OnProgress = func(progress depotclient.HopProgress) {
 		stream.Advance(progress.ReceivedBytes)
-		s.update(func() { s.recordProgress(b, h, progress.ReceivedBytes) })
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.recordProgress(b, h, progress.ReceivedBytes)
 	}
 	bodies := newBodyReaders(h.extents, outcomes)
 	for index, extent := range h.extents {
@@ -83,7 +87,8 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 
 // prepareFill requires s.mutex, and returns a function that must run without it.
 func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
-	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, MaxQueuedBytes: h.target.MaxQueuedBytes, IsLocal: h.isLocal}
+	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, IsLocal: h.isLocal}
+	request.MaxQueuedBytes, request.MaxUnsealedBytes = h.target.MaxQueuedBytes, h.target.MaxUnsealedBytes
 	request.StallTimeout, request.IsRelay = stallTimeout, len(b.listSites())+1 < s.countRequiredSites(b)
 	if h.isLocal && request.IsRelay {
 		request.WriterRate = int64(s.goodput.GetRate())
@@ -94,15 +99,16 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.pool.RecordLoad(time.Now(), h.target.ID, load)
+		s.setUnreportedBytes(h, 0)
 	}
 	request.OnProgress = func(receivedBytes int64) {
-		s.update(func() {
-			if !h.isReadable {
-				h.isReadable, b.refusedAt = true, time.Time{}
-				s.answerTime = statistics.UpdateMovingAverage(s.answerTime, time.Since(h.startedAt))
-			}
-			s.recordProgress(b, h, receivedBytes)
-		})
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.recordProgress(b, h, receivedBytes); !h.isReadable { // the next tick acts on later reports, which are too many for a dispatch each
+			h.isReadable, b.refusedAt = true, time.Time{}
+			s.answerTime = statistics.UpdateMovingAverage(s.answerTime, time.Since(h.startedAt))
+			s.dispatch()
+		}
 	}
 	request.Items = s.listFillItems(b, h)
 	return func() []outcome {
@@ -144,26 +150,30 @@ func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
 	return items
 }
 
-// startStream counts a request in which the client sends byteCount bytes. It requires s.mutex.
-func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
-	s.streamCount++
-	s.flow.Charge(byteCount)
-	return s.flow.StartStream(h.target.Depot, byteCount)
-}
-
-// recordQueued takes a report that h waits for its turn at a depot. That counts as progress, and later batches prefer other sites.
+// recordQueued takes a report that h waits for its turn at a depot, which counts as progress.
+// A wait for bytes is one for the site's link, so later batches prefer other sites. A fill that waits for the disk can still be late.
 func (s *Scheduler) recordQueued(b *batch, h *hop) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	h.progressedAt, h.stalledTime, b.idleTime, s.idleTime = now, 0, 0, 0
+	if h.method != methodStore && h.receivedBytes == b.byteCount {
+		return
+	}
 	if now.Sub(h.queuedAt) > wire.QueueReportTimeout {
 		for _, candidate := range s.known {
-			if candidate.Site == h.target.Site && !h.isLocal {
+			if candidate.Site == h.target.Site && !h.isLocal && (h.method != methodStore || candidate.ID == h.target.ID) {
 				s.health.Avoid(candidate.ID, link.MinAvoidance)
 			}
 		}
 	}
-	h.queuedAt, h.progressedAt, h.stalledTime, b.idleTime, s.idleTime = now, now, 0, 0, 0
+	h.queuedAt = now
+}
+
+// setUnreportedBytes requires s.mutex.
+func (s *Scheduler) setUnreportedBytes(h *hop, byteCount int64) {
+	s.pool.AddUnreportedBytes(h.target.ID, byteCount-h.unreportedBytes)
+	h.unreportedBytes = byteCount
 }
 
 // recordProgress takes a report of the depot of h. It requires s.mutex.
@@ -175,7 +185,9 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 	if h.method == methodPull {
 		s.flow.RecordPulledBytes(h.target.Site, receivedBytes-h.receivedBytes)
 	}
-	h.receivedBytes, h.progressedAt, h.stalledTime = receivedBytes, h.answeredAt, 0
+	if h.receivedBytes, h.progressedAt, h.stalledTime = receivedBytes, h.answeredAt, 0; receivedBytes == b.byteCount {
+		h.completedAt = h.answeredAt
+	}
 	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
 		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
 		b.sentBytes = receivedBytes

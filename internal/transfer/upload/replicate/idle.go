@@ -30,7 +30,7 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool {
 			return (h.receivedBytes > 0 || b.lastErr == nil) && now.Sub(h.progressedAt) < link.BaseStallTimeout
 		})
-		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.hasFreeStream() ||
+		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.mayStore(b.byteCount) ||
 			slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isWaitingForStream() && h.isCounted() && h.writeFailureCount == 0 })
 		if isMoving || isWaitingForStream || s.splitBatch(b, now) {
 			isIdle = false

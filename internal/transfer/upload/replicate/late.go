@@ -23,15 +23,21 @@ const (
 
 // replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
 func (s *Scheduler) replaceLateHops(now time.Time) {
-	unsentBytes := s.countUnsentBytes()
+	if len(s.batches) == 0 {
+		return
+	}
+	unsentBytes, diskTime := s.countUnsentBytes(), s.pool.EstimateDiskTime(now, s.batches[0].byteCount)
 	factor := time.Duration(busyLateFactor)
-	if len(s.queue) == 0 || unsentBytes < s.computeWindowBytes()*3/4 {
+	if len(s.queue) == 0 || unsentBytes < s.computeWindowBytes(s.batches[0].byteCount)*3/4 {
 		factor = idleLateFactor
 	}
 	for _, b := range s.batches {
-		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.goodput.GetRate(), minAssumedGoodput) * float64(time.Second))
+		sendTime := computeDuration(unsentBytes+b.byteCount, cmp.Or(s.goodput.GetRate(), minAssumedGoodput))
+		if depotRate := s.pool.GetIntakeRate(now); depotRate > 0 {
+			sendTime = max(sendTime, computeDuration(b.byteCount, depotRate))
+		}
 		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
-		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime, minHopTime), b.lateCount, maxLateTime)
+		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime+diskTime, minHopTime), b.lateCount, maxLateTime)
 		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
 		for _, h := range b.hops {
 			if h.isWaitingForStream() {
@@ -49,6 +55,10 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			}
 		}
 	}
+}
+
+func computeDuration(byteCount int64, rate float64) time.Duration {
+	return time.Duration(min(float64(byteCount)/rate, maxLateTime.Seconds()) * float64(time.Second))
 }
 
 // isHopStalled reports whether h has used up its share of Config.Timeout without progress, as on a depot whose disk hangs. The batch
@@ -77,6 +87,8 @@ func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duratio
 	}
 	silence, recentBytes := now.Sub(h.progressedAt), h.receivedBytes-h.samples[0].receivedBytes
 	switch {
+	case h.receivedBytes == byteCount:
+		return now.Sub(h.completedAt)
 	case h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
 		return 0
 	case recentBytes == 0 || len(h.unsent) > 0 || h.samples[0].takenAt.IsZero():

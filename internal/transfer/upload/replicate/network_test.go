@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -22,9 +23,17 @@ type siteLink struct {
 	delay time.Duration // added to what the site sends
 }
 
+// host is a client or a depot.
+type host struct {
+	site exnode.Site
+	name string
+}
+
+func getHost(depot exnode.Depot) host { return host{depot.Site, string(depot.ID[:])} }
+
 // fluidFlow is one transfer. The network's mutex guards movedBytes.
 type fluidFlow struct {
-	from, to   exnode.Site
+	from, to   host
 	size       float64
 	maxRate    float64
 	startsAt   time.Time
@@ -32,15 +41,19 @@ type fluidFlow struct {
 	onBytes    func(byteCount int64)
 	movedBytes float64
 	done       chan struct{}
+	path       []*linkBudget
 }
 
-// fluidNetwork shares the links among flows in the max-min fair way. A site without a link has no limit.
+// fluidNetwork shares the links among flows in the max-min fair way. A site or host without a rate has no limit.
 type fluidNetwork struct {
 	links map[exnode.Site]siteLink
 
 	mutex sync.Mutex // also held during the callbacks of flows
-	flows []*fluidFlow
-	timer *time.Timer
+	// rates has the bytes per second of each host's link. A host without a name stands for its site's link.
+	rates   map[host]float64
+	budgets map[linkDirection]*linkBudget
+	flows   []*fluidFlow
+	timer   *time.Timer
 }
 
 func (n *fluidNetwork) getRoundTrip(from, to exnode.Site) time.Duration {
@@ -50,9 +63,16 @@ func (n *fluidNetwork) getRoundTrip(from, to exnode.Site) time.Duration {
 	return n.links[from].delay + n.links[to].delay
 }
 
+func (n *fluidNetwork) setRate(limited host, rate float64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.rates[limited] = rate
+}
+
 func (n *fluidNetwork) startFlow(flow *fluidFlow) (stop func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	flow.path = n.listBudgets(flow)
 	if flow.done, n.flows = make(chan struct{}), append(n.flows, flow); n.timer == nil {
 		n.timer = time.AfterFunc(networkStep, n.advanceFlows)
 	}
@@ -69,7 +89,7 @@ func (n *fluidNetwork) computeDemand(flow *fluidFlow) float64 {
 	if age < 0 {
 		return 0
 	}
-	if roundTrip := n.getRoundTrip(flow.from, flow.to).Seconds(); roundTrip > 0 {
+	if roundTrip := n.getRoundTrip(flow.from.site, flow.to.site).Seconds(); roundTrip > 0 {
 		rate = min(rate, initialWindowBytes*math.Exp2(age/roundTrip)/roundTrip)
 	}
 	if flow.getLimit != nil {
@@ -79,7 +99,7 @@ func (n *fluidNetwork) computeDemand(flow *fluidFlow) float64 {
 }
 
 type linkDirection struct {
-	site      exnode.Site
+	host      host
 	isInbound bool
 }
 
@@ -89,14 +109,16 @@ type linkBudget struct {
 	risingCount            int
 }
 
-// listBudgets returns the budgets of the links that flow crosses, and adds the missing ones to budgets.
-func (n *fluidNetwork) listBudgets(flow *fluidFlow, budgets map[linkDirection]*linkBudget) (path []*linkBudget) {
-	for _, link := range []linkDirection{{flow.from, false}, {flow.to, true}} {
-		if rate := n.links[link.site].rate; rate > 0 && flow.from != flow.to {
-			if budgets[link] == nil {
-				budgets[link] = &linkBudget{unusedBytes: rate * networkStep.Seconds()}
-			}
-			path = append(path, budgets[link])
+// listBudgets returns the budgets of the links that flow crosses, and creates the missing ones.
+func (n *fluidNetwork) listBudgets(flow *fluidFlow) (path []*linkBudget) {
+	links := []linkDirection{{flow.from, false}, {flow.to, true}}
+	if flow.from.site != flow.to.site {
+		links = append(links, linkDirection{host{site: flow.from.site}, false}, linkDirection{host{site: flow.to.site}, true})
+	}
+	for _, link := range links {
+		if n.rates[link.host] > 0 {
+			n.budgets[link] = cmp.Or(n.budgets[link], &linkBudget{})
+			path = append(path, n.budgets[link])
 		}
 	}
 	return path
@@ -104,15 +126,17 @@ func (n *fluidNetwork) listBudgets(flow *fluidFlow, budgets map[linkDirection]*l
 
 // shareLinks raises the shares of all flows together, until each meets its demand or a full link.
 func (n *fluidNetwork) shareLinks() []float64 {
-	shares, demands, budgets := make([]float64, len(n.flows)), make([]float64, len(n.flows)), map[linkDirection]*linkBudget{}
-	paths := make([][]*linkBudget, len(n.flows))
+	shares, demands := make([]float64, len(n.flows)), make([]float64, len(n.flows))
+	for link, budget := range n.budgets {
+		budget.unusedBytes = n.rates[link.host] * networkStep.Seconds()
+	}
 	var rising []int
 	for index, flow := range n.flows {
-		demands[index], paths[index], rising = n.computeDemand(flow), n.listBudgets(flow, budgets), append(rising, index)
+		demands[index], rising = n.computeDemand(flow), append(rising, index)
 	}
-	for links := slices.Collect(maps.Values(budgets)); len(rising) > 0; {
+	for links := slices.Collect(maps.Values(n.budgets)); len(rising) > 0; {
 		for _, index := range rising {
-			for _, link := range paths[index] {
+			for _, link := range n.flows[index].path {
 				link.risingCount++
 			}
 		}
@@ -121,10 +145,10 @@ func (n *fluidNetwork) shareLinks() []float64 {
 		}
 		rising = slices.DeleteFunc(rising, func(index int) bool {
 			added := demands[index] - shares[index]
-			for _, link := range paths[index] {
+			for _, link := range n.flows[index].path {
 				added = max(0, min(added, link.fairShare))
 			}
-			for _, link := range paths[index] {
+			for _, link := range n.flows[index].path {
 				link.unusedBytes -= added
 			}
 			shares[index] += added

@@ -48,11 +48,12 @@ func (s *Scheduler) finishHop(b *batch, h *hop, outcomes []outcome) {
 		}
 	}
 	if h.method == methodStore {
-		s.streamCount--
+		s.finishStream(h)
 	}
-	if isKept {
+	if s.setUnreportedBytes(h, 0); isKept {
 		s.pool.FinishTransfer(h.target.ID, 0)
 	} else {
+		s.pool.RecordPlaced(h.target.ID, -len(h.extents), -b.byteCount)
 		s.pool.FinishTransfer(h.target.ID, b.byteCount)
 	}
 	h.cancel()

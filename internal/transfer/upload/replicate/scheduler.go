@@ -63,7 +63,7 @@ type Scheduler struct {
 	mutex          sync.Mutex
 	queue          []*Extent // in no batch yet, oldest first
 	batches        []*batch  // open, oldest first
-	streamCount    int
+	streams        streamCounts
 	batchLimit     int64 // bytes; lets tiny depots fill evenly
 	pool           *placement.Pool
 	known          map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
@@ -76,7 +76,9 @@ type Scheduler struct {
 	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
 	idleTime                       time.Duration
 	openedAt, surveyedAt, wakeUpAt time.Time
-	blockedErr                     error // why some batch could not be placed at the last tick
+	localRoomAt                    time.Time // when the depots of the writer's site last had room for more streams
+	isStoringLocally               bool      // the last store that was planned went to the writer's site
+	blockedErr                     error     // why some batch could not be placed at the last tick
 }
 
 // Start returns a scheduler that works until ctx ends or Close is called.
@@ -84,7 +86,8 @@ func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
 		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
-		known: map[exnode.DepotID]*placement.Candidate{}, isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
+		known: map[exnode.DepotID]*placement.Candidate{}, streams: streamCounts{byDepot: map[exnode.DepotID]int{}},
+		isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
 	s.ctx, s.cancel = context.WithCancel(ctx)

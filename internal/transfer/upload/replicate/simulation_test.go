@@ -19,9 +19,13 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
 )
 
-var networkCount = flag.Int("networks", 0, "number of networks of each kind that TestSimulatedNetworks measures")
+var (
+	networkCount = flag.Int("networks", 0, "number of networks of each kind that the TestSimulated tests measure")
+	depotCount   = flag.Int("depots", 15, "number of depots at each site of TestSimulatedNetworks")
+)
 
 const megabit = 1e6 / 8
 
@@ -31,6 +35,8 @@ type collaboration struct {
 	writerIndexes []int
 	// depotlessIndexes are the sites without depots.
 	depotlessIndexes []int
+	// depotCount is the number of depots at each other site, and 1 by default.
+	depotCount int
 }
 
 func formatSite(index int) exnode.Site { return exnode.Site(fmt.Sprint("site-", index)) }
@@ -76,30 +82,35 @@ func (c collaboration) computeBound(linkSeconds float64) float64 {
 }
 
 func (c collaboration) newDepots() *fakeDepots {
-	depots := newFakeDepots(len(c.links), 1)
+	depots := newFakeDepots(len(c.links), max(1, c.depotCount))
 	depots.network.links = map[exnode.Site]siteLink{}
-	for index, link := range slices.Backward(c.links) {
-		depots.network.links[formatSite(index)], depots.candidates[index].Address = link, string(formatSite(index))
+	for index, link := range c.links {
+		site := formatSite(index)
+		depots.network.links[site], depots.network.rates[host{site: site}] = link, link.rate
 		if slices.Contains(c.depotlessIndexes, index) {
-			depots.candidates = slices.Delete(depots.candidates, index, index+1)
+			depots.candidates = slices.DeleteFunc(depots.candidates, func(candidate placement.Candidate) bool { return candidate.Site == site })
 		}
+	}
+	for index := range depots.candidates {
+		depots.candidates[index].Address = string(depots.candidates[index].Site)
 	}
 	return depots
 }
 
-// saveRun saves byteCount bytes from site, in the extents of files of 256 MiB. Their bytes are never read.
-func (f *fakeDepots) saveRun(t *testing.T, site exnode.Site, epoch uint64, byteCount int64, onProgress func(int64)) {
+// saveRun saves byteCount bytes from writer, in the extents of files of 256 MiB. Their bytes are never read.
+func (f *fakeDepots) saveRun(t *testing.T, writer host, epoch uint64, byteCount int64, onProgress func(int64)) {
+	site := writer.site
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(byteCount)
 	network := link.NewNetwork(t.Context(), link.Config{
-		Site: site, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4, MaxStreams: 64,
+		Site: site, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4, MaxStreams: 1024,
 		MeasureRoundTrip: func(_ context.Context, address string) (time.Duration, error) {
 			return max(100*time.Microsecond, f.network.getRoundTrip(site, exnode.Site(address))), nil
 		},
 	})
 	scheduler := Start(t.Context(), Config{
-		Depots: fakeClient{f, site}, Candidates: f.candidates, Network: network, Policy: exnode.Policy{MinReplicas: 3}, WriterSite: site,
-		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load, OnSent: func(int64, int64) {},
+		Depots: fakeClient{f, writer}, Candidates: f.candidates, Network: network, Policy: exnode.Policy{MinReplicas: 3}, WriterSite: site,
+		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load, OnSent: func(sentBytes, _ int64) { f.sentBytes.Add(sentBytes) },
 	})
 	defer scheduler.Close()
 	var jobs sync.WaitGroup
@@ -130,7 +141,7 @@ func (c collaboration) runWriters(t *testing.T, depots *fakeDepots, seed uint64,
 	var writers sync.WaitGroup
 	for _, index := range c.writerIndexes {
 		writers.Go(func() {
-			depots.saveRun(t, formatSite(index), seed<<8+uint64(index), int64(c.links[index].rate*linkSeconds), nil)
+			depots.saveRun(t, host{formatSite(index), "client"}, seed<<8+uint64(index), int64(c.links[index].rate*linkSeconds), nil)
 		})
 	}
 	writers.Wait()
@@ -159,6 +170,7 @@ func TestSimulatedNetworks(t *testing.T) {
 		lone := newFortySites()
 		lone.writerIndexes = []int{6}
 		for name, c := range map[string]collaboration{"forty": newFortySites(), "drawn": drawCollaboration(seed), "lone": lone} {
+			c.depotCount = *depotCount
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
@@ -181,7 +193,7 @@ func TestProgressMovesWithinExtentsAndFewAreOpen(t *testing.T) {
 			var reportedBytes atomic.Int64
 			var writer sync.WaitGroup
 			writer.Go(func() {
-				depots.saveRun(t, formatSite(0), 1, totalBytes, func(byteCount int64) { reportedBytes.Add(byteCount) })
+				depots.saveRun(t, host{formatSite(0), "client"}, 1, totalBytes, func(byteCount int64) { reportedBytes.Add(byteCount) })
 			})
 			time.Sleep(3 * time.Second)
 			assert.Positive(t, reportedBytes.Load(), "no extent can be complete yet")

@@ -42,7 +42,7 @@ func TestDepotWithHungSyncsIsReplacedWithinTheTimeout(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			depots := newFakeDepots(6, test.depotsPerSite)
 			scheduler := depots.startScheduler(t)
-			scheduler.update(func() { scheduler.config.Depots = hungSyncClient{fakeClient{depots, "site-0"}} })
+			scheduler.update(func() { scheduler.config.Depots = hungSyncClient{fakeClient{depots, host{"site-0", "client"}}} })
 			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, int64(test.size))), testTimeout/2, "%+v", test)
 		})
 	}

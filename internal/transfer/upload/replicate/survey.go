@@ -18,7 +18,7 @@ func (s *Scheduler) surveySites(now time.Time) {
 	}
 	s.surveyedAt = now
 	isUsable := func(id exnode.DepotID) bool { return s.health.GetCondition(s.known[id].Depot) == link.Healthy }
-	for _, depot := range s.pool.ListFirstDepots(now, placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
+	for _, depot := range s.pool.ListFirstDepots(placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
 		if !s.isSurveying[depot.ID] {
 			s.isSurveying[depot.ID] = true
 			s.goroutines.Go(func() { s.surveyDepot(depot) })

@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,21 +10,22 @@ import (
 // Few batches are open at a time: followers cannot read them yet, and an interrupt loses them.
 const (
 	// The open batches have windowTime of work left for the writer's link, which allows for the wait in other sites' queues.
-	windowTime                       = 2500 * time.Millisecond
+	// It is longer, up to maxWindowTime, if that would be too few batches for the link, because each goes at the rate of one depot.
+	windowTime, maxWindowTime        = 2500 * time.Millisecond, 10 * time.Second
 	minWindowBytes, minWindowBatches = 32 << 20, 2
 	// Until the link has a rate, the window is a share of the upload, or the bytes that the client's streams move in slow start.
 	initialWindowShare, initialStreamBytes, maxInitialWindowBytes = 1.0 / 6, 3 << 20, 128 << 20
+	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least minPushCount.
+	pushGain, minPushCount = 1.5, 8
 	// The later hops may lag by maxLagFactor windows.
 	maxLagFactor = 4
-	// maxIdleBatches bounds the batches, and so the connections, that wait for depots while they use no stream.
-	maxIdleBatches = 64
+	// Beyond one batch for each stream, the window has room for maxIdleBatches, and one more for each bytesPerIdleBatch in it.
+	maxIdleBatches, bytesPerIdleBatch = 64, 1 << 20
 	// A batch that is not full waits batchingDelay for each open batch after the first, so that extents that arrive one by one share requests.
 	batchingDelay = time.Millisecond
 	// These units let one extent use many connections, each of which is slow on a long or lossy path.
-	minWideAreaUnit, maxWideAreaUnit = 256 << 10, 1 << 20
-	// maxHashingBatches bounds the concurrent reads of whole extents.
-	maxHashingBatches    = 8
-	minWideAreaRoundTrip = 2 * time.Millisecond
+	minWideAreaUnit, slowStreamUnit = 256 << 10, 1 << 20
+	minWideAreaRoundTrip            = 2 * time.Millisecond
 )
 
 // The methods in this file require s.mutex.
@@ -34,8 +34,11 @@ const (
 func (s *Scheduler) chooseUnit() int64 {
 	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
 	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip {
-		streamShare := units.RoundDownToPowerOfTwo(max(s.computeWindowBytes()/int64(s.flow.GetLimit()), minWideAreaUnit))
-		return min(unit, streamShare, maxWideAreaUnit)
+		streamShare := s.computeWindowBytes(0) / int64(s.flow.GetLimit())
+		if streamShare > slowStreamUnit {
+			streamShare = max(streamShare/2, slowStreamUnit)
+		}
+		return min(unit, units.RoundDownToPowerOfTwo(max(streamShare, minWideAreaUnit)))
 	}
 	return unit
 }
@@ -45,11 +48,11 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	for len(s.queue) > 0 && s.queue[0].hasEnded() {
 		s.queue = s.queue[1:]
 	}
-	if len(s.queue) == 0 || !s.hasRoomInWindow() {
+	if len(s.queue) == 0 {
 		return nil
 	}
 	extentCount, byteCount := measureBatch(s.queue, min(unit, s.batchLimit))
-	if byteCount <= unit && !s.hasFreeStream() {
+	if byteCount <= unit && !s.mayStore(byteCount) || !s.hasRoomInWindow(now, byteCount, byteCount > unit && s.queue[0].Data != nil) {
 		return nil // the batch may be larger if it is formed later
 	}
 	isFull := extentCount < len(s.queue) || extentCount == MaxBatchExtents || 2*byteCount > unit
@@ -67,26 +70,52 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	return b
 }
 
-func (s *Scheduler) computeWindowBytes() int64 {
-	initialBytes := max(initialWindowShare*float64(s.config.GetRemainingBytes()), float64(s.flow.GetLimit())*initialStreamBytes)
-	return int64(max(cmp.Or(s.getLinkRate()*windowTime.Seconds(), min(initialBytes, maxInitialWindowBytes)), minWindowBytes))
+// computeWindowBytes returns the window for batches of batchBytes.
+func (s *Scheduler) computeWindowBytes(batchBytes int64) int64 {
+	rate := s.getLinkRate()
+	if rate == 0 {
+		initialBytes := max(initialWindowShare*float64(s.config.GetRemainingBytes()), float64(s.flow.GetLimit())*initialStreamBytes)
+		return max(min(int64(initialBytes), max(maxInitialWindowBytes, minPushCount*batchBytes)), minWindowBytes)
+	}
+	seconds := windowTime.Seconds()
+	if depotRate := s.pool.GetIntakeRate(time.Now()); depotRate > 0 {
+		seconds = min(max(seconds, pushGain*float64(batchBytes)/depotRate), maxWindowTime.Seconds())
+	}
+	return max(int64(rate*seconds), minWindowBytes)
 }
 
-// hasRoomInWindow reports whether the open batches may soon leave the writer's link idle.
-func (s *Scheduler) hasRoomInWindow() bool {
-	windowBytes := s.computeWindowBytes()
+// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once.
+func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64) int {
+	seconds := s.answerTime.Seconds()
+	if depotRate := s.pool.GetIntakeRate(now); depotRate > 0 {
+		seconds += float64(batchBytes) / depotRate
+	}
+	return max(minPushCount, int(pushGain*s.goodput.GetRate()*seconds/float64(batchBytes))+1)
+}
+
+// hasRoomInWindow reports whether the open batches may soon leave the writer's link idle, so that one of batchBytes should follow.
+// One that the client pushes in ranges is opened only just before it can be sent, which also binds its first replica late.
+func (s *Scheduler) hasRoomInWindow(now time.Time, batchBytes int64, isPushed bool) bool {
+	windowBytes := s.computeWindowBytes(batchBytes)
 	var unsentBytes, unstoredBytes int64
-	var unsentCount, hashingCount int
+	var unsentCount, pushingCount, waitingCount int
 	for _, b := range s.batches {
 		unstoredBytes += b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas)
 		if b.sentBytes < b.byteCount {
 			unsentBytes, unsentCount = unsentBytes+b.byteCount-b.sentBytes, unsentCount+1
 		}
-		if b.isHashing {
-			hashingCount++
+		if isPushed && b.isPushing() {
+			if pushingCount++; !slices.ContainsFunc(b.hops, func(h *hop) bool { return h.writeCount > 0 }) {
+				waitingCount++
+			}
 		}
 	}
-	return hashingCount < maxHashingBatches && len(s.batches) < s.flow.GetLimit()+maxIdleBatches &&
+	if pushLimit := s.computePushLimit(now, batchBytes); pushingCount >= pushLimit {
+		if hasIdleStream := s.streams.total < s.flow.GetLimit(); !hasIdleStream || 2*waitingCount >= pushLimit {
+			return false
+		}
+	}
+	return len(s.batches) < s.flow.GetLimit()+maxIdleBatches+int(unstoredBytes/bytesPerIdleBatch) &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
 		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
 }

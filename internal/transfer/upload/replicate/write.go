@@ -45,11 +45,10 @@ func computeHashes(data *io.SectionReader) (hashes exnode.BlockHashes, err error
 	return hashes, nil
 }
 
-// startWrites gives the free streams the next ranges of b. A local hop leaves half of them to others,
-// because its depot may be slower than the link. It requires s.mutex.
+// startWrites gives the free streams the next ranges of b. It requires s.mutex.
 func (s *Scheduler) startWrites(b *batch, unit int64) {
 	for _, h := range b.hops {
-		for h.isReadable && h.ctx.Err() == nil && len(h.unsent) > 0 && s.hasFreeStream() && (!h.isLocal || 2*h.writeCount < s.flow.GetLimit()) &&
+		for h.isReadable && h.ctx.Err() == nil && len(h.unsent) > 0 && s.mayStartStream(h.target.Depot) &&
 			h.writeCount < s.flow.GetMaxStreamsPerExtent(h.target.Depot) {
 			next := byteRange{h.unsent[0].start, min(h.unsent[0].start+unit, h.unsent[0].end)}
 			if h.unsent[0].start = next.end; next.end == h.unsent[0].end {
@@ -74,7 +73,8 @@ func (s *Scheduler) writeRange(h *hop, written byteRange, stream *link.Stream) {
 		result.readBytes = length
 	}
 	s.update(func() {
-		s.streamCount, h.writeCount, h.writtenBytes = s.streamCount-1, h.writeCount-1, h.writtenBytes+result.readBytes
+		s.finishStream(h)
+		h.writeCount, h.writtenBytes = h.writeCount-1, h.writtenBytes+result.readBytes
 		switch {
 		case result.dataErr != nil:
 			s.failJob(extent.job, result.dataErr)

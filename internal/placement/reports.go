@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	// A depot's own report is preferred to one that a peer passes on for directReportTime, within which a fill sends the next.
+	directReportTime = 250 * time.Millisecond
+	// typicalRatesInterval is the period after which the typical rates are computed again.
+	typicalRatesInterval = 100 * time.Millisecond
+	// defaultDepotRate, in bytes per second, stands in for the rates of depots until one has reported its own.
+	defaultDepotRate = 125e6
+)
+
+// depotState is what an upload knows of a depot apart from the directory.
+type depotState struct {
+	load                 *pb.DepotLoad // the last report, or nil
+	receivedAt, directAt time.Time     // of that report, and of the last one from the depot itself
+	// unreportedBytes are those of the upload's transfers that load does not include.
+	unreportedBytes int64
+	// placedWeight is the sum of the weights of the upload's replicas: see [Pool.RecordPlaced].
+	placedWeight int64
+}
+
+// getLoad returns nil unless the depot's last report is younger than maxAge.
+func (d *depotState) getLoad(now time.Time, maxAge time.Duration) *pb.DepotLoad {
+	if d.load != nil && now.Sub(d.receivedAt) < maxAge {
+		return d.load
+	}
+	return nil
+}
+
+// RecordLoad takes a depot's report, with those of its peers.
+func (p *Pool) RecordLoad(now time.Time, depot exnode.DepotID, load *pb.DepotLoad) {
+	reporter := p.depots[depot]
+	if reporter == nil || load == nil {
+		return
+	}
+	reporter.load, reporter.receivedAt, reporter.directAt = load, now, now
+	p.raiseLinkRate(reporter.site, load.GetLinkRate())
+	for _, peerLoad := range load.GetPeers() {
+		id, _ := exnode.ParseBytes[exnode.DepotID](peerLoad.GetDepotId()) // no depot has the ID of a failure
+		if peer := p.depots[id]; peer != nil && peer.site == reporter.site && now.Sub(peer.directAt) > directReportTime {
+			peer.load, peer.receivedAt = peerLoad, now
+		}
+	}
+}
+
+// AddUnreportedBytes takes a change in the bytes on their way to depot that its reports do not include.
+func (p *Pool) AddUnreportedBytes(depot exnode.DepotID, byteCount int64) {
+	p.states[depot].unreportedBytes += byteCount
+}
+
+func (p *Pool) raiseLinkRate(site *sitePool, rate int64) {
+	site.linkRate = max(site.linkRate, float64(rate))
+	var sum float64
+	for _, depot := range site.depots {
+		sum += float64(depot.load.GetLinkRate())
+	}
+	site.linkRate = max(site.linkRate, sum)
+	p.maxLinkRate = max(p.maxLinkRate, site.linkRate)
+}
+
+// GetLinkRate returns the bytes per second that the link of site is known to carry, or zero.
+func (p *Pool) GetLinkRate(site exnode.Site) float64 {
+	return cmp.Or(p.sitesByName[site], &sitePool{}).linkRate
+}
+
+// IsSaturated reports whether depot has lately been limited by its own disk or rate limit.
+func (p *Pool) IsSaturated(now time.Time, depot exnode.DepotID) bool {
+	return p.states[depot].getLoad(now, QueueTime).GetSaturated()
+}
+
+// typicalRates are bytes per second of one depot, or zero if no depot has reported them.
+type typicalRates struct {
+	// intake is the median at the site where that is highest. At the others, the sources may have been the limit.
+	intake     float64
+	disk       float64 // the median of the pool
+	computedAt time.Time
+}
+
+func (p *Pool) getTypicalRates(now time.Time) typicalRates {
+	if now.Sub(p.typical.computedAt) < typicalRatesInterval {
+		return p.typical
+	}
+	p.typical = typicalRates{computedAt: now}
+	var diskRates, intakeRates []int64
+	for _, site := range p.sites {
+		intakeRates = intakeRates[:0]
+		for _, depot := range site.depots {
+			diskRates, intakeRates = append(diskRates, depot.load.GetDiskRate()), append(intakeRates, depot.load.GetIntakeRate())
+		}
+		p.typical.intake = max(p.typical.intake, findMedianRate(intakeRates))
+	}
+	p.typical.disk = findMedianRate(diskRates)
+	return p.typical
+}
+
+// findMedianRate ignores the rates that are zero, and overwrites rates.
+func findMedianRate(rates []int64) float64 {
+	if rates = slices.DeleteFunc(rates, func(rate int64) bool { return rate <= 0 }); len(rates) == 0 {
+		return 0
+	}
+	slices.Sort(rates)
+	return float64(rates[len(rates)/2])
+}
+
+// GetIntakeRate returns the bytes per second that a typical depot is known to receive, or zero.
+func (p *Pool) GetIntakeRate(now time.Time) float64 { return p.getTypicalRates(now).intake }
+
+// getDiskRate takes a depot that has reported no rate for a typical one.
+func (t typicalRates) getDiskRate(depot *pooledDepot) float64 {
+	return cmp.Or(float64(depot.getLoad(t.computedAt, diskRateRetention).GetDiskRate()), t.disk, t.intake, defaultDepotRate)
+}
+
+// siteLoad is the sum of the recent reports of a site's depots.
+type siteLoad struct {
+	queuedBytes, outboundBytes int64
+	hasWriter, hasReader       bool
+	// diskSeconds is how long its disks need for the fills in progress, if they share the work.
+	diskSeconds float64
+}
+
+func (p *Pool) sumLoads(now time.Time, site *sitePool) (sum siteLoad) {
+	var unsealedBytes int64
+	var diskRate float64
+	typical := p.getTypicalRates(now)
+	for _, depot := range site.depots {
+		load := depot.getLoad(now, reportRetention)
+		sum.queuedBytes, sum.outboundBytes = sum.queuedBytes+load.GetQueuedBytes(), sum.outboundBytes+load.GetOutboundBytes()
+		sum.hasWriter, sum.hasReader = sum.hasWriter || load.GetHasWriter(), sum.hasReader || load.GetHasReader()
+		unsealedBytes, diskRate = unsealedBytes+load.GetUnsealedBytes()+depot.unreportedBytes, diskRate+typical.getDiskRate(depot)
+	}
+	if typical.disk > 0 {
+		sum.diskSeconds = float64(unsealedBytes) / diskRate
+	}
+	return sum
+}
+
+// EstimateSendTime returns how long site would take to send its queue, which includes a replica of byteCount bytes. It is zero if that is unknown.
+func (p *Pool) EstimateSendTime(now time.Time, site exnode.Site, byteCount int64) time.Duration {
+	rate := p.GetLinkRate(site)
+	if rate == 0 {
+		return 0
+	}
+	return convertSeconds(float64(max(p.sumLoads(now, p.sitesByName[site]).outboundBytes, byteCount)) / rate)
+}
+
+// EstimateDiskTime returns how long a new replica of byteCount bytes would wait for a typical disk, or zero if that is unknown.
+func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
+	rate := p.getTypicalRates(now).disk
+	if rate == 0 {
+		return 0
+	}
+	return convertSeconds(p.findMedianDiskSeconds(now) + float64(byteCount)/rate)
+}
+
+func (p *Pool) findMedianDiskSeconds(now time.Time) float64 {
+	seconds := make([]float64, len(p.sites))
+	for index, site := range p.sites {
+		seconds[index] = p.sumLoads(now, site).diskSeconds
+	}
+	slices.Sort(seconds)
+	return seconds[(len(seconds)-1)/2]
+}
+
+// HasSlowDisks reports whether the disks of site have over QueueTime of work, and more than those of most sites.
+func (p *Pool) HasSlowDisks(now time.Time, site exnode.Site) bool {
+	if p.sitesByName[site] == nil {
+		return false
+	}
+	seconds := p.sumLoads(now, p.sitesByName[site]).diskSeconds
+	return seconds > QueueTime.Seconds() && seconds > p.findMedianDiskSeconds(now)
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,161 @@
+package replicate
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// hostPool is sites whose depots have their own links and disks, and writing hosts at site-0. Rates are bytes per second.
+type hostPool struct {
+	siteRates                      []float64
+	depotCount, writerCount        int
+	writerRate, hostRate, diskRate float64
+	// unevenness is the factor by which a depot's rates may be lower than hostRate and diskRate, minus 1.
+	unevenness        float64
+	hasNoLocalDepots  bool
+	minRoundTrip      time.Duration
+	maxExtraRoundTrip time.Duration
+	// startFault, if set, is called after a third of the bound.
+	startFault func(*fakeDepots)
+}
+
+// hostPoolResult has shares: of the bound, of the run that the writers sent, and of the fullest depot over its site's mean.
+type hostPoolResult struct{ boundShare, sentShare, fullestShare float64 }
+
+func (p hostPool) newDepots(random *rand.Rand) *fakeDepots {
+	c := collaboration{depotCount: p.depotCount}
+	if p.hasNoLocalDepots {
+		c.depotlessIndexes = []int{0}
+	}
+	for _, rate := range p.siteRates {
+		c.links = append(c.links, siteLink{rate, (p.minRoundTrip + time.Duration(random.Float64()*float64(p.maxExtraRoundTrip))) / 2})
+	}
+	depots := c.newDepots()
+	for _, candidate := range depots.candidates {
+		depots.network.rates[getHost(candidate.Depot)] = p.hostRate / (1 + random.Float64()*p.unevenness)
+		depots.disks[candidate.ID] = &fakeDisk{rate: p.diskRate / (1 + random.Float64()*p.unevenness)}
+	}
+	return depots
+}
+
+// computeMaxRate returns the most bytes per second at which the writers can save three replicas.
+func (p hostPool) computeMaxRate(depots *fakeDepots) float64 {
+	intakes := map[exnode.Site]float64{}
+	for _, candidate := range depots.candidates {
+		intakes[candidate.Site] += min(depots.network.rates[getHost(candidate.Depot)], depots.disks[candidate.ID].rate)
+	}
+	for rate := min(p.siteRates[0], float64(p.writerCount)*p.writerRate); ; rate *= 0.999 {
+		var totalIntake float64
+		for index, siteRate := range p.siteRates {
+			totalIntake += min(intakes[formatSite(index)], siteRate, rate)
+		}
+		if totalIntake >= 3*rate*0.9999 {
+			return rate
+		}
+	}
+}
+
+// saveRun has the writers save what the healthy pool could take in boundTime.
+func (p hostPool) saveRun(t *testing.T, seed uint64, boundTime time.Duration) (result hostPoolResult) {
+	depots := p.newDepots(rand.New(rand.NewPCG(seed, 1)))
+	totalBytes, startedAt := p.computeMaxRate(depots)*boundTime.Seconds(), time.Now()
+	if p.startFault != nil {
+		time.AfterFunc(boundTime/3, func() { p.startFault(depots) })
+	}
+	var writers sync.WaitGroup
+	for index := range p.writerCount {
+		writer := host{formatSite(0), fmt.Sprint("client-", index)}
+		depots.network.setRate(writer, p.writerRate)
+		writers.Go(func() { depots.saveRun(t, writer, seed<<8+uint64(index), int64(totalBytes)/int64(p.writerCount), nil) })
+	}
+	writers.Wait()
+	result.boundShare, result.sentShare = boundTime.Seconds()/time.Since(startedAt).Seconds(), float64(depots.sentBytes.Load())/totalBytes
+	siteBytes := map[exnode.Site]float64{}
+	for _, candidate := range depots.candidates {
+		siteBytes[candidate.Site] += float64(depots.disks[candidate.ID].storedBytes)
+	}
+	for _, candidate := range depots.candidates {
+		if meanBytes := siteBytes[candidate.Site] / float64(p.depotCount); meanBytes >= 32<<20 {
+			result.fullestShare = max(result.fullestShare, float64(depots.disks[candidate.ID].storedBytes)/meanBytes)
+		}
+	}
+	return result
+}
+
+// slowDownDisk leaves the disk of the depot at index 2% of its rate.
+func (f *fakeDepots) slowDownDisk(index int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.disks[f.candidates[index].ID].rate /= 50
+}
+
+func listHostPools() map[string]hostPool {
+	slowHosts := hostPool{
+		siteRates: slices.Repeat([]float64{300 * megabit}, 6), depotCount: 8, writerCount: 1,
+		writerRate: 300 * megabit, hostRate: 50 * megabit, diskRate: 1e9, minRoundTrip: 60 * time.Millisecond,
+	}
+	hardDisks := hostPool{
+		siteRates: slices.Repeat([]float64{5000 * megabit}, 8), depotCount: 25, writerCount: 4, writerRate: 1250 * megabit,
+		hostRate: 250 * megabit, diskRate: 10 << 20, minRoundTrip: 40 * time.Millisecond, maxExtraRoundTrip: 210 * time.Millisecond,
+	}
+	fewFastSites := hardDisks
+	fewFastSites.siteRates = slices.Concat(slices.Repeat([]float64{1000 * megabit}, 4), slices.Repeat([]float64{100 * megabit}, 8))
+	pools := map[string]hostPool{"slow hosts": slowHosts, "hard disks": hardDisks, "few fast sites": fewFastSites}
+	addVariant := func(name string, pool hostPool, change func(*hostPool)) {
+		change(&pool)
+		pools[name] = pool
+	}
+	addVariant("no local depots", slowHosts, func(p *hostPool) { p.hasNoLocalDepots = true })
+	addVariant("very slow hosts", slowHosts, func(p *hostPool) { p.depotCount, p.hostRate = 25, 15*megabit })
+	addVariant("slow local site", hardDisks, func(p *hostPool) { p.depotCount, p.hostRate, p.diskRate = 12, 200*megabit, 1e9 })
+	addVariant("uneven depots", hardDisks, func(p *hostPool) { p.unevenness = 2 })
+	addVariant("a site slows and one is lost", hardDisks, func(p *hostPool) {
+		p.writerCount, p.startFault = 2, func(depots *fakeDepots) {
+			depots.network.setRate(host{site: formatSite(1)}, p.siteRates[1]/500)
+			for index := range p.depotCount {
+				depots.setFault(paused, 2*p.depotCount+index)
+				depots.network.setRate(getHost(depots.candidates[2*p.depotCount+index].Depot), 1)
+			}
+		}
+	})
+	addVariant("depots slow", hardDisks, func(p *hostPool) {
+		p.writerCount, p.startFault = 2, func(depots *fakeDepots) {
+			for _, index := range []int{0, p.depotCount} {
+				depots.slowDownDisk(index)
+				depots.network.setRate(getHost(depots.candidates[index+1].Depot), p.hostRate/50)
+			}
+		}
+	})
+	return pools
+}
+
+// TestSimulatedHosts prints its figures with -v.
+func TestSimulatedHosts(t *testing.T) {
+	if *networkCount == 0 {
+		t.Skip("needs -networks")
+	}
+	pools := listHostPools()
+	for _, name := range slices.Sorted(maps.Keys(pools)) {
+		for seed := range uint64(*networkCount) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					short, long := pools[name].saveRun(t, seed, 15*time.Second), pools[name].saveRun(t, seed, time.Minute)
+					t.Logf("%s: share of the bound: %.3f for 15 s, %.3f for 60 s; sent %.3f; fullest depot %.3f",
+						name, short.boundShare, long.boundShare, long.sentShare, long.fullestShare)
+					require.Greater(t, long.boundShare, 0.5)
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package replicate
+
+import (
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// The link layer takes a queue at a depot's own link for a full link of the client, and then allows too few streams to use many
+// hosts. So a depot may have a few streams whatever that limit is, and the window bounds the number of depots.
+const (
+	localStreamsPerDepot, remoteStreamsPerDepot = 2, 1
+	// A store of less than minExtraStoreBytes keeps to the limit, so that tiny extents share requests.
+	minExtraStoreBytes = 256 << 10
+)
+
+// streamCounts has the requests in which the client is sending bytes.
+type streamCounts struct {
+	total, local int
+	byDepot      map[exnode.DepotID]int // without zeros
+	// localDepotCount is the number of depots of the writer's site in byDepot.
+	localDepotCount int
+}
+
+// The methods in this file require s.mutex.
+
+// startStream counts a request in which the client sends byteCount bytes, until finishStream.
+func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
+	s.addStreams(h, 1)
+	s.flow.Charge(byteCount)
+	return s.flow.StartStream(h.target.Depot, byteCount)
+}
+
+func (s *Scheduler) finishStream(h *hop) { s.addStreams(h, -1) }
+
+func (s *Scheduler) addStreams(h *hop, count int) {
+	counts, before := &s.streams, s.streams.byDepot[h.target.ID]
+	if counts.total, counts.byDepot[h.target.ID] = counts.total+count, before+count; before+count == 0 {
+		delete(counts.byDepot, h.target.ID)
+	}
+	if h.isLocal {
+		counts.local, counts.localDepotCount = counts.local+count, counts.localDepotCount+min(before+count, 1)-min(before, 1)
+	}
+}
+
+// hasFreeStream reports whether the link layer allows a stream to another site. Those within the site do not use its link.
+func (s *Scheduler) hasFreeStream() bool {
+	return s.streams.total-s.streams.local < s.flow.GetLimit() && s.mayExceedLimit()
+}
+
+func (s *Scheduler) mayExceedLimit() bool {
+	return s.streams.total < s.flow.GetMaxStreams() && !s.flow.IsPaced()
+}
+
+// mayStartStream reports whether depot may have one more stream, within the limit or beyond it.
+func (s *Scheduler) mayStartStream(depot exnode.Depot) bool {
+	streamCount := s.streams.byDepot[depot.ID]
+	if depot.Site == s.config.WriterSite {
+		return (streamCount < localStreamsPerDepot || s.streams.total < s.flow.GetLimit()) && s.mayExceedLimit()
+	}
+	return s.hasFreeStream() || streamCount < remoteStreamsPerDepot && s.mayExceedLimit()
+}
+
+// mayStore reports whether a store may start at the site that the last one was planned for. Only the writer's site gets extra streams.
+func (s *Scheduler) mayStore(byteCount int64) bool {
+	switch {
+	case s.streams.total < s.flow.GetLimit():
+		return s.mayExceedLimit()
+	case byteCount < minExtraStoreBytes:
+		return false
+	case s.isStoringLocally && !s.areLocalLinksFull(time.Now()):
+		return s.streams.local < localStreamsPerDepot*s.pool.CountDepots(s.config.WriterSite) && s.mayExceedLimit()
+	default:
+		return s.hasFreeStream()
+	}
+}
+
+// areLocalLinksFull reports whether all depots of the writer's site have been receiving from this client for placement.QueueTime.
+// Their links may then be the limit, unless they are on this host or the client has a rate limit.
+func (s *Scheduler) areLocalLinksFull(now time.Time) bool {
+	if s.streams.localDepotCount < s.pool.CountDepots(s.config.WriterSite) || s.flow.GetRoundTrip() == 0 || s.flow.IsPaced() {
+		s.localRoomAt = now
+	}
+	return now.Sub(s.localRoomAt) > placement.QueueTime
+}
+
+// isWriterSiteKeepingUp reports whether the first replica of b should go to the writer's site.
+func (s *Scheduler) isWriterSiteKeepingUp(now time.Time) bool {
+	return !s.areLocalLinksFull(now) && !s.pool.HasSlowDisks(now, s.config.WriterSite)
+}
