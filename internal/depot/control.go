@@ -138,7 +138,7 @@ func (s controlService) GetDepotStatus(ctx context.Context, _ *pb.GetDepotStatus
 		AllocationCount: status.AllocationCount,
 		MaxLeaseNanos:   int64(status.MaxLease),
 		ActiveTransfers: uint32(status.ActiveTransfers),
-		Load:            s.getLoad(),
+		Load:            s.getSiteLoad(),
 
 		IsAcceptingConnections: transport.IsAcceptingConnections(ctx),
 	}, nil

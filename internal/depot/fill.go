@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -30,8 +32,24 @@ type loadTracker struct {
 	meter         *placement.LoadMeter
 	freeSlots     int // negative after callers without a slot were admitted beyond the limit
 	slotsByCaller map[string]int
+	exchange      loadExchange
 	// The totals of the file bytes from and to other sites.
 	inboundBytes, outboundBytes atomic.Int64
+}
+
+// startLoadTracker runs the exchange with the site's other depots, until the returned function is called.
+func (s *Server) startLoadTracker() (stop func()) {
+	s.load = loadTracker{
+		meter: placement.NewLoadMeter(s.id), freeSlots: min(maxFillSlots, transport.GetDescriptorShare()), slotsByCaller: map[string]int{},
+		exchange: loadExchange{changed: make(chan struct{}, 1), ended: make(chan struct{})},
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var exchange sync.WaitGroup
+	exchange.Go(func() { s.runLoadExchange(ctx) })
+	return func() {
+		cancel()
+		exchange.Wait()
+	}
 }
 
 func (t *loadTracker) getLoad() *pb.DepotLoad {
@@ -97,8 +115,15 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	}
 	call := &fillCall{server: s.Server, request: request, items: items, byteCount: byteCount, missingBytes: byteCount, isComplete: make(chan struct{})}
 	call.caller = transport.GetPeer(ctx).Name
+	if request.Coordinator != nil {
+		coordinator, err := parseFillDepot(request.Coordinator)
+		if err != nil {
+			return newInvalidArgumentError(fmt.Errorf("coordinator: %w", err))
+		}
+		s.followCoordinator(coordinator)
+	}
 	if !call.enterQueue() {
-		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getLoad()})
+		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getSiteLoad()})
 	}
 	ctx, reportBlock, stopTimeout := withIdleTimeouts(ctx, request)
 	defer stopTimeout()
@@ -108,12 +133,9 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		call.transfer.markAsCopy(siteLink{s.getSite(), true})
 	}
 	defer call.transfer.end()
-	sendProgress := func(progress *pb.DepotProgress) {
-		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()}) // a failure also ends ctx
-	}
 	pulled, hasFill := call.addFills(reportBlock)
 	if hasFill {
-		sendProgress(&pb.DepotProgress{})
+		_ = stream.Send(&pb.FillResponse{Progress: &pb.DepotProgress{}, Load: s.getSiteLoad()}) // a failure also ends ctx
 	}
 	stopReports := call.transfer.reportProgress(func(progress *pb.DepotProgress) {
 		if progress.ProcessedBytes = call.countReceivedBytes(); call.storingCount.Load() > 0 {
@@ -123,7 +145,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 			progress.Activity = depotclient.ActivityQueued
 			reportBlock()
 		}
-		sendProgress(progress)
+		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()})
 	})
 	if hasFill {
 		call.receiveBlocks(ctx, pulled)
@@ -195,6 +217,9 @@ func (c *fillCall) leaveQueue() {
 
 func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCount int) {
 	c.server.load.meter.RecordFill(time.Now(), c.describe(), queuedBytes, receivedBytes, transferCount)
+	if transferCount != 0 && c.request.Coordinator != nil {
+		wait.Notify(c.server.load.exchange.changed)
+	}
 }
 
 func (c *fillCall) describe() placement.Fill {
@@ -284,7 +309,7 @@ func (c *fillCall) sealItems(receivedAt time.Time) *pb.FillResponse {
 	c.batch.Requester = c.transfer.newDiskRequester()
 	outcomes, deadline := c.server.commitBatch(c.batch, c.countReceivedBytes(), time.Duration(c.request.LeaseNanos))
 	c.leaveQueue()
-	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.getLoad()}
+	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.getSiteLoad()}
 	for index, outcome := range outcomes {
 		response.Results = append(response.Results, &pb.FillResponse_Result{Outcome: outcome, Sources: encodeSourceOutcomes(c.items[index].Sources, c.ranges[index].Failures)})
 	}

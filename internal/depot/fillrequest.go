@@ -19,11 +19,9 @@ func parseFillItems(request *pb.FillRequest) (items []depotclient.FillItem, byte
 	}
 	depots := make([]exnode.Depot, len(request.SourceDepots))
 	for index, source := range request.SourceDepots {
-		id, err := exnode.ParseBytes[exnode.DepotID](source.Id)
-		if err := cmp.Or(err, wire.ValidateAddress(source.Address)); err != nil {
+		if depots[index], err = parseFillDepot(source); err != nil {
 			return nil, 0, newInvalidArgumentError(fmt.Errorf("source depot %d: %w", index, err))
 		}
-		depots[index] = exnode.Depot{ID: id, Site: exnode.Site(source.Site), Address: source.Address}
 	}
 	for index, message := range request.Items {
 		item, err := parseFillItem(message, depots)
@@ -39,6 +37,11 @@ func parseFillItems(request *pb.FillRequest) (items []depotclient.FillItem, byte
 		return nil, 0, newInvalidArgumentError(fmt.Errorf("items have %d bytes, the limit is %d", byteCount, wire.MaxFillBytes))
 	}
 	return items, byteCount, nil
+}
+
+func parseFillDepot(message *pb.FillRequest_SourceDepot) (exnode.Depot, error) {
+	id, err := exnode.ParseBytes[exnode.DepotID](message.Id)
+	return exnode.Depot{ID: id, Site: exnode.Site(message.Site), Address: message.Address}, cmp.Or(err, wire.ValidateAddress(message.Address))
 }
 
 func parseFillItem(message *pb.FillRequest_Item, depots []exnode.Depot) (depotclient.FillItem, error) {

@@ -27,7 +27,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch"
-	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -64,10 +63,11 @@ type Server struct {
 	// The engines that read from other depots, for users, for copies that yield to users, and for urgent repair.
 	fetcher, backgroundFetcher, urgentFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.
-	compression compression.Policy
-	metrics     metrics
-	mux         *http.ServeMux
-	epochFence  EpochFence
+	compression     compression.Policy
+	metrics         metrics
+	mux             *http.ServeMux
+	stopLoadTracker func()
+	epochFence      EpochFence
 	// lifetime is held shared by each request, and exclusively from Close on.
 	lifetime sync.RWMutex
 }
@@ -92,7 +92,7 @@ func Open(config Config) (*Server, error) {
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()
 	s.traffic.inbound, s.traffic.outbound = newBandwidthLimit(config.MaxRate), newBandwidthLimit(config.MaxRate)
-	s.load = loadTracker{meter: placement.NewLoadMeter(), freeSlots: min(maxFillSlots, transport.GetDescriptorShare()), slotsByCaller: map[string]int{}}
+	s.stopLoadTracker = s.startLoadTracker()
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil
@@ -169,6 +169,7 @@ func (s *Server) LocateAllocation(id exnode.AllocationID) (path string, offset i
 func (s *Server) Close() {
 	s.lifetime.Lock()
 	s.stopCache()
+	s.stopLoadTracker()
 	s.peers.Close()
 	s.store.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -71,9 +72,15 @@ func (m *RateMeter) GetRate() float64 {
 
 // LoadMeter is a depot's account of its fills. It is not safe for concurrent use.
 type LoadMeter struct {
-	// received measures the fills from other sites, and intake all of them.
+	id    exnode.DepotID
+	peers map[exnode.DepotID]*peerReport
+	// received measures the fills from other sites, also those of the peers that report to this depot. intake measures all its own.
 	received, intake                         RateMeter
 	queuedBytes, missingBytes, unsealedBytes int64
+	receivedBytes                            int64 // see DepotLoad.received_bytes
+	// siteRate is the link rate in the coordinator's answer at siteRateAt.
+	siteRate   int64
+	siteRateAt time.Time
 	// writerRate shows the link's rate sooner than received, if that is the same in both directions.
 	writerRate                        int64
 	outboundBytes                     float64
@@ -87,8 +94,9 @@ type LoadMeter struct {
 }
 
 // NewLoadMeter returns the meter of an idle depot.
-func NewLoadMeter() *LoadMeter {
-	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}, intake: RateMeter{TimeConstant: linkRateTimeConstant}}
+func NewLoadMeter(id exnode.DepotID) *LoadMeter {
+	meter := RateMeter{TimeConstant: linkRateTimeConstant}
+	return &LoadMeter{id: id, peers: map[exnode.DepotID]*peerReport{}, received: meter, intake: meter}
 }
 
 // Fill describes a fill to a LoadMeter.
@@ -120,6 +128,7 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, missingBytes, receivedB
 	}
 	if fill.Size >= minMeasuredFillSize {
 		m.received.Record(now, receivedBytes, fillCount)
+		m.receivedBytes += receivedBytes
 	}
 	if !fill.IsBackground {
 		m.queuedBytes += missingBytes
@@ -165,7 +174,7 @@ func (m *LoadMeter) getDiskRate() int64 {
 	return 1 + int64((m.sealedBytes+float64(min(m.unsealedBytes-m.missingBytes, maxUnsealedCredit))/2)/m.busySeconds)
 }
 
-// GetLoad returns the depot's report.
+// GetLoad returns the depot's report, without its peers.
 func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	m.AddWaits(now, 0)
 	m.addOutboundBytes(now, 0)
@@ -180,23 +189,11 @@ func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 		Saturated: m.utilization > saturatedUtilization,
 		HasWriter: now.Sub(m.localFillAt) < reportRetention, HasReader: now.Sub(m.readerAt) < reportRetention,
 	}
+	if now.Sub(m.siteRateAt) < linkRateRetention {
+		load.LinkRate = max(load.LinkRate, m.siteRate)
+	}
 	if load.HasWriter {
 		load.LinkRate = max(load.LinkRate, m.writerRate)
 	}
 	return load
-}
-
-// Admits reports whether the depot takes a fill.
-func (m *LoadMeter) Admits(now time.Time, fill Fill) bool {
-	load := m.GetLoad(now)
-	return (fill.MaxQueuedBytes == nil || countQueuedBytes(load, fill.IsRelay) <= *fill.MaxQueuedBytes) &&
-		(fill.MaxUnsealedBytes == nil || m.unsealedBytes <= *fill.MaxUnsealedBytes)
-}
-
-// countQueuedBytes returns the longest queue that a new fill would have to pass.
-func countQueuedBytes(load *pb.DepotLoad, isRelay bool) int64 {
-	if isRelay {
-		return max(load.GetQueuedBytes(), int64(float64(load.GetOutboundBytes())/outboundQueueFactor))
-	}
-	return load.GetQueuedBytes()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -59,11 +60,6 @@ func (p *Pool) AddUnreportedBytes(depot exnode.DepotID, byteCount int64) {
 
 func (p *Pool) raiseLinkRate(site *sitePool, rate int64) {
 	site.linkRate = max(site.linkRate, float64(rate))
-	var sum float64
-	for _, depot := range site.depots {
-		sum += float64(depot.load.GetLinkRate())
-	}
-	site.linkRate = max(site.linkRate, sum)
 	p.maxLinkRate = max(p.maxLinkRate, site.linkRate)
 }
 
@@ -80,9 +76,11 @@ func (p *Pool) IsSaturated(now time.Time, depot exnode.DepotID) bool {
 // typicalRates are bytes per second of one depot, or zero if no depot has reported them.
 type typicalRates struct {
 	// intake is the median at the site where that is highest. At the others, the sources may have been the limit.
-	intake     float64
-	disk       float64 // the median of the pool
-	computedAt time.Time
+	intake float64
+	disk   float64 // the median of the pool
+	// diskSeconds and backlogSeconds are the medians of the sites' loads.
+	diskSeconds, backlogSeconds float64
+	computedAt                  time.Time
 }
 
 func (p *Pool) getTypicalRates(now time.Time) typicalRates {
@@ -99,6 +97,13 @@ func (p *Pool) getTypicalRates(now time.Time) typicalRates {
 		p.typical.intake = max(p.typical.intake, findMedianRate(intakeRates))
 	}
 	p.typical.disk = findMedianRate(diskRates)
+	diskSeconds, backlogSeconds := []float64{0}, []float64{0}
+	for _, site := range p.sites {
+		if load := p.sumLoads(now, site); load.diskSeconds > 0 {
+			diskSeconds, backlogSeconds = append(diskSeconds, load.diskSeconds), append(backlogSeconds, load.backlogSeconds)
+		}
+	}
+	p.typical.diskSeconds, p.typical.backlogSeconds = statistics.Percentile(diskSeconds, 50), statistics.Percentile(backlogSeconds, 50)
 	return p.typical
 }
 
@@ -123,22 +128,23 @@ func (t typicalRates) getDiskRate(depot *pooledDepot) float64 {
 type siteLoad struct {
 	queuedBytes, outboundBytes int64
 	hasWriter, hasReader       bool
-	// diskSeconds is how long its disks need for the fills in progress, if they share the work.
-	diskSeconds float64
+	// diskSeconds is how long its disks need for the fills in progress, if they share the work, and backlogSeconds for the bytes that have arrived.
+	diskSeconds, backlogSeconds float64
 }
 
 func (p *Pool) sumLoads(now time.Time, site *sitePool) (sum siteLoad) {
-	var unsealedBytes int64
+	var unsealedBytes, backlogBytes int64
 	var diskRate float64
 	typical := p.getTypicalRates(now)
 	for _, depot := range site.depots {
 		load := depot.getLoad(now, reportRetention)
 		sum.queuedBytes, sum.outboundBytes = sum.queuedBytes+load.GetQueuedBytes(), sum.outboundBytes+load.GetOutboundBytes()
 		sum.hasWriter, sum.hasReader = sum.hasWriter || load.GetHasWriter(), sum.hasReader || load.GetHasReader()
+		backlogBytes += load.GetUnsealedBytes() - load.GetMissingBytes()
 		unsealedBytes, diskRate = unsealedBytes+load.GetUnsealedBytes()+depot.unreportedBytes, diskRate+typical.getDiskRate(depot)
 	}
 	if typical.disk > 0 {
-		sum.diskSeconds = float64(unsealedBytes) / diskRate
+		sum.diskSeconds, sum.backlogSeconds = float64(unsealedBytes)/diskRate, float64(backlogBytes)/diskRate
 	}
 	return sum
 }
@@ -154,29 +160,22 @@ func (p *Pool) EstimateSendTime(now time.Time, site exnode.Site, byteCount int64
 
 // EstimateDiskTime returns how long a new replica of byteCount bytes would wait for a typical disk, or zero if that is unknown.
 func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
-	rate := p.getTypicalRates(now).disk
-	if rate == 0 {
+	typical := p.getTypicalRates(now)
+	if typical.disk == 0 {
 		return 0
 	}
-	return convertSeconds(p.findMedianDiskSeconds(now) + float64(byteCount)/rate)
+	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
-func (p *Pool) findMedianDiskSeconds(now time.Time) float64 {
-	seconds := make([]float64, len(p.sites))
-	for index, site := range p.sites {
-		seconds[index] = p.sumLoads(now, site).diskSeconds
-	}
-	slices.Sort(seconds)
-	return seconds[(len(seconds)-1)/2]
+// AreDisksBehind reports whether the disks of most sites in use have enough work, which is QueueTime and two replicas of byteCount bytes.
+func (p *Pool) AreDisksBehind(now time.Time, byteCount int64) bool {
+	typical := p.getTypicalRates(now)
+	return typical.backlogSeconds > QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(2*byteCount)
 }
 
-// HasSlowDisks reports whether the disks of site have over QueueTime of work, and more than those of most sites.
+// HasSlowDisks reports whether the disks of site have over QueueTime of work, and more than those of most sites in use.
 func (p *Pool) HasSlowDisks(now time.Time, site exnode.Site) bool {
-	if p.sitesByName[site] == nil {
-		return false
-	}
-	seconds := p.sumLoads(now, p.sitesByName[site]).diskSeconds
-	return seconds > QueueTime.Seconds() && seconds > p.findMedianDiskSeconds(now)
+	return p.sitesByName[site] != nil && p.sumLoads(now, p.sitesByName[site]).diskSeconds > max(QueueTime.Seconds(), p.getTypicalRates(now).diskSeconds)
 }
 
 func convertSeconds(seconds float64) time.Duration {

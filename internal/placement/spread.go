@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -53,6 +54,28 @@ func (p *Pool) ListFirstDepots(request Request) (depots []exnode.Depot) {
 		}
 	}
 	return depots
+}
+
+// ListCoordinators returns the coordinator of each site that request could use.
+func (p *Pool) ListCoordinators(request Request) (depots []exnode.Depot) {
+	for _, site := range p.sites {
+		if request.acceptsSite(site) {
+			depots = append(depots, site.findCoordinator(request.IsUsable))
+		}
+	}
+	return depots
+}
+
+// findCoordinator returns the depot with the least ID that isUsable, which may be nil, accepts. It seldom changes, so a depot
+// that only serves readers still knows it from an earlier fill.
+func (s *sitePool) findCoordinator(isUsable func(exnode.DepotID) bool) (coordinator exnode.Depot) {
+	for _, depot := range s.depots {
+		isLess := coordinator == exnode.Depot{} || bytes.Compare(depot.candidate.ID[:], coordinator.ID[:]) < 0
+		if isLess && (isUsable == nil || isUsable(depot.candidate.ID)) {
+			coordinator = depot.candidate.Depot
+		}
+	}
+	return coordinator
 }
 
 // CountDepots returns the number of candidates at site.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/suvela/depotfs/exnode"
 )
 
 // An upload binds each replica just before it is transferred. It offers the replica to one depot, which
@@ -31,6 +33,8 @@ func (p *Pool) getAssumedRate(site *sitePool) float64 {
 // TargetRequest describes the replicas that an upload still has to start for one batch of extents.
 type TargetRequest struct {
 	Request
+	// IsReachable, if set, rejects the depots that cannot be coordinators. It should depend little on the client.
+	IsReachable func(exnode.DepotID) bool
 	// PrefersLongLease is set for the last replica if no other has a long lease.
 	PrefersLongLease bool
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
@@ -43,6 +47,8 @@ type Target struct {
 	Candidate
 	// The limits on the queues of the site and of the depot are nil if there is no alternative, so that the depot must not refuse.
 	MaxQueuedBytes, MaxUnsealedBytes *int64
+	// Coordinator is the depot with which those of the site exchange their loads. It is zero for a replica that is too small to matter to the site's load.
+	Coordinator exnode.Depot
 }
 
 // ChooseTarget returns the depot for the first of request.Count replicas. The error wraps [ErrTooFewSites].
@@ -62,6 +68,9 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 		// No other site would have a queue shorter than its share of this upload's own transfers.
 		ownBytes := request.Length * int64(p.transferCount) / int64(len(others))
 		target.MaxQueuedBytes = new(max(int64(rate*(maxQueueSeconds+request.RefusedTime.Seconds())), ownBytes))
+	}
+	if request.Length >= minMeasuredFillSize {
+		target.Coordinator = site.findCoordinator(request.IsReachable)
 	}
 	depots := p.listTargets(now, site, request)
 	depot := p.chooseDepot(now, depots, request.Length)

@@ -64,7 +64,7 @@ func TestSiteWithALongOutboundQueueIsLastRatherThanARelay(t *testing.T) {
 }
 
 func TestLoadMeterReportsQueuesRateAndSaturation(t *testing.T) {
-	meter, fill := NewLoadMeter(), Fill{Size: 100e6, IsRelay: true, MaxQueuedBytes: new(int64(10e6))}
+	meter, fill := NewLoadMeter(exnode.NewDepotID()), Fill{Size: 100e6, IsRelay: true, MaxQueuedBytes: new(int64(10e6))}
 	meter.RecordFill(testTime, fill, fill.Size, 0, 1)
 	now := testTime.Add(time.Second)
 	meter.RecordFill(now, fill, -90e6, 90e6, 0)

@@ -56,6 +56,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"SetDraining":         {identity.RoleManager, adminsOnly},
 	"UploadService":       {identity.RoleManager, usersOnly},
 	"DepotService":        {identity.RoleDepot, identity.AllRoles},
+	"ExchangeLoad":        {identity.RoleDepot, []identity.Role{identity.RoleDepot}},
 	"InventoryService":    {identity.RoleDepot, managersOnly},
 	"ManagerListService":  {identity.RoleDepot, managersOnly},
 	"TrackerService":      {identity.RoleDepot, []identity.Role{identity.RoleDepot}},

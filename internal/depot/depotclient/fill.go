@@ -27,6 +27,8 @@ type FillRequest struct {
 	StartedIdleTimeout time.Duration
 	// The call fails with ErrBusy if the queue of Target's site exceeds MaxQueuedBytes, or its own fills MaxUnsealedBytes. Both may be nil.
 	MaxQueuedBytes, MaxUnsealedBytes *int64
+	// Coordinator, if set, is the depot with which those of Target's site exchange their loads.
+	Coordinator exnode.Depot
 	// IsLocal means that the blocks come from Target's own site.
 	IsLocal bool
 	// IsRelay means that another site is going to pull the items from Target.
@@ -99,6 +101,9 @@ func (r FillRequest) encode() *pb.FillRequest {
 		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay, WriterRate: r.WriterRate,
 		MaxUnsealedBytes: r.MaxUnsealedBytes,
 	}
+	if r.Coordinator != (exnode.Depot{}) {
+		message.Coordinator = encodeFillDepot(r.Coordinator)
+	}
 	depotIndexes := map[exnode.Depot]uint32{}
 	for _, item := range r.Items {
 		encoded := &pb.FillRequest_Item{WriteKey: item.Key[:], Length: item.Length, Digest: item.Digest[:], BlockHashes: item.Hashes}
@@ -106,13 +111,24 @@ func (r FillRequest) encode() *pb.FillRequest {
 			depot := source.Depot
 			if _, isListed := depotIndexes[depot]; !isListed {
 				depotIndexes[depot] = uint32(len(message.SourceDepots))
-				message.SourceDepots = append(message.SourceDepots, &pb.FillRequest_SourceDepot{Id: depot.ID[:], Site: string(depot.Site), Address: depot.Address})
+				message.SourceDepots = append(message.SourceDepots, encodeFillDepot(depot))
 			}
 			encoded.Sources = append(encoded.Sources, &pb.FillRequest_Source{DepotIndex: depotIndexes[depot], ReadKey: source.ReadKey[:]})
 		}
 		message.Items = append(message.Items, encoded)
 	}
 	return message
+}
+
+func encodeFillDepot(depot exnode.Depot) *pb.FillRequest_SourceDepot {
+	return &pb.FillRequest_SourceDepot{Id: depot.ID[:], Site: string(depot.Site), Address: depot.Address}
+}
+
+// ExchangeLoad sends a depot's load to the coordinator of its site, and returns that of the coordinator with its peers.
+func (c *Client) ExchangeLoad(ctx context.Context, coordinator exnode.Depot, load *pb.DepotLoad) (*pb.DepotLoad, error) {
+	request := &pb.ExchangeLoadRequest{Load: load}
+	response, err := callUnary[pb.ExchangeLoadResponse](ctx, c, coordinator, pbconnect.DepotServiceExchangeLoadProcedure, request)
+	return response.GetLoad(), err
 }
 
 func decodeSourceOutcomes(sources []exnode.Replica, outcomes []pb.ItemOutcome) (errs []error) {

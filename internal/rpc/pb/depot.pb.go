@@ -1105,7 +1105,7 @@ type FillRequest struct {
 	Background              bool                       `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	IdleTimeoutNanos        int64                      `protobuf:"varint,6,opt,name=idle_timeout_nanos,json=idleTimeoutNanos,proto3" json:"idle_timeout_nanos,omitempty"`                         // the call ends if no block arrives for this long; at most, and by default, 2 minutes
 	StartedIdleTimeoutNanos int64                      `protobuf:"varint,40,opt,name=started_idle_timeout_nanos,json=startedIdleTimeoutNanos,proto3" json:"started_idle_timeout_nanos,omitempty"` // replaces a shorter idle timeout once a block has arrived; at most 2 minutes
-	// If set, the depot refuses the call if it is saturated, or if DepotLoad.queued_bytes exceeds this.
+	// If set, the depot refuses the call if the sum of DepotLoad.queued_bytes over its site exceeds this.
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
 	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
@@ -1321,7 +1321,7 @@ func (x *FillResponse) GetRefused() bool {
 type DepotLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	QueuedBytes   int64                  `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`       // that fills in progress have yet to receive from other sites, except in the background
-	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`                // the recent peak of such bytes per second, or a higher FillRequest.writer_rate; zero if unknown
+	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`                // the recent peak of such bytes per second at the whole site, or a higher FillRequest.writer_rate; zero if unknown
 	Saturated     bool                   `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`                              // the depot's own disk or rate limit is the bottleneck
 	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`             // a client at the depot's site is uploading through it
 	OutboundBytes int64                  `protobuf:"varint,5,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"` // an estimate of what other sites have yet to pull of the fills with relay
@@ -1332,7 +1332,7 @@ type DepotLoad struct {
 	DiskRate      int64                  `protobuf:"varint,213,opt,name=disk_rate,json=diskRate,proto3" json:"disk_rate,omitempty"`                // the bytes per second that the depot stores while fills wait for its disk or rate limit; zero if unknown
 	HasReader     bool                   `protobuf:"varint,214,opt,name=has_reader,json=hasReader,proto3" json:"has_reader,omitempty"`             // the depot's cache is loading from other sites
 	ReceivedBytes int64                  `protobuf:"varint,215,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // a counter of the bytes that link_rate measures
-	DepotId       []byte                 `protobuf:"bytes,216,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`                    // set in peers
+	DepotId       []byte                 `protobuf:"bytes,216,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`                    // set in an exchange and in peers
 	Peers         []*DepotLoad           `protobuf:"bytes,217,rep,name=peers,proto3" json:"peers,omitempty"`                                       // the site's other depots; only in a status, and in the first and last message of a fill
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1466,6 +1466,94 @@ func (x *DepotLoad) GetPeers() []*DepotLoad {
 	return nil
 }
 
+type ExchangeLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Load          *DepotLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"` // with depot_id, and without peers
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeLoadRequest) Reset() {
+	*x = ExchangeLoadRequest{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeLoadRequest) ProtoMessage() {}
+
+func (x *ExchangeLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeLoadRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeLoadRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ExchangeLoadRequest) GetLoad() *DepotLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+type ExchangeLoadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Load          *DepotLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"` // of the coordinator, with depot_id and peers
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeLoadResponse) Reset() {
+	*x = ExchangeLoadResponse{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeLoadResponse) ProtoMessage() {}
+
+func (x *ExchangeLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeLoadResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeLoadResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExchangeLoadResponse) GetLoad() *DepotLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type GetDepotStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1474,7 +1562,7 @@ type GetDepotStatusRequest struct {
 
 func (x *GetDepotStatusRequest) Reset() {
 	*x = GetDepotStatusRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1574,7 @@ func (x *GetDepotStatusRequest) String() string {
 func (*GetDepotStatusRequest) ProtoMessage() {}
 
 func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1587,7 @@ func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{22}
 }
 
 type GetDepotStatusResponse struct {
@@ -1519,7 +1607,7 @@ type GetDepotStatusResponse struct {
 
 func (x *GetDepotStatusResponse) Reset() {
 	*x = GetDepotStatusResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1619,7 @@ func (x *GetDepotStatusResponse) String() string {
 func (*GetDepotStatusResponse) ProtoMessage() {}
 
 func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1632,7 @@ func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetDepotStatusResponse) GetId() []byte {
@@ -1625,7 +1713,7 @@ type StoreEvent struct {
 
 func (x *StoreEvent) Reset() {
 	*x = StoreEvent{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1725,7 @@ func (x *StoreEvent) String() string {
 func (*StoreEvent) ProtoMessage() {}
 
 func (x *StoreEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1738,7 @@ func (x *StoreEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEvent.ProtoReflect.Descriptor instead.
 func (*StoreEvent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreEvent) GetHop() uint32 {
@@ -1698,7 +1786,7 @@ type AllocateRequest_Item struct {
 
 func (x *AllocateRequest_Item) Reset() {
 	*x = AllocateRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1798,7 @@ func (x *AllocateRequest_Item) String() string {
 func (*AllocateRequest_Item) ProtoMessage() {}
 
 func (x *AllocateRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1838,7 @@ type RefreshResponse_Exception struct {
 
 func (x *RefreshResponse_Exception) Reset() {
 	*x = RefreshResponse_Exception{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1850,7 @@ func (x *RefreshResponse_Exception) String() string {
 func (*RefreshResponse_Exception) ProtoMessage() {}
 
 func (x *RefreshResponse_Exception) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1893,7 @@ type CopyRequest_Item struct {
 
 func (x *CopyRequest_Item) Reset() {
 	*x = CopyRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1905,7 @@ func (x *CopyRequest_Item) String() string {
 func (*CopyRequest_Item) ProtoMessage() {}
 
 func (x *CopyRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1966,7 @@ type CopyRequest_Target struct {
 
 func (x *CopyRequest_Target) Reset() {
 	*x = CopyRequest_Target{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1978,7 @@ func (x *CopyRequest_Target) String() string {
 func (*CopyRequest_Target) ProtoMessage() {}
 
 func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2019,7 @@ type CopyResponse_Result struct {
 
 func (x *CopyResponse_Result) Reset() {
 	*x = CopyResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2031,7 @@ func (x *CopyResponse_Result) String() string {
 func (*CopyResponse_Result) ProtoMessage() {}
 
 func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2079,7 @@ type FillRequest_SourceDepot struct {
 
 func (x *FillRequest_SourceDepot) Reset() {
 	*x = FillRequest_SourceDepot{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2091,7 @@ func (x *FillRequest_SourceDepot) String() string {
 func (*FillRequest_SourceDepot) ProtoMessage() {}
 
 func (x *FillRequest_SourceDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2138,7 @@ type FillRequest_Source struct {
 
 func (x *FillRequest_Source) Reset() {
 	*x = FillRequest_Source{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2150,7 @@ func (x *FillRequest_Source) String() string {
 func (*FillRequest_Source) ProtoMessage() {}
 
 func (x *FillRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2195,7 @@ type FillRequest_Item struct {
 
 func (x *FillRequest_Item) Reset() {
 	*x = FillRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2207,7 @@ func (x *FillRequest_Item) String() string {
 func (*FillRequest_Item) ProtoMessage() {}
 
 func (x *FillRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2269,7 @@ type FillResponse_Result struct {
 
 func (x *FillResponse_Result) Reset() {
 	*x = FillResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2281,7 @@ func (x *FillResponse_Result) String() string {
 func (*FillResponse_Result) ProtoMessage() {}
 
 func (x *FillResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2471,11 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"has_reader\x18\xd6\x01 \x01(\bR\thasReader\x12&\n" +
 	"\x0ereceived_bytes\x18\xd7\x01 \x01(\x03R\rreceivedBytes\x12\x1a\n" +
 	"\bdepot_id\x18\xd8\x01 \x01(\fR\adepotId\x12,\n" +
-	"\x05peers\x18\xd9\x01 \x03(\v2\x15.depotfs.v1.DepotLoadR\x05peers\"\x17\n" +
+	"\x05peers\x18\xd9\x01 \x03(\v2\x15.depotfs.v1.DepotLoadR\x05peers\"@\n" +
+	"\x13ExchangeLoadRequest\x12)\n" +
+	"\x04load\x18\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\"A\n" +
+	"\x14ExchangeLoadResponse\x12)\n" +
+	"\x04load\x18\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\"\x17\n" +
 	"\x15GetDepotStatusRequest\"\xf0\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
@@ -2420,7 +2512,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x13DEPOT_ACTIVITY_DISK\x10\x02\x12\x1d\n" +
 	"\x19DEPOT_ACTIVITY_FORWARDING\x10\x03\x12\x1c\n" +
 	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x04\x12\x19\n" +
-	"\x15DEPOT_ACTIVITY_QUEUED\x10\x052\xa8\x04\n" +
+	"\x15DEPOT_ACTIVITY_QUEUED\x10\x052\xfb\x04\n" +
 	"\fDepotService\x12E\n" +
 	"\bAllocate\x12\x1b.depotfs.v1.AllocateRequest\x1a\x1c.depotfs.v1.AllocateResponse\x12B\n" +
 	"\aRefresh\x12\x1a.depotfs.v1.RefreshRequest\x1a\x1b.depotfs.v1.RefreshResponse\x12<\n" +
@@ -2429,7 +2521,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x04Free\x12\x17.depotfs.v1.FreeRequest\x1a\x18.depotfs.v1.FreeResponse\x12;\n" +
 	"\x04Copy\x12\x17.depotfs.v1.CopyRequest\x1a\x18.depotfs.v1.CopyResponse0\x01\x12;\n" +
 	"\x04Fill\x12\x17.depotfs.v1.FillRequest\x1a\x18.depotfs.v1.FillResponse0\x01\x12W\n" +
-	"\x0eGetDepotStatus\x12!.depotfs.v1.GetDepotStatusRequest\x1a\".depotfs.v1.GetDepotStatusResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x0eGetDepotStatus\x12!.depotfs.v1.GetDepotStatusRequest\x1a\".depotfs.v1.GetDepotStatusResponse\x12Q\n" +
+	"\fExchangeLoad\x12\x1f.depotfs.v1.ExchangeLoadRequest\x1a .depotfs.v1.ExchangeLoadResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_depot_proto_rawDescOnce sync.Once
@@ -2444,7 +2537,7 @@ func file_depotfs_v1_depot_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_depot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_depotfs_v1_depot_proto_goTypes = []any{
 	(ItemOutcome)(0),                  // 0: depotfs.v1.ItemOutcome
 	(DepotActivity)(0),                // 1: depotfs.v1.DepotActivity
@@ -2468,73 +2561,79 @@ var file_depotfs_v1_depot_proto_goTypes = []any{
 	(*FillRequest)(nil),               // 19: depotfs.v1.FillRequest
 	(*FillResponse)(nil),              // 20: depotfs.v1.FillResponse
 	(*DepotLoad)(nil),                 // 21: depotfs.v1.DepotLoad
-	(*GetDepotStatusRequest)(nil),     // 22: depotfs.v1.GetDepotStatusRequest
-	(*GetDepotStatusResponse)(nil),    // 23: depotfs.v1.GetDepotStatusResponse
-	(*StoreEvent)(nil),                // 24: depotfs.v1.StoreEvent
-	(*AllocateRequest_Item)(nil),      // 25: depotfs.v1.AllocateRequest.Item
-	(*RefreshResponse_Exception)(nil), // 26: depotfs.v1.RefreshResponse.Exception
-	(*CopyRequest_Item)(nil),          // 27: depotfs.v1.CopyRequest.Item
-	(*CopyRequest_Target)(nil),        // 28: depotfs.v1.CopyRequest.Target
-	(*CopyResponse_Result)(nil),       // 29: depotfs.v1.CopyResponse.Result
-	(*FillRequest_SourceDepot)(nil),   // 30: depotfs.v1.FillRequest.SourceDepot
-	(*FillRequest_Source)(nil),        // 31: depotfs.v1.FillRequest.Source
-	(*FillRequest_Item)(nil),          // 32: depotfs.v1.FillRequest.Item
-	(*FillResponse_Result)(nil),       // 33: depotfs.v1.FillResponse.Result
+	(*ExchangeLoadRequest)(nil),       // 22: depotfs.v1.ExchangeLoadRequest
+	(*ExchangeLoadResponse)(nil),      // 23: depotfs.v1.ExchangeLoadResponse
+	(*GetDepotStatusRequest)(nil),     // 24: depotfs.v1.GetDepotStatusRequest
+	(*GetDepotStatusResponse)(nil),    // 25: depotfs.v1.GetDepotStatusResponse
+	(*StoreEvent)(nil),                // 26: depotfs.v1.StoreEvent
+	(*AllocateRequest_Item)(nil),      // 27: depotfs.v1.AllocateRequest.Item
+	(*RefreshResponse_Exception)(nil), // 28: depotfs.v1.RefreshResponse.Exception
+	(*CopyRequest_Item)(nil),          // 29: depotfs.v1.CopyRequest.Item
+	(*CopyRequest_Target)(nil),        // 30: depotfs.v1.CopyRequest.Target
+	(*CopyResponse_Result)(nil),       // 31: depotfs.v1.CopyResponse.Result
+	(*FillRequest_SourceDepot)(nil),   // 32: depotfs.v1.FillRequest.SourceDepot
+	(*FillRequest_Source)(nil),        // 33: depotfs.v1.FillRequest.Source
+	(*FillRequest_Item)(nil),          // 34: depotfs.v1.FillRequest.Item
+	(*FillResponse_Result)(nil),       // 35: depotfs.v1.FillResponse.Result
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.LinkLimit.link:type_name -> depotfs.v1.SiteLink
 	1,  // 1: depotfs.v1.DepotProgress.activity:type_name -> depotfs.v1.DepotActivity
 	0,  // 2: depotfs.v1.AllocationInfo.outcome:type_name -> depotfs.v1.ItemOutcome
-	25, // 3: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
+	27, // 3: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
 	6,  // 4: depotfs.v1.AllocateResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	26, // 5: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
+	28, // 5: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
 	6,  // 6: depotfs.v1.ProbeResponse.allocations:type_name -> depotfs.v1.AllocationInfo
 	4,  // 7: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
 	6,  // 8: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	27, // 9: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
-	28, // 10: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
+	29, // 9: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
+	30, // 10: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
 	4,  // 11: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	29, // 12: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
+	31, // 12: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
 	5,  // 13: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
 	18, // 14: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
-	32, // 15: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
-	30, // 16: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
-	30, // 17: depotfs.v1.FillRequest.coordinator:type_name -> depotfs.v1.FillRequest.SourceDepot
+	34, // 15: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
+	32, // 16: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
+	32, // 17: depotfs.v1.FillRequest.coordinator:type_name -> depotfs.v1.FillRequest.SourceDepot
 	4,  // 18: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
-	33, // 19: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
+	35, // 19: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
 	21, // 20: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
 	21, // 21: depotfs.v1.DepotLoad.peers:type_name -> depotfs.v1.DepotLoad
-	21, // 22: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
-	4,  // 23: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 24: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	5,  // 25: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 26: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 27: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 28: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	31, // 29: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
-	0,  // 30: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 31: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
-	7,  // 32: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	9,  // 33: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	11, // 34: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	13, // 35: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	15, // 36: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	17, // 37: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	19, // 38: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
-	22, // 39: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	8,  // 40: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	10, // 41: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	12, // 42: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	14, // 43: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	16, // 44: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	18, // 45: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	20, // 46: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	23, // 47: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	40, // [40:48] is the sub-list for method output_type
-	32, // [32:40] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 22: depotfs.v1.ExchangeLoadRequest.load:type_name -> depotfs.v1.DepotLoad
+	21, // 23: depotfs.v1.ExchangeLoadResponse.load:type_name -> depotfs.v1.DepotLoad
+	21, // 24: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
+	4,  // 25: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 26: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	5,  // 27: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	0,  // 28: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 29: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 30: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	33, // 31: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 32: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 33: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	7,  // 34: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	9,  // 35: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	11, // 36: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	13, // 37: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	15, // 38: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	17, // 39: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	19, // 40: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	24, // 41: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	22, // 42: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
+	8,  // 43: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 44: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 45: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 46: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 47: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 48: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 49: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	25, // 50: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	23, // 51: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
@@ -2549,7 +2648,7 @@ func file_depotfs_v1_depot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_depot_proto_rawDesc), len(file_depotfs_v1_depot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,9 @@ const (
 	// DepotServiceGetDepotStatusProcedure is the fully-qualified name of the DepotService's
 	// GetDepotStatus RPC.
 	DepotServiceGetDepotStatusProcedure = "/depotfs.v1.DepotService/GetDepotStatus"
+	// DepotServiceExchangeLoadProcedure is the fully-qualified name of the DepotService's ExchangeLoad
+	// RPC.
+	DepotServiceExchangeLoadProcedure = "/depotfs.v1.DepotService/ExchangeLoad"
 )
 
 // DepotServiceClient is a client for the depotfs.v1.DepotService service.
@@ -71,6 +74,8 @@ type DepotServiceClient interface {
 	// become complete. The others are dropped when the call ends.
 	Fill(context.Context, *pb.FillRequest) (*connect.ServerStreamForClient[pb.FillResponse], error)
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
+	// ExchangeLoad takes the load of another depot of the same site, and returns those of the whole site. Only such a depot may call it.
+	ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error)
 }
 
 // NewDepotServiceClient constructs a client for the depotfs.v1.DepotService service. By default, it
@@ -132,6 +137,12 @@ func NewDepotServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(depotServiceMethods.ByName("GetDepotStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		exchangeLoad: connect.NewClient[pb.ExchangeLoadRequest, pb.ExchangeLoadResponse](
+			httpClient,
+			baseURL+DepotServiceExchangeLoadProcedure,
+			connect.WithSchema(depotServiceMethods.ByName("ExchangeLoad")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -145,6 +156,7 @@ type depotServiceClient struct {
 	copy           *connect.Client[pb.CopyRequest, pb.CopyResponse]
 	fill           *connect.Client[pb.FillRequest, pb.FillResponse]
 	getDepotStatus *connect.Client[pb.GetDepotStatusRequest, pb.GetDepotStatusResponse]
+	exchangeLoad   *connect.Client[pb.ExchangeLoadRequest, pb.ExchangeLoadResponse]
 }
 
 // Allocate calls depotfs.v1.DepotService.Allocate.
@@ -207,6 +219,15 @@ func (c *depotServiceClient) GetDepotStatus(ctx context.Context, req *pb.GetDepo
 	return nil, err
 }
 
+// ExchangeLoad calls depotfs.v1.DepotService.ExchangeLoad.
+func (c *depotServiceClient) ExchangeLoad(ctx context.Context, req *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error) {
+	response, err := c.exchangeLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DepotServiceHandler is an implementation of the depotfs.v1.DepotService service.
 type DepotServiceHandler interface {
 	// Allocate reserves space for bytes that will be stored later.
@@ -226,6 +247,8 @@ type DepotServiceHandler interface {
 	// become complete. The others are dropped when the call ends.
 	Fill(context.Context, *pb.FillRequest, *connect.ServerStream[pb.FillResponse]) error
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
+	// ExchangeLoad takes the load of another depot of the same site, and returns those of the whole site. Only such a depot may call it.
+	ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error)
 }
 
 // NewDepotServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -283,6 +306,12 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(depotServiceMethods.ByName("GetDepotStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	depotServiceExchangeLoadHandler := connect.NewUnaryHandlerSimple(
+		DepotServiceExchangeLoadProcedure,
+		svc.ExchangeLoad,
+		connect.WithSchema(depotServiceMethods.ByName("ExchangeLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.DepotService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DepotServiceAllocateProcedure:
@@ -301,6 +330,8 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 			depotServiceFillHandler.ServeHTTP(w, r)
 		case DepotServiceGetDepotStatusProcedure:
 			depotServiceGetDepotStatusHandler.ServeHTTP(w, r)
+		case DepotServiceExchangeLoadProcedure:
+			depotServiceExchangeLoadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -340,4 +371,8 @@ func (UnimplementedDepotServiceHandler) Fill(context.Context, *pb.FillRequest, *
 
 func (UnimplementedDepotServiceHandler) GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.GetDepotStatus is not implemented"))
+}
+
+func (UnimplementedDepotServiceHandler) ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.ExchangeLoad is not implemented"))
 }

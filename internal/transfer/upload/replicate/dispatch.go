@@ -182,6 +182,7 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		request.WriterSite = s.config.WriterSite
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
+	request.IsReachable = s.isReachable
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {

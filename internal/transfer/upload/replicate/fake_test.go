@@ -66,6 +66,7 @@ type fakeDepots struct {
 	allocations map[exnode.ReadKey]*fakeAllocation
 	fills       map[exnode.ReadKey]*fakeFill
 	meters      map[exnode.DepotID]*placement.LoadMeter
+	exchanges   map[exnode.DepotID]*time.Timer
 	isConnected map[[2]host]bool
 	disks       map[exnode.DepotID]*fakeDisk // a depot without one syncs at once
 }
@@ -102,14 +103,14 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 	f := &fakeDepots{
 		faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}, fills: map[exnode.ReadKey]*fakeFill{},
 		meters: map[exnode.DepotID]*placement.LoadMeter{}, isConnected: map[[2]host]bool{}, disks: map[exnode.DepotID]*fakeDisk{},
-		network: fluidNetwork{rates: map[host]float64{}, budgets: map[linkDirection]*linkBudget{}},
+		exchanges: map[exnode.DepotID]*time.Timer{}, network: fluidNetwork{rates: map[host]float64{}, budgets: map[linkDirection]*linkBudget{}},
 	}
 	for index := range siteCount * depotsPerSite {
 		f.candidates = append(f.candidates, placement.Candidate{
 			Depot:  exnode.Depot{ID: exnode.NewDepotID(), Site: exnode.Site(fmt.Sprint("site-", index/depotsPerSite))},
 			Number: uint32(index), CapacityBytes: 1 << 40, FreeBytes: 1 << 40, MaxLease: testLease,
 		})
-		f.meters[f.candidates[index].ID] = placement.NewLoadMeter()
+		f.meters[f.candidates[index].ID] = placement.NewLoadMeter(f.candidates[index].ID)
 	}
 	return f
 }
@@ -271,6 +272,10 @@ func (c fakeClient) Write(ctx context.Context, request depotclient.WriteRequest)
 		return sleep(ctx, paused.silence)
 	}
 	flow := c.newFlow(c.host, request.Target, fill, request.Length)
+	flow.onBytes = func(byteCount int64) {
+		fill.addBytes(byteCount)
+		request.OnProgress(int64(flow.movedBytes))
+	}
 	defer c.network.startFlow(flow)()
 	select {
 	case <-flow.done:
@@ -291,9 +296,37 @@ func (f *fakeDepots) getLoad(depot exnode.Depot) (load *pb.DepotLoad) {
 	return load
 }
 
+func (f *fakeDepots) getSiteLoad(depot exnode.Depot) *pb.DepotLoad {
+	load := f.getLoad(depot)
+	f.updateMeter(depot, func(meter *placement.LoadMeter) { load.Peers = meter.ListPeers(time.Now()) })
+	return load
+}
+
+// exchangeLoad has depot report to coordinator, and again periodically while it is busy.
+func (f *fakeDepots) exchangeLoad(depot, coordinator exnode.Depot) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if coordinator == depot || f.meters[coordinator.ID] == nil || f.faults[coordinator.ID] == paused {
+		return
+	}
+	now, meter, coordinatorMeter := time.Now(), f.meters[depot.ID], f.meters[coordinator.ID]
+	report, isBusy := meter.GetReport(now)
+	report.FreeBytes = 1 << 40
+	coordinatorMeter.RecordReport(now, report)
+	answer, _ := coordinatorMeter.GetReport(now)
+	answer.FreeBytes, answer.Peers = 1<<40, coordinatorMeter.ListPeers(now)
+	meter.RecordAnswer(now, answer)
+	if timer := f.exchanges[depot.ID]; timer != nil {
+		timer.Stop()
+	}
+	if isBusy {
+		f.exchanges[depot.ID] = time.AfterFunc(placement.ExchangeInterval, func() { f.exchangeLoad(depot, coordinator) })
+	}
+}
+
 func (c fakeClient) GetStatus(ctx context.Context, depot exnode.Depot) (*pb.GetDepotStatusResponse, error) {
 	_, err := c.sendRequest(ctx, depot, time.Hour)
-	return &pb.GetDepotStatusResponse{Load: c.getLoad(depot)}, err
+	return &pb.GetDepotStatusResponse{Load: c.getSiteLoad(depot)}, err
 }
 
 // admitFill returns nil if the depot refuses request.
@@ -310,6 +343,7 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 		}
 	}
 	fill.onBytes = func(byteCount int64) { f.updateMeter(request.Target, recordLoad(-byteCount, byteCount, 0)) }
+	f.exchangeLoad(request.Target, request.Coordinator)
 	isAdmitted, key := false, request.Items[0].Key.ReadKey()
 	f.updateMeter(request.Target, func(meter *placement.LoadMeter) {
 		if isAdmitted = meter.Admits(time.Now(), described); isAdmitted {
@@ -317,7 +351,8 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 			recordLoad(fill.size, 0, 1)(meter)
 		}
 	})
-	request.OnLoad(f.getLoad(request.Target))
+	f.exchangeLoad(request.Target, request.Coordinator)
+	request.OnLoad(f.getSiteLoad(request.Target))
 	if !isAdmitted {
 		return nil, nil
 	}
@@ -326,6 +361,8 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 			delete(f.fills, key)
 			recordLoad(fill.receivedBytes.Load()-fill.size, 0, -1)(meter)
 		})
+		f.exchangeLoad(request.Target, request.Coordinator)
+		request.OnLoad(f.getSiteLoad(request.Target))
 	}
 }
 

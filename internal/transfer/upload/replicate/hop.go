@@ -87,7 +87,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 
 // prepareFill requires s.mutex, and returns a function that must run without it.
 func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
-	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, IsLocal: h.isLocal}
+	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, IsLocal: h.isLocal, Coordinator: h.target.Coordinator}
 	request.MaxQueuedBytes, request.MaxUnsealedBytes = h.target.MaxQueuedBytes, h.target.MaxUnsealedBytes
 	request.StallTimeout, request.IsRelay = stallTimeout, len(b.listSites())+1 < s.countRequiredSites(b)
 	if h.isLocal && request.IsRelay {

@@ -76,6 +76,7 @@ type Scheduler struct {
 	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
 	idleTime                       time.Duration
 	openedAt, surveyedAt, wakeUpAt time.Time
+	sentDirectlyAt                 time.Time // when the last stream of bulk data to another site began
 	localRoomAt                    time.Time // when the depots of the writer's site last had room for more streams
 	isStoringLocally               bool      // the last store that was planned went to the writer's site
 	blockedErr                     error     // why some batch could not be placed at the last tick

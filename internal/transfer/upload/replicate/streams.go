@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -14,6 +13,7 @@ const (
 	localStreamsPerDepot, remoteStreamsPerDepot = 2, 1
 	// A store of less than minExtraStoreBytes keeps to the limit, so that tiny extents share requests.
 	minExtraStoreBytes = 256 << 10
+	directRetention    = 5 * time.Second
 )
 
 // streamCounts has the requests in which the client is sending bytes.
@@ -24,12 +24,29 @@ type streamCounts struct {
 	localDepotCount int
 }
 
+// stream is the part of [link.Stream] that uploads use.
+type stream interface {
+	Advance(byteCount int64)
+	Finish(hasSucceeded bool)
+}
+
+// unmeasuredStream stays within the writer's site while others leave it. The link layer can only model one kind of path.
+type unmeasuredStream struct{}
+
+func (unmeasuredStream) Advance(int64) {}
+func (unmeasuredStream) Finish(bool)   {}
+
 // The methods in this file require s.mutex.
 
 // startStream counts a request in which the client sends byteCount bytes, until finishStream.
-func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
-	s.addStreams(h, 1)
-	s.flow.Charge(byteCount)
+func (s *Scheduler) startStream(h *hop, byteCount int64) stream {
+	if s.addStreams(h, 1); !h.isLocal && byteCount > maxDirectBytes {
+		s.sentDirectlyAt = time.Now()
+	}
+	if s.flow.Charge(byteCount); h.isLocal && s.isSendingDirectly() {
+		s.flow.RecordPulledBytes(h.target.Site, byteCount)
+		return unmeasuredStream{}
+	}
 	return s.flow.StartStream(h.target.Depot, byteCount)
 }
 
@@ -50,6 +67,14 @@ func (s *Scheduler) hasFreeStream() bool {
 	return s.streams.total-s.streams.local < s.flow.GetLimit() && s.mayExceedLimit()
 }
 
+// isSendingDirectly reports whether the client has lately sent bulk data to other sites. The link layer's limit is then for those streams alone.
+func (s *Scheduler) isSendingDirectly() bool { return time.Since(s.sentDirectlyAt) < directRetention }
+
+// hasIdleStream reports whether the link layer allows another stream of the kind that it measures.
+func (s *Scheduler) hasIdleStream() bool {
+	return s.hasFreeStream() && (s.isSendingDirectly() || s.streams.total < s.flow.GetLimit())
+}
+
 func (s *Scheduler) mayExceedLimit() bool {
 	return s.streams.total < s.flow.GetMaxStreams() && !s.flow.IsPaced()
 }
@@ -58,7 +83,7 @@ func (s *Scheduler) mayExceedLimit() bool {
 func (s *Scheduler) mayStartStream(depot exnode.Depot) bool {
 	streamCount := s.streams.byDepot[depot.ID]
 	if depot.Site == s.config.WriterSite {
-		return (streamCount < localStreamsPerDepot || s.streams.total < s.flow.GetLimit()) && s.mayExceedLimit()
+		return streamCount < localStreamsPerDepot && s.mayExceedLimit() || !s.isSendingDirectly() && s.hasIdleStream()
 	}
 	return s.hasFreeStream() || streamCount < remoteStreamsPerDepot && s.mayExceedLimit()
 }

@@ -10,20 +10,28 @@ import (
 	"github.com/suvela/depotfs/internal/placement"
 )
 
-// surveySites asks the first depot of each site for its load, once in each placement.QueueTime while a large upload
-// runs. That also opens the connections for later offers, and finds dead depots before they get one. It requires s.mutex.
+// surveySites asks the coordinator of each site for the loads, once in each placement.QueueTime while a large upload
+// runs. That also finds dead sites before they get an offer. It requires s.mutex.
 func (s *Scheduler) surveySites(now time.Time) {
 	if now.Sub(s.surveyedAt) < placement.QueueTime || len(s.batches) == 0 || s.batches[0].byteCount <= maxDirectBytes || s.config.GetRemainingBytes() <= MaxBatchBytes {
 		return
 	}
+	listDepots := s.pool.ListCoordinators
+	if s.surveyedAt.IsZero() {
+		listDepots = s.pool.ListFirstDepots // which opens the connections for the first offers
+	}
 	s.surveyedAt = now
-	isUsable := func(id exnode.DepotID) bool { return s.health.GetCondition(s.known[id].Depot) == link.Healthy }
-	for _, depot := range s.pool.ListFirstDepots(placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
+	for _, depot := range listDepots(placement.Request{ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: s.isReachable}) {
 		if !s.isSurveying[depot.ID] {
 			s.isSurveying[depot.ID] = true
 			s.goroutines.Go(func() { s.surveyDepot(depot) })
 		}
 	}
+}
+
+// isReachable requires s.mutex.
+func (s *Scheduler) isReachable(id exnode.DepotID) bool {
+	return s.health.GetCondition(s.known[id].Depot) != link.Unreachable
 }
 
 func (s *Scheduler) surveyDepot(depot exnode.Depot) {

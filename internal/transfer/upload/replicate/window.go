@@ -111,13 +111,13 @@ func (s *Scheduler) hasRoomInWindow(now time.Time, batchBytes int64, isPushed bo
 		}
 	}
 	if pushLimit := s.computePushLimit(now, batchBytes); pushingCount >= pushLimit {
-		if hasIdleStream := s.streams.total < s.flow.GetLimit(); !hasIdleStream || 2*waitingCount >= pushLimit {
+		if !s.hasIdleStream() || 2*waitingCount >= pushLimit {
 			return false
 		}
 	}
 	return len(s.batches) < s.flow.GetLimit()+maxIdleBatches+int(unstoredBytes/bytesPerIdleBatch) &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
-		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
+		(unstoredBytes < maxLagFactor*windowBytes && !s.pool.AreDisksBehind(now, batchBytes) || len(s.batches) < maxLagFactor*minWindowBatches)
 }
 
 // getLinkRate returns the bytes per second that the writer's link is known to carry, or zero.

@@ -61,7 +61,7 @@ func (s *Scheduler) startWrites(b *batch, unit int64) {
 	}
 }
 
-func (s *Scheduler) writeRange(h *hop, written byteRange, stream *link.Stream) {
+func (s *Scheduler) writeRange(h *hop, written byteRange, stream stream) {
 	extent, length := h.extents[0], written.end-written.start
 	var result outcome
 	body := &bodyReader{input: io.NewSectionReader(extent.Data, extent.Offset+written.start, length), length: length, outcome: &result}
