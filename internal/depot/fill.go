@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -25,65 +23,6 @@ import (
 
 // maxFillSlots bounds what fills hold until they are sealed. A slot is one open file, or chunk.Size bytes of small allocations in memory.
 const maxFillSlots = 2048
-
-// loadTracker is a [placement.LoadMeter] for concurrent use.
-type loadTracker struct {
-	mutex         sync.Mutex
-	meter         *placement.LoadMeter
-	freeSlots     int // negative after callers without a slot were admitted beyond the limit
-	slotsByCaller map[string]int
-	exchange      loadExchange
-	// The totals of the file bytes from and to other sites.
-	inboundBytes, outboundBytes atomic.Int64
-}
-
-// startLoadTracker runs the exchange with the site's other depots, until the returned function is called.
-func (s *Server) startLoadTracker() (stop func()) {
-	s.load = loadTracker{
-		meter: placement.NewLoadMeter(s.id), freeSlots: min(maxFillSlots, transport.GetDescriptorShare()), slotsByCaller: map[string]int{},
-		exchange: loadExchange{changed: make(chan struct{}, 1), ended: make(chan struct{})},
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var exchange sync.WaitGroup
-	exchange.Go(func() { s.runLoadExchange(ctx) })
-	return func() {
-		cancel()
-		exchange.Wait()
-	}
-}
-
-func (t *loadTracker) getLoad() *pb.DepotLoad {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.meter.GetLoad(time.Now())
-}
-
-func (s *Server) getLoad() *pb.DepotLoad {
-	load := s.load.getLoad()
-	load.FreeBytes = s.store.GetUsage().FreeBytes
-	return load
-}
-
-func (t *loadTracker) addWaits(waitCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.meter.AddWaits(time.Now(), waitCount)
-}
-
-// finishCommit ends the wait of a commit of byteCount bytes.
-func (t *loadTracker) finishCommit(byteCount int64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.meter.AddWaits(time.Now(), -1)
-	t.meter.RecordSealed(byteCount)
-}
-
-func (t *loadTracker) recordSent(byteCount int) {
-	t.outboundBytes.Add(int64(byteCount))
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.meter.RecordSent(time.Now(), int64(byteCount))
-}
 
 // fillCall is the state of one Fill. Its unsealed allocations end with it.
 type fillCall struct {
@@ -120,7 +59,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		if err != nil {
 			return newInvalidArgumentError(fmt.Errorf("coordinator: %w", err))
 		}
-		s.followCoordinator(coordinator)
+		s.waitForSiteLoad(coordinator)
 	}
 	if !call.enterQueue() {
 		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getSiteLoad()})
@@ -176,7 +115,7 @@ func (c *fillCall) enterQueue() bool {
 		return false
 	}
 	c.addSlotsLocked(slotCount)
-	c.updateLoadLocked(c.byteCount, 0, 1)
+	c.server.load.recordFillLocked(c.describe(), c.byteCount, 0, 1)
 	return true
 }
 
@@ -198,7 +137,7 @@ func (c *fillCall) addSlotsLocked(slotCount int) {
 func (c *fillCall) removeMissingBytes(byteCount, receivedBytes int64) {
 	c.server.load.mutex.Lock()
 	defer c.server.load.mutex.Unlock()
-	c.updateLoadLocked(-byteCount, receivedBytes, 0)
+	c.server.load.recordFillLocked(c.describe(), -byteCount, receivedBytes, 0)
 	if !c.request.Local {
 		c.server.load.inboundBytes.Add(receivedBytes)
 	}
@@ -211,15 +150,8 @@ func (c *fillCall) removeMissingBytes(byteCount, receivedBytes int64) {
 func (c *fillCall) leaveQueue() {
 	c.server.load.mutex.Lock()
 	defer c.server.load.mutex.Unlock()
-	c.updateLoadLocked(-c.missingBytes, 0, -1)
+	c.server.load.recordFillLocked(c.describe(), -c.missingBytes, 0, -1)
 	c.addSlotsLocked(-c.countSlots())
-}
-
-func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCount int) {
-	c.server.load.meter.RecordFill(time.Now(), c.describe(), queuedBytes, receivedBytes, transferCount)
-	if transferCount != 0 && c.request.Coordinator != nil {
-		wait.Notify(c.server.load.exchange.changed)
-	}
 }
 
 func (c *fillCall) describe() placement.Fill {

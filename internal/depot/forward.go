@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -16,7 +17,7 @@ func (h *storeHop) openNextHop() {
 		return
 	}
 	options := h.options
-	options.Hop, options.Next = options.Hop+1, options.Next[1:]
+	options.Hop, options.Next, options.Coordinator = options.Hop+1, options.Next[1:], exnode.Depot{}
 	h.transfer.setActivity(depotclient.ActivityForwarding)
 	var err error
 	h.next, err = h.server.peers.OpenStream(h.transfer.ctx, depotclient.StreamRequest{

@@ -56,21 +56,25 @@ func (s *Server) getSiteLoad() *pb.DepotLoad {
 	return load
 }
 
-// followCoordinator makes coordinator the depot to exchange loads with, and waits briefly for them unless they are recent.
-func (s *Server) followCoordinator(coordinator exnode.Depot) {
-	if coordinator.ID == s.id {
-		coordinator = exnode.Depot{}
-	}
-	exchange := &s.load.exchange
+// setCoordinator makes coordinator the depot to exchange loads with. Unless they are recent, it returns a channel that is closed once they are.
+func (s *Server) setCoordinator(coordinator exnode.Depot) (updated <-chan struct{}) {
 	s.load.mutex.Lock()
-	isCurrent := exchange.coordinator == coordinator && time.Since(exchange.endedAt) < placement.ExchangeInterval
-	ended := exchange.ended
-	exchange.coordinator = coordinator
-	s.load.mutex.Unlock()
-	if !isCurrent && coordinator != (exnode.Depot{}) {
+	defer s.load.mutex.Unlock()
+	exchange := &s.load.exchange
+	if coordinator.ID == s.id {
+		exchange.coordinator = exnode.Depot{}
+	} else if exchange.coordinator != coordinator || time.Since(exchange.endedAt) >= placement.ExchangeInterval {
+		exchange.coordinator, updated = coordinator, exchange.ended
 		wait.Notify(exchange.changed)
+	}
+	return updated
+}
+
+// waitForSiteLoad is setCoordinator, and waits briefly for the loads.
+func (s *Server) waitForSiteLoad(coordinator exnode.Depot) {
+	if updated := s.setCoordinator(coordinator); updated != nil {
 		select {
-		case <-ended:
+		case <-updated:
 		case <-time.After(maxExchangeWait):
 		}
 	}

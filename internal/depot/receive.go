@@ -17,7 +17,9 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // serveStore is one hop of a chain: it stores the body's items and forwards the
@@ -46,8 +48,14 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
+	hop.enterLoad(transport.GetPeer(request.Context()).Site)
+	defer hop.leaveLoad()
 	stop := hop.transfer.reportProgress(func(progress *pb.DepotProgress) {
-		hop.sendEvent(&pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress})
+		event := &pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress}
+		if hop.isInLoad.Load() {
+			event.Load = s.getLoad()
+		}
+		hop.sendEvent(event)
 	})
 	defer stop()
 
@@ -75,6 +83,30 @@ type storeHop struct {
 	waitForSlot func(onWait func()) // see beginUpload
 	// committedBytes had been received when the last commit began.
 	committedBytes atomic.Int64
+	// isInLoad means that the depot's load includes the request, as fill.
+	isInLoad     atomic.Bool
+	fill         placement.Fill
+	missingBytes int64
+}
+
+// enterLoad counts a request that names a coordinator as a fill, and reports the site's load.
+func (h *storeHop) enterLoad(callerSite exnode.Site) {
+	if coordinator := h.options.Coordinator; coordinator != (exnode.Depot{}) {
+		coordinator.Site = h.server.getSite()
+		h.server.setCoordinator(coordinator)
+		h.fill = placement.Fill{Size: h.body.size, IsLocal: callerSite == coordinator.Site, IsBackground: h.options.Background}
+		h.missingBytes = h.fill.Size
+		h.server.load.recordFill(h.fill, h.missingBytes, 0, 1)
+		h.isInLoad.Store(true)
+		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Load: h.server.getSiteLoad()})
+	}
+}
+
+func (h *storeHop) leaveLoad() {
+	if h.isInLoad.Swap(false) {
+		h.server.load.recordFill(h.fill, -h.missingBytes, 0, -1)
+		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Load: h.server.getSiteLoad()})
+	}
 }
 
 // sendEvent ignores a failure, since that also ends the request's context and body.
@@ -93,6 +125,10 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 		var count int
 		count, err = h.body.Read(buffer[total:])
 		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
+		if h.isInLoad.Load() {
+			h.missingBytes -= int64(count)
+			h.server.load.recordFill(h.fill, -int64(count), int64(count), 0)
+		}
 		h.forwardBytes(buffer[total-count : total])
 	}
 	if h.body.remainingBytes == 0 {

@@ -13,7 +13,7 @@ const (
 	// measurementWindow is the time over which a rate or a utilisation is averaged.
 	measurementWindow = time.Second
 	// A rate needs minMeasuredBytes, of fills that are too large to take only round trips.
-	minMeasuredBytes, minMeasuredFillSize = 1 << 20, 256 << 10
+	minMeasuredBytes, MinMeasuredSize = 1 << 20, 256 << 10
 	// linkRateTimeConstant is the time with transfers in progress over which a depot forgets its peak rate.
 	linkRateTimeConstant = 10 * time.Minute
 	// linkRateRetention is how long an idle depot reports its rate, which nothing corrects if the link changes.
@@ -110,6 +110,13 @@ type Fill struct {
 
 // RecordFill takes the changes in the bytes that fill expects, in those that it has received, and in the number of fills.
 func (m *LoadMeter) RecordFill(now time.Time, fill Fill, missingBytes, receivedBytes int64, fillCount int) {
+	if !fill.IsLocal && fill.Size >= MinMeasuredSize {
+		m.received.Record(now, receivedBytes, fillCount)
+		m.receivedBytes += receivedBytes
+	}
+	if fill.IsBackground { // it yields to the others
+		return
+	}
 	wasReceiving := m.missingBytes > 0
 	m.missingBytes, m.unsealedBytes = m.missingBytes+missingBytes, m.unsealedBytes+int64(fillCount)*fill.Size
 	if isReceiving := m.missingBytes > 0; isReceiving != wasReceiving {
@@ -124,13 +131,7 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, missingBytes, receivedB
 		if m.localFillAt = now; fillCount > 0 {
 			m.writerRate = fill.WriterRate
 		}
-		return
-	}
-	if fill.Size >= minMeasuredFillSize {
-		m.received.Record(now, receivedBytes, fillCount)
-		m.receivedBytes += receivedBytes
-	}
-	if !fill.IsBackground {
+	} else {
 		m.queuedBytes += missingBytes
 	}
 }

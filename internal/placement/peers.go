@@ -30,7 +30,7 @@ type peerReport struct {
 func (m *LoadMeter) GetReport(now time.Time) (load *pb.DepotLoad, isBusy bool) {
 	load = m.GetLoad(now)
 	load.DepotId, load.ReceivedBytes = m.id[:], m.receivedBytes
-	return load, load.UnsealedBytes > 0 || load.OutboundBytes >= minMeasuredFillSize || load.HasReader
+	return load, load.UnsealedBytes > 0 || load.OutboundBytes >= MinMeasuredSize || load.HasReader
 }
 
 // RecordReport takes the result of a peer's GetReport.

@@ -32,6 +32,8 @@ type sitePool struct {
 	depots []*pooledDepot
 	// linkRate is the highest rate that one of its depots has reported, in bytes per second.
 	linkRate float64
+	// intakeRate is the median of its depots' intake rates.
+	intakeRate float64
 }
 
 type pooledDepot struct {
@@ -74,7 +76,7 @@ func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
 func (p *Pool) Update(candidates []Candidate) {
 	p.sites, p.depots = nil, make(map[exnode.DepotID]*pooledDepot, len(candidates))
 	sitesByName := map[exnode.Site]*sitePool{}
-	p.sitesByName, p.maxLinkRate, p.total = sitesByName, 0, usage{}
+	p.sitesByName, p.maxLinkRate, p.total, p.typical = sitesByName, 0, usage{}, typicalRates{}
 	leases := make([]time.Duration, 0, len(candidates))
 	for _, candidate := range candidates {
 		site := sitesByName[candidate.Site]

@@ -94,7 +94,8 @@ func (p *Pool) getTypicalRates(now time.Time) typicalRates {
 		for _, depot := range site.depots {
 			diskRates, intakeRates = append(diskRates, depot.load.GetDiskRate()), append(intakeRates, depot.load.GetIntakeRate())
 		}
-		p.typical.intake = max(p.typical.intake, findMedianRate(intakeRates))
+		site.intakeRate = findMedianRate(intakeRates)
+		p.typical.intake = max(p.typical.intake, site.intakeRate)
 	}
 	p.typical.disk = findMedianRate(diskRates)
 	diskSeconds, backlogSeconds := []float64{0}, []float64{0}
@@ -118,6 +119,17 @@ func findMedianRate(rates []int64) float64 {
 
 // GetIntakeRate returns the bytes per second that a typical depot is known to receive, or zero.
 func (p *Pool) GetIntakeRate(now time.Time) float64 { return p.getTypicalRates(now).intake }
+
+// GetIntakeRateAt is GetIntakeRate for the sites that isIncluded accepts.
+func (p *Pool) GetIntakeRateAt(now time.Time, isIncluded func(exnode.Site) bool) (rate float64) {
+	p.getTypicalRates(now)
+	for _, site := range p.sites {
+		if isIncluded(site.name) {
+			rate = max(rate, site.intakeRate)
+		}
+	}
+	return rate
+}
 
 // getDiskRate takes a depot that has reported no rate for a typical one.
 func (t typicalRates) getDiskRate(depot *pooledDepot) float64 {
@@ -158,6 +170,15 @@ func (p *Pool) EstimateSendTime(now time.Time, site exnode.Site, byteCount int64
 	return convertSeconds(float64(max(p.sumLoads(now, p.sitesByName[site]).outboundBytes, byteCount)) / rate)
 }
 
+// EstimateReceiveTime returns how long site would take to receive its queue, or zero if that is unknown.
+func (p *Pool) EstimateReceiveTime(now time.Time, site exnode.Site) time.Duration {
+	rate := p.GetLinkRate(site)
+	if rate == 0 {
+		return 0
+	}
+	return convertSeconds(float64(p.sumLoads(now, p.sitesByName[site]).queuedBytes) / rate)
+}
+
 // EstimateDiskTime returns how long a new replica of byteCount bytes would wait for a typical disk, or zero if that is unknown.
 func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	typical := p.getTypicalRates(now)
@@ -167,10 +188,22 @@ func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
-// AreDisksBehind reports whether the disks of most sites in use have enough work, which is QueueTime and two replicas of byteCount bytes.
+// AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and three replicas of byteCount bytes.
 func (p *Pool) AreDisksBehind(now time.Time, byteCount int64) bool {
 	typical := p.getTypicalRates(now)
-	return typical.backlogSeconds > QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(2*byteCount)
+	return typical.backlogSeconds > 2*QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(3*byteCount)
+}
+
+// HasFullHostLinks reports whether each depot of site has, on average, a replica of byteCount bytes yet to receive from that site, and needs long for that.
+func (p *Pool) HasFullHostLinks(now time.Time, site exnode.Site, byteCount int64) bool {
+	var missingBytes, intakeRate int64
+	depots := cmp.Or(p.sitesByName[site], &sitePool{}).depots
+	for _, depot := range depots {
+		load := depot.getLoad(now, reportRetention)
+		missingBytes += load.GetMissingBytes() - load.GetQueuedBytes() + depot.unreportedBytes
+		intakeRate += cmp.Or(depot.load.GetIntakeRate(), int64(p.GetIntakeRate(now)))
+	}
+	return intakeRate > 0 && missingBytes >= byteCount*int64(len(depots)) && convertSeconds(float64(missingBytes)/float64(intakeRate)) > QueueTime/4
 }
 
 // HasSlowDisks reports whether the disks of site have over QueueTime of work, and more than those of most sites in use.

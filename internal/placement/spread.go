@@ -78,11 +78,6 @@ func (s *sitePool) findCoordinator(isUsable func(exnode.DepotID) bool) (coordina
 	return coordinator
 }
 
-// CountDepots returns the number of candidates at site.
-func (p *Pool) CountDepots(site exnode.Site) int {
-	return len(cmp.Or(p.sitesByName[site], &sitePool{}).depots)
-}
-
 // RecordPlaced takes the replicas of an upload that depot is about to get or, with negative counts, has not kept.
 func (p *Pool) RecordPlaced(depot exnode.DepotID, extentCount int, byteCount int64) {
 	p.states[depot].placedWeight += byteCount + int64(extentCount)*minExtentWeight

@@ -20,7 +20,8 @@ const (
 	// a measured rate is only a lower bound, and a shorter queue at a seemingly slow site would keep its rate from rising.
 	maxQueueSeconds = 4
 	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
-	maxSlowdown = 2
+	// A replica that feeds another must also be within maxRelaySlowdown on its link alone.
+	maxSlowdown, maxRelaySlowdown = 2, 1.5
 	// A site with readers is passed over if the fastest site has over maxReaderSlowdown times its rate.
 	maxReaderSlowdown = 4
 )
@@ -33,6 +34,10 @@ func (p *Pool) getAssumedRate(site *sitePool) float64 {
 // TargetRequest describes the replicas that an upload still has to start for one batch of extents.
 type TargetRequest struct {
 	Request
+	// LocalSite is where the upload runs, even if it is not preferred as Request.WriterSite.
+	LocalSite exnode.Site
+	// AvoidsLocalSite means that the bytes start there, so that a later replica there would cross its link again.
+	AvoidsLocalSite bool
 	// IsReachable, if set, rejects the depots that cannot be coordinators. It should depend little on the client.
 	IsReachable func(exnode.DepotID) bool
 	// PrefersLongLease is set for the last replica if no other has a long lease.
@@ -65,11 +70,14 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 	} else if site = p.drawSite(now, others, request); len(others) > request.Count {
 		// A site without a rate may have one batch queued.
 		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
-		// No other site would have a queue shorter than its share of this upload's own transfers.
-		ownBytes := request.Length * int64(p.transferCount) / int64(len(others))
-		target.MaxQueuedBytes = new(max(int64(rate*(maxQueueSeconds+request.RefusedTime.Seconds())), ownBytes))
+		// No other site would have a queue shorter than its share of the transfers of this upload, or of all at its site.
+		ownBytes := request.Length * int64(p.transferCount)
+		if local := p.sitesByName[request.LocalSite]; local != nil {
+			ownBytes = max(ownBytes, 2*p.sumLoads(now, local).outboundBytes)
+		}
+		target.MaxQueuedBytes = new(max(int64(rate*(maxQueueSeconds+request.RefusedTime.Seconds())), ownBytes/int64(len(others))))
 	}
-	if request.Length >= minMeasuredFillSize {
+	if request.Length >= MinMeasuredSize {
 		target.Coordinator = site.findCoordinator(request.IsReachable)
 	}
 	depots := p.listTargets(now, site, request)
@@ -87,24 +95,34 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	for _, site := range sites {
 		loads[site] = p.sumLoads(now, site)
 	}
-	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
-		load := loads[site]
+	estimateLinkSeconds := func(site *sitePool, byteCount int64) float64 {
 		if request.Count > 1 {
-			byteCount += byteCount + load.outboundBytes
+			byteCount += byteCount + loads[site].outboundBytes
 		}
-		return max(float64(load.queuedBytes+byteCount)/p.getAssumedRate(site), load.diskSeconds)
+		return float64(loads[site].queuedBytes+byteCount) / p.getAssumedRate(site)
+	}
+	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
+		return max(estimateLinkSeconds(site, byteCount), loads[site].diskSeconds)
+	}
+	keepQuick := func(estimate func(*sitePool, int64) float64, factor float64) {
+		leastSeconds := math.Inf(1)
+		for _, site := range sites {
+			leastSeconds = min(leastSeconds, estimate(site, request.Length))
+		}
+		sites = keepPreferred(sites, func(site *sitePool) bool {
+			return estimate(site, request.Length) <= max(factor*leastSeconds, QueueTime.Seconds()/2)
+		})
 	}
 	sites = keepPreferred(sites, (*sitePool).hasReserve)
+	if len(sites) > request.Count {
+		sites = keepPreferred(sites, func(site *sitePool) bool { return !request.AvoidsLocalSite || site.name != request.LocalSite })
+	}
 	sites = keepPreferred(sites, func(site *sitePool) bool {
 		return !loads[site].hasReader || maxReaderSlowdown*p.getAssumedRate(site) >= p.maxLinkRate
 	})
-	leastSeconds := math.Inf(1)
-	for _, site := range sites {
-		leastSeconds = min(leastSeconds, estimateSeconds(site, request.Length))
+	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
+		keepQuick(estimateLinkSeconds, maxRelaySlowdown)
 	}
-	sites = keepPreferred(sites, func(site *sitePool) bool {
-		return estimateSeconds(site, request.Length) <= max(maxSlowdown*leastSeconds, QueueTime.Seconds()/2)
-	})
 	getWeight := func(site *sitePool) float64 {
 		weight := p.getAssumedRate(site) * site.getFreeShare()
 		if isLast := request.Count == 1; loads[site].hasWriter == isLast {

@@ -42,6 +42,9 @@ type StoreRequest struct {
 	// it and carries on. A hop that reports waiting for its disk gets ten times
 	// as long. Zero means DefaultStallTimeout.
 	StallTimeout time.Duration
+	// Coordinator and OnLoad are as in a FillRequest. The first depot reports its load only if both are set.
+	Coordinator exnode.Depot
+	OnLoad      func(*pb.DepotLoad)
 	// OnProgress, if set, receives each hop's reports, about eight a second.
 	// Calls come from one other goroutine and end before Store returns.
 	OnProgress func(HopProgress)
@@ -90,8 +93,11 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 		return call.results, err
 	}
 	stream, err := c.OpenStream(ctx, StreamRequest{
-		Depot:    request.Chain[0],
-		Options:  wire.StoreOptions{Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background, Tag: request.Tag},
+		Depot: request.Chain[0],
+		Options: wire.StoreOptions{
+			Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background, Tag: request.Tag,
+			Coordinator: request.Coordinator,
+		},
 		BodySize: bodySize,
 		OnEvent: func(event *pb.StoreEvent) {
 			if event.GetProgress().GetActivity() == ActivityQueued {
@@ -193,6 +199,9 @@ func sendBody(output chunk.Writer, item StoreItem, hashes exnode.BlockHashes) (e
 
 func (c *storeCall) recordEvent(event *pb.StoreEvent) {
 	hop := int(event.Hop)
+	if event.Load != nil && c.request.OnLoad != nil {
+		c.request.OnLoad(event.Load)
+	}
 	if event.Progress != nil && c.request.OnProgress != nil {
 		c.request.OnProgress(HopProgress{Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity})
 	}

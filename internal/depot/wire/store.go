@@ -24,6 +24,8 @@ type StoreOptions struct {
 	StallTimeout time.Duration
 	Background   bool
 	Tag          uint64
+	// Coordinator, if set, makes the request count in the depot's load, which its events then report. Its site is not sent.
+	Coordinator exnode.Depot
 }
 
 // CountHops returns the length of the whole chain.
@@ -39,7 +41,10 @@ func (o StoreOptions) EncodeQuery() string {
 		"tag":           {strconv.FormatUint(o.Tag, 10)},
 	}
 	for _, depot := range o.Next {
-		query.Add("next", depot.ID.String()+"@"+depot.Address)
+		query.Add("next", formatDepot(depot))
+	}
+	if o.Coordinator != (exnode.Depot{}) {
+		query.Set("coordinator", formatDepot(o.Coordinator))
 	}
 	return query.Encode()
 }
@@ -70,6 +75,11 @@ func ParseStoreOptions(query url.Values) (options StoreOptions, err error) {
 		}
 		options.Next = append(options.Next, depot)
 	}
+	if text := query.Get("coordinator"); text != "" {
+		if options.Coordinator, err = parseDepot(text); err != nil {
+			return options, fmt.Errorf("parameter coordinator is %q, expected ID@HOST:PORT: %w", text, err)
+		}
+	}
 	if options.CountHops() > MaxChainLength {
 		return options, fmt.Errorf("chain has %d depots, the limit is %d", options.CountHops(), MaxChainLength)
 	}
@@ -83,6 +93,8 @@ func parseDuration(query url.Values, name string) (time.Duration, error) {
 	}
 	return duration, nil
 }
+
+func formatDepot(depot exnode.Depot) string { return depot.ID.String() + "@" + depot.Address }
 
 func parseDepot(text string) (exnode.Depot, error) {
 	idText, address, _ := strings.Cut(text, "@")

@@ -1326,14 +1326,14 @@ type DepotLoad struct {
 	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`             // a client at the depot's site is uploading through it
 	OutboundBytes int64                  `protobuf:"varint,5,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"` // an estimate of what other sites have yet to pull of the fills with relay
 	FreeBytes     int64                  `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	MissingBytes  int64                  `protobuf:"varint,210,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`    // that all fills in progress have yet to receive
+	MissingBytes  int64                  `protobuf:"varint,210,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`    // that fills in progress have yet to receive from anywhere, except in the background
 	UnsealedBytes int64                  `protobuf:"varint,211,opt,name=unsealed_bytes,json=unsealedBytes,proto3" json:"unsealed_bytes,omitempty"` // the sum of the sizes of those fills
 	IntakeRate    int64                  `protobuf:"varint,212,opt,name=intake_rate,json=intakeRate,proto3" json:"intake_rate,omitempty"`          // the recent peak of the bytes per second that they have received; zero if unknown
 	DiskRate      int64                  `protobuf:"varint,213,opt,name=disk_rate,json=diskRate,proto3" json:"disk_rate,omitempty"`                // the bytes per second that the depot stores while fills wait for its disk or rate limit; zero if unknown
 	HasReader     bool                   `protobuf:"varint,214,opt,name=has_reader,json=hasReader,proto3" json:"has_reader,omitempty"`             // the depot's cache is loading from other sites
 	ReceivedBytes int64                  `protobuf:"varint,215,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // a counter of the bytes that link_rate measures
 	DepotId       []byte                 `protobuf:"bytes,216,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`                    // set in an exchange and in peers
-	Peers         []*DepotLoad           `protobuf:"bytes,217,rep,name=peers,proto3" json:"peers,omitempty"`                                       // the site's other depots; only in a status, and in the first and last message of a fill
+	Peers         []*DepotLoad           `protobuf:"bytes,217,rep,name=peers,proto3" json:"peers,omitempty"`                                       // the site's other depots; only in a status, and in the first and last message of a fill or store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1707,7 @@ type StoreEvent struct {
 	Outcomes      []ItemOutcome          `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=depotfs.v1.ItemOutcome" json:"outcomes,omitempty"` // of the hop's next items, in order
 	LeaseNanos    int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Failure       *DepotFailure          `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"` // why the previous hop gave up on this one
+	Load          *DepotLoad             `protobuf:"bytes,210,opt,name=load,proto3" json:"load,omitempty"`     // of the first hop, in a request that names a coordinator
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1772,6 +1773,13 @@ func (x *StoreEvent) GetLeaseNanos() int64 {
 func (x *StoreEvent) GetFailure() *DepotFailure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *StoreEvent) GetLoad() *DepotLoad {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -2488,7 +2496,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x0fmax_lease_nanos\x18\x06 \x01(\x03R\rmaxLeaseNanos\x12)\n" +
 	"\x10active_transfers\x18\a \x01(\rR\x0factiveTransfers\x12)\n" +
 	"\x04load\x18\b \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\x128\n" +
-	"\x18is_accepting_connections\x18\t \x01(\bR\x16isAcceptingConnections\"\xdf\x01\n" +
+	"\x18is_accepting_connections\x18\t \x01(\bR\x16isAcceptingConnections\"\x8b\x02\n" +
 	"\n" +
 	"StoreEvent\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x125\n" +
@@ -2496,7 +2504,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\boutcomes\x12\x1f\n" +
 	"\vlease_nanos\x18\x04 \x01(\x03R\n" +
 	"leaseNanos\x122\n" +
-	"\afailure\x18\x05 \x01(\v2\x18.depotfs.v1.DepotFailureR\afailure*\xe1\x01\n" +
+	"\afailure\x18\x05 \x01(\v2\x18.depotfs.v1.DepotFailureR\afailure\x12*\n" +
+	"\x04load\x18\xd2\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load*\xe1\x01\n" +
 	"\vItemOutcome\x12\x1c\n" +
 	"\x18ITEM_OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fITEM_OUTCOME_OK\x10\x01\x12\x17\n" +
@@ -2605,35 +2614,36 @@ var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	4,  // 25: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
 	0,  // 26: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
 	5,  // 27: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 28: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 29: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 30: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	33, // 31: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
-	0,  // 32: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 33: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
-	7,  // 34: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	9,  // 35: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	11, // 36: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	13, // 37: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	15, // 38: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	17, // 39: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	19, // 40: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
-	24, // 41: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	22, // 42: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
-	8,  // 43: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	10, // 44: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	12, // 45: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	14, // 46: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	16, // 47: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	18, // 48: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	20, // 49: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	25, // 50: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	23, // 51: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 28: depotfs.v1.StoreEvent.load:type_name -> depotfs.v1.DepotLoad
+	0,  // 29: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 30: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 31: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	33, // 32: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 33: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 34: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	7,  // 35: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	9,  // 36: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	11, // 37: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	13, // 38: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	15, // 39: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	17, // 40: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	19, // 41: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	24, // 42: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	22, // 43: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
+	8,  // 44: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 45: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 46: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 47: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 48: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 49: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 50: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	25, // 51: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	23, // 52: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
+	44, // [44:53] is the sub-list for method output_type
+	35, // [35:44] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }

@@ -31,8 +31,10 @@ type batch struct {
 	refusedAt, nextOfferAt time.Time
 	blockedErr             error // why no hop can be started; the next tick tries again
 	lastErr                error
-	// Counts of the hops that failed, of those that were late, and of the pulls among both.
+	// Counts of the hops that failed, of those that were late, and of the pulls that failed.
 	failureCount, lateCount, failedPullCount int
+	// suspectSources are the depots from which a pull was late.
+	suspectSources []exnode.DepotID
 	// idleTime is the time without any moving byte since storedBytes last rose.
 	idleTime time.Duration
 	// ignoresQueues means that its remaining offers have no MaxQueuedBytes.
@@ -52,9 +54,10 @@ const (
 type hop struct {
 	target    placement.Target
 	method    method
-	isLocal   bool // it does not cross the writer's link
-	upstream  *hop // the hop in progress whose allocations it pulls from, if any
-	isChained bool // it started with an upstream
+	isLocal   bool         // it does not cross the writer's link
+	upstream  *hop         // the hop in progress whose allocations it pulls from, if any
+	isChained bool         // it started with an upstream
+	source    exnode.Depot // the first that it pulls from, if any
 	extents   []*Extent
 	replicas  []Replica // one for each of extents
 	ctx       context.Context
@@ -67,6 +70,12 @@ type hop struct {
 	receivedBytes                       int64
 	stalledTime                         time.Duration     // since progressedAt, without the waits for the client, the upstream or the disk
 	samples                             [2]progressSample // the older one first
+	// These fields are for stragglers.go.
+	recentRate     float64
+	tickBytes      int64 // receivedBytes at the last tick
+	sourceAheadAt  time.Time
+	stragglingTime time.Duration
+	isTrial        bool // its site was slow when it started
 	// isReadable means that the depot has admitted the fill, so that its allocations can be written and pulled from.
 	isReadable bool
 	// isLate means that another hop replaces it, unless it finishes first.
@@ -123,10 +132,10 @@ func (b *batch) listSites() []exnode.Site {
 	return sites
 }
 
-// findLastHop returns the newest hop that is counted and depends on no late one, or nil.
-func (b *batch) findLastHop() *hop {
+// findLastHop returns the newest hop that is counted, depends on no late one and has a depot that isSlow rejects, or nil.
+func (b *batch) findLastHop(isSlow func(exnode.Depot) bool) *hop {
 	for _, h := range slices.Backward(b.hops) {
-		if h.isCounted() && !h.hasLateUpstream() {
+		if h.isCounted() && !h.hasLateUpstream() && (!h.isReadable || !isSlow(h.target.Depot)) {
 			return h
 		}
 	}

@@ -84,10 +84,11 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 			if b.hasData() && now.Before(s.lacksFillUntil[h.target.ID]) {
 				h = &hop{method: methodStore, target: h.target}
 			}
-			if h.method == methodStore {
-				if s.isStoringLocally = h.target.Site == s.config.WriterSite; !s.mayStore(b.byteCount) {
-					return
-				}
+			if h.method != methodPull {
+				s.isPushingLocally = h.target.Site == s.config.WriterSite
+			}
+			if h.method == methodStore && !s.mayStore(b.byteCount) {
+				return
 			}
 			s.startHop(b, h, now)
 		} else if b.lastErr = cmp.Or(b.lastErr, err); len(b.listSites()) < s.config.Policy.MinReplicas {
@@ -101,14 +102,14 @@ func (s *Scheduler) planHop(b *batch) *hop {
 	if b.hasData() && b.byteCount <= maxDirectBytes {
 		return s.planPush(b)
 	}
-	upstream := b.findLastHop()
+	upstream := b.findLastHop(func(depot exnode.Depot) bool { return s.isSlowSource(depot, b) })
 	if upstream != nil && !upstream.isReadable || b.hasPartlyFailed() {
 		return nil
 	}
 	b.removeEndedExtents()
 	switch {
 	case b.hasData() && b.failedPullCount >= maxFailedPulls:
-	case upstream != nil && !s.isSlowSource(upstream.target.Site, b):
+	case upstream != nil:
 		return &hop{method: methodPull, upstream: upstream, isChained: true}
 	case s.hasSealedSources(b):
 		return &hop{method: methodPull}
@@ -141,7 +142,7 @@ func (s *Scheduler) hasSealedSources(b *batch) bool {
 // listSources returns the sealed replicas to pull extent from. Those beyond the writer's link spare it.
 func (s *Scheduler) listSources(b *batch, extent *Extent) []exnode.Replica {
 	usable := slices.DeleteFunc(slices.Clone(extent.Sources), func(source exnode.Replica) bool {
-		return s.health.GetCondition(source.Depot) == link.Unreachable || s.isSlowSource(source.Depot.Site, b)
+		return s.health.GetCondition(source.Depot) == link.Unreachable || s.isSlowSource(source.Depot, b)
 	})
 	remote := slices.DeleteFunc(slices.Clone(usable), func(source exnode.Replica) bool { return source.Depot.Site == s.config.WriterSite })
 	if len(remote) > 0 && b.failedPullCount == 0 && b.hasData() {
@@ -150,9 +151,12 @@ func (s *Scheduler) listSources(b *batch, extent *Extent) []exnode.Replica {
 	return usable
 }
 
-// isSlowSource reports whether the upload ends much sooner if b crosses the writer's link again than if it is pulled from site.
-func (s *Scheduler) isSlowSource(site exnode.Site, b *batch) bool {
-	if site == s.config.WriterSite || !b.hasData() || s.getLinkRate() == 0 {
+// isSlowSource reports whether the upload ends much sooner if b crosses the writer's link again than if it is pulled from source.
+func (s *Scheduler) isSlowSource(source exnode.Depot, b *batch) bool {
+	site := source.Site
+	if b.hasData() && (s.slowSites[site] != nil || slices.Contains(b.suspectSources, source.ID)) {
+		return true
+	} else if site == s.config.WriterSite || !b.hasData() || s.getLinkRate() == 0 {
 		return false
 	}
 	resendTime := time.Duration(float64(b.byteCount) / s.getLinkRate() * float64(time.Second))
@@ -178,10 +182,11 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		Count: s.countRequiredSites(b) - len(sites), Length: b.byteCount, RemainingBytes: s.config.GetRemainingBytes(),
 		ExcludedSites: append(sites, s.config.Policy.ExcludedSites...), PinnedSites: s.config.Policy.PinnedSites,
 	}}
-	if b.hasData() && s.isWriterSiteKeepingUp(now) {
+	if b.hasData() && s.isWriterSiteKeepingUp(now, b.byteCount) {
 		request.WriterSite = s.config.WriterSite
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
+	request.LocalSite, request.AvoidsLocalSite = s.config.WriterSite, b.hasData()
 	request.IsReachable = s.isReachable
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
@@ -190,7 +195,8 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 				// The depots of a site may share the storage that hangs, and the timeout allows for only a few attempts.
 				return h.isLate && (h.target.ID == id || worstCondition == link.Healthy && h.target.Site == s.known[id].Site && s.isHopStalled(b, h, now))
 			})
-			return !isLate && s.health.GetCondition(s.known[id].Depot) <= worstCondition
+			isTooSlow := worstCondition == link.Healthy && s.isSiteTooSlow(now, s.known[id].Site, request.Count)
+			return !isLate && !isTooSlow && s.health.GetCondition(s.known[id].Depot) <= worstCondition
 		}
 		if target, err = s.pool.ChooseTarget(now, request); err == nil {
 			break

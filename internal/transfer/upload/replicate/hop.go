@@ -39,6 +39,7 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 	s.pool.StartTransfer(h.target.ID, b.byteCount)
 	s.pool.RecordPlaced(h.target.ID, len(h.extents), b.byteCount)
 	s.setUnreportedBytes(h, b.byteCount)
+	s.startTrial(now, h)
 	stallTimeout := s.computeStallTimeout(b)
 	var run func() []outcome
 	if h.method == methodStore {
@@ -63,6 +64,7 @@ func (s *Scheduler) computeStallTimeout(b *batch) time.Duration {
 func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
 	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
 	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
+	request.Coordinator, request.OnLoad = h.target.Coordinator, func(load *pb.DepotLoad) { s.recordLoad(h, load) }
 	request.OnProgress = func(progress depotclient.HopProgress) {
 		stream.Advance(progress.ReceivedBytes)
 		s.mutex.Lock()
@@ -95,12 +97,7 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 	} else if h.method == methodPull && h.upstream == nil {
 		request.IdleTimeout = s.computeIdleTimeout(b, h)
 	}
-	request.OnLoad = func(load *pb.DepotLoad) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.pool.RecordLoad(time.Now(), h.target.ID, load)
-		s.setUnreportedBytes(h, 0)
-	}
+	request.OnLoad = func(load *pb.DepotLoad) { s.recordLoad(h, load) }
 	request.OnProgress = func(receivedBytes int64) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -110,7 +107,9 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 			s.dispatch()
 		}
 	}
-	request.Items = s.listFillItems(b, h)
+	if request.Items = s.listFillItems(b, h); len(request.Items[0].Sources) > 0 {
+		h.source = request.Items[0].Sources[0].Depot
+	}
 	return func() []outcome {
 		results, err := s.config.Depots.Fill(h.ctx, request)
 		if err != nil {
@@ -170,6 +169,14 @@ func (s *Scheduler) recordQueued(b *batch, h *hop) {
 	h.queuedAt = now
 }
 
+// recordLoad takes a report of the depot of h, which includes h if it was admitted.
+func (s *Scheduler) recordLoad(h *hop, load *pb.DepotLoad) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pool.RecordLoad(time.Now(), h.target.ID, load)
+	s.setUnreportedBytes(h, 0)
+}
+
 // setUnreportedBytes requires s.mutex.
 func (s *Scheduler) setUnreportedBytes(h *hop, byteCount int64) {
 	s.pool.AddUnreportedBytes(h.target.ID, byteCount-h.unreportedBytes)
@@ -184,9 +191,11 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 	}
 	if h.method == methodPull {
 		s.flow.RecordPulledBytes(h.target.Site, receivedBytes-h.receivedBytes)
+	} else {
+		s.pushed.Record(h.answeredAt, receivedBytes-h.receivedBytes, 0)
 	}
 	if h.receivedBytes, h.progressedAt, h.stalledTime = receivedBytes, h.answeredAt, 0; receivedBytes == b.byteCount {
-		h.completedAt = h.answeredAt
+		s.recordCompletion(h)
 	}
 	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
 		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)

@@ -98,19 +98,25 @@ func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duratio
 	}
 }
 
-// markLate does nothing, and returns false, if no other depot could replace that of h.
+// markLate does nothing, and returns false, if no other depot could replace that of h, or only one at a slow site.
 func (s *Scheduler) markLate(b *batch, h *hop, now time.Time) bool {
 	h.isLate = true
-	if len(b.listSites()) < s.countRequiredSites(b) && !s.canPlace(b, now) {
-		h.isLate = false
-		return false
+	if len(b.listSites()) < s.countRequiredSites(b) {
+		if target, err := s.chooseTarget(b, now); err != nil || s.slowSites[target.Site] != nil && s.slowSites[h.target.Site] != nil && h.receivedBytes > 0 {
+			h.isLate = false
+			return false
+		}
 	}
-	if b.lateCount++; h.method == methodPull {
-		b.failedPullCount++
+	// Either end of a pull may be the cause, unless one is known to be slow. A slow pull has not failed.
+	isTargetSlow := s.slowSites[h.target.Site] != nil || h.receivedBytes == b.byteCount || !h.isReadable || s.pool.IsSaturated(now, h.target.ID)
+	if b.lateCount++; h.method == methodPull && !isTargetSlow {
+		b.suspectSources = append(b.suspectSources, h.source.ID)
 	}
 	if 2*h.receivedBytes < b.byteCount { // otherwise they go on until the replacement has finished
 		b.cancelDownstream(h)
 	}
-	s.health.RecordLate(h.target.ID)
+	if isTargetSlow || s.slowSites[h.source.Site] == nil {
+		s.health.RecordLate(h.target.ID)
+	}
 	return true
 }

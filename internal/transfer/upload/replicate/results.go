@@ -102,6 +102,9 @@ func (s *Scheduler) applySourceErrors(extent *Extent, result *outcome) {
 func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 	s.recordProgress(b, h, b.byteCount)
 	s.health.RecordSuccess(h.target.ID, !h.isLate)
+	if h.isTrial && !h.isLate && time.Since(h.startedAt) < idleLateFactor*s.hopTime {
+		delete(s.slowSites, h.target.Site)
+	}
 	if !h.isLocal {
 		s.hopTime = statistics.UpdateMovingAverage(s.hopTime, time.Since(h.startedAt))
 	}

@@ -69,16 +69,19 @@ type Scheduler struct {
 	known          map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
 	isSurveying    map[exnode.DepotID]bool
 	lacksFillUntil map[exnode.DepotID]time.Time
-	// goodput measures the bytes that leave the writer's site.
-	goodput placement.RateMeter
+	slowSites      map[exnode.Site]*probation
+	endedRates     []endedRate
+	// goodput measures the bytes that leave the writer's site, and pushed those that the client sends.
+	goodput, pushed placement.RateMeter
+	// diskWindowBytes bounds the size of the open batches. It is zero while the disks are no limit.
+	diskWindowBytes float64
 	// Moving averages of the time until a depot admits a fill, and until a hop to another site ends.
 	answerTime, hopTime time.Duration
 	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
 	idleTime                       time.Duration
 	openedAt, surveyedAt, wakeUpAt time.Time
 	sentDirectlyAt                 time.Time // when the last stream of bulk data to another site began
-	localRoomAt                    time.Time // when the depots of the writer's site last had room for more streams
-	isStoringLocally               bool      // the last store that was planned went to the writer's site
+	isPushingLocally               bool      // the last store or write that was planned went to the writer's site
 	blockedErr                     error     // why some batch could not be placed at the last tick
 }
 
@@ -87,8 +90,8 @@ func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
 		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
-		known: map[exnode.DepotID]*placement.Candidate{}, streams: streamCounts{byDepot: map[exnode.DepotID]int{}},
-		isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
+		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant}, streams: streamCounts{byDepot: map[exnode.DepotID]int{}},
+		slowSites: map[exnode.Site]*probation{}, isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
 	s.ctx, s.cancel = context.WithCancel(ctx)
@@ -238,9 +241,11 @@ func (s *Scheduler) runTicker() {
 			s.update(func() {
 				now := time.Now()
 				if now.Sub(tickedAt) < link.BaseStallTimeout/2 { // otherwise this process was suspended, and has yet to read the depots' reports
+					s.replaceStragglers(now)
 					s.replaceLateHops(now)
 				}
 				s.checkIdleBatches(now)
+				s.adjustDiskWindow(now)
 				tickedAt = now
 			})
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/placement"
 )
 
 // The link layer takes a queue at a depot's own link for a full link of the client, and then allows too few streams to use many
@@ -20,8 +19,6 @@ const (
 type streamCounts struct {
 	total, local int
 	byDepot      map[exnode.DepotID]int // without zeros
-	// localDepotCount is the number of depots of the writer's site in byDepot.
-	localDepotCount int
 }
 
 // stream is the part of [link.Stream] that uploads use.
@@ -57,8 +54,8 @@ func (s *Scheduler) addStreams(h *hop, count int) {
 	if counts.total, counts.byDepot[h.target.ID] = counts.total+count, before+count; before+count == 0 {
 		delete(counts.byDepot, h.target.ID)
 	}
-	if h.isLocal {
-		counts.local, counts.localDepotCount = counts.local+count, counts.localDepotCount+min(before+count, 1)-min(before, 1)
+	if s.pushed.Record(time.Now(), 0, count); h.isLocal {
+		counts.local += count
 	}
 }
 
@@ -95,23 +92,17 @@ func (s *Scheduler) mayStore(byteCount int64) bool {
 		return s.mayExceedLimit()
 	case byteCount < minExtraStoreBytes:
 		return false
-	case s.isStoringLocally && !s.areLocalLinksFull(time.Now()):
-		return s.streams.local < localStreamsPerDepot*s.pool.CountDepots(s.config.WriterSite) && s.mayExceedLimit()
+	case s.isPushingLocally && s.isWriterSiteKeepingUp(time.Now(), byteCount):
+		pushLimit, _ := s.computePushLimit(time.Now(), byteCount)
+		return s.streams.local < pushLimit && s.mayExceedLimit()
 	default:
 		return s.hasFreeStream()
 	}
 }
 
-// areLocalLinksFull reports whether all depots of the writer's site have been receiving from this client for placement.QueueTime.
-// Their links may then be the limit, unless they are on this host or the client has a rate limit.
-func (s *Scheduler) areLocalLinksFull(now time.Time) bool {
-	if s.streams.localDepotCount < s.pool.CountDepots(s.config.WriterSite) || s.flow.GetRoundTrip() == 0 || s.flow.IsPaced() {
-		s.localRoomAt = now
-	}
-	return now.Sub(s.localRoomAt) > placement.QueueTime
-}
-
-// isWriterSiteKeepingUp reports whether the first replica of b should go to the writer's site.
-func (s *Scheduler) isWriterSiteKeepingUp(now time.Time) bool {
-	return !s.areLocalLinksFull(now) && !s.pool.HasSlowDisks(now, s.config.WriterSite)
+// isWriterSiteKeepingUp reports whether the first replica of a batch of byteCount bytes should go to the writer's site.
+// The links of its depots are not the limit if they are on this host, or if the client has a rate limit.
+func (s *Scheduler) isWriterSiteKeepingUp(now time.Time, byteCount int64) bool {
+	site := s.config.WriterSite
+	return !s.pool.HasSlowDisks(now, site) && (s.flow.GetRoundTrip() == 0 || s.flow.IsPaced() || !s.pool.HasFullHostLinks(now, site, byteCount))
 }

@@ -1,9 +1,11 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
 )
 
@@ -12,11 +14,16 @@ const (
 	// The open batches have windowTime of work left for the writer's link, which allows for the wait in other sites' queues.
 	// It is longer, up to maxWindowTime, if that would be too few batches for the link, because each goes at the rate of one depot.
 	windowTime, maxWindowTime        = 2500 * time.Millisecond, 10 * time.Second
+	windowGain                       = 1.5
 	minWindowBytes, minWindowBatches = 32 << 20, 2
 	// Until the link has a rate, the window is a share of the upload, or the bytes that the client's streams move in slow start.
 	initialWindowShare, initialStreamBytes, maxInitialWindowBytes = 1.0 / 6, 3 << 20, 128 << 20
+	maxInitialBatches                                             = 8 // replaces a smaller maxInitialWindowBytes
 	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least minPushCount.
-	pushGain, minPushCount = 1.5, 8
+	pushGain, minPushCount = 2, 2
+	// While most disks have a backlog, the open batches shrink by diskWindowDecay a second. Otherwise they may grow by
+	// diskWindowGrowth and one batch, which makes the shares of several uploads converge.
+	diskWindowDecay, diskWindowGrowth = 0.1, 0.05
 	// The later hops may lag by maxLagFactor windows.
 	maxLagFactor = 4
 	// Beyond one batch for each stream, the window has room for maxIdleBatches, and one more for each bytesPerIdleBatch in it.
@@ -75,31 +82,48 @@ func (s *Scheduler) computeWindowBytes(batchBytes int64) int64 {
 	rate := s.getLinkRate()
 	if rate == 0 {
 		initialBytes := max(initialWindowShare*float64(s.config.GetRemainingBytes()), float64(s.flow.GetLimit())*initialStreamBytes)
-		return max(min(int64(initialBytes), max(maxInitialWindowBytes, minPushCount*batchBytes)), minWindowBytes)
+		return max(min(int64(initialBytes), max(maxInitialWindowBytes, maxInitialBatches*batchBytes)), minWindowBytes)
 	}
 	seconds := windowTime.Seconds()
 	if depotRate := s.pool.GetIntakeRate(time.Now()); depotRate > 0 {
-		seconds = min(max(seconds, pushGain*float64(batchBytes)/depotRate), maxWindowTime.Seconds())
+		seconds = min(max(seconds, windowGain*float64(batchBytes)/depotRate), maxWindowTime.Seconds())
 	}
 	return max(int64(rate*seconds), minWindowBytes)
 }
 
-// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once.
-func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64) int {
-	seconds := s.answerTime.Seconds()
-	if depotRate := s.pool.GetIntakeRate(now); depotRate > 0 {
-		seconds += float64(batchBytes) / depotRate
+// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once, and whether rates are known for that.
+func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64) (count int, isMeasured bool) {
+	isTarget := func(site exnode.Site) bool {
+		return site == s.config.WriterSite == (s.isPushingLocally && !s.isSendingDirectly())
 	}
-	return max(minPushCount, int(pushGain*s.goodput.GetRate()*seconds/float64(batchBytes))+1)
+	depotRate, seconds := s.pool.GetIntakeRateAt(now, isTarget), s.answerTime.Seconds()
+	if depotRate > 0 {
+		seconds += pushGain*float64(batchBytes)/depotRate + startupRoundTrips*s.flow.GetRoundTrip().Seconds()
+	}
+	return max(minPushCount, int(s.pushed.GetRate()*seconds/float64(batchBytes))+1), depotRate > 0
+}
+
+// canUseIdleStreams reports whether streams that the link layer allows should carry further batches.
+// On a full link those would only delay the older ones, and within a site its limit says little.
+func (s *Scheduler) canUseIdleStreams(isPushLimitMeasured bool) bool {
+	switch {
+	case !s.hasIdleStream():
+		return false
+	case s.flow.GetRoundTrip() == 0:
+		return true
+	default:
+		return (!s.isPushingLocally || s.isSendingDirectly()) && (!isPushLimitMeasured || s.flow.HasClearPaths())
+	}
 }
 
 // hasRoomInWindow reports whether the open batches may soon leave the writer's link idle, so that one of batchBytes should follow.
 // One that the client pushes in ranges is opened only just before it can be sent, which also binds its first replica late.
 func (s *Scheduler) hasRoomInWindow(now time.Time, batchBytes int64, isPushed bool) bool {
 	windowBytes := s.computeWindowBytes(batchBytes)
-	var unsentBytes, unstoredBytes int64
+	var openBytes, unsentBytes, unstoredBytes int64
 	var unsentCount, pushingCount, waitingCount int
 	for _, b := range s.batches {
+		openBytes += b.byteCount
 		unstoredBytes += b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas)
 		if b.sentBytes < b.byteCount {
 			unsentBytes, unsentCount = unsentBytes+b.byteCount-b.sentBytes, unsentCount+1
@@ -110,14 +134,30 @@ func (s *Scheduler) hasRoomInWindow(now time.Time, batchBytes int64, isPushed bo
 			}
 		}
 	}
-	if pushLimit := s.computePushLimit(now, batchBytes); pushingCount >= pushLimit {
-		if !s.hasIdleStream() || 2*waitingCount >= pushLimit {
-			return false
-		}
+	pushLimit, isMeasured := s.computePushLimit(now, batchBytes)
+	if pushingCount >= pushLimit && (waitingCount >= max(pushLimit, maxInitialBatches) || !s.canUseIdleStreams(isMeasured)) {
+		return false
 	}
 	return len(s.batches) < s.flow.GetLimit()+maxIdleBatches+int(unstoredBytes/bytesPerIdleBatch) &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
-		(unstoredBytes < maxLagFactor*windowBytes && !s.pool.AreDisksBehind(now, batchBytes) || len(s.batches) < maxLagFactor*minWindowBatches)
+		(unstoredBytes < maxLagFactor*windowBytes && (s.diskWindowBytes == 0 || float64(openBytes) < s.diskWindowBytes) || len(s.batches) < maxLagFactor*minWindowBatches)
+}
+
+// adjustDiskWindow must be called at each tick. A depot receives faster than it stores, so the other limits do not show slow disks.
+func (s *Scheduler) adjustDiskWindow(now time.Time) {
+	var openBytes float64
+	for _, b := range s.batches {
+		openBytes += float64(b.byteCount)
+	}
+	batchBytes := openBytes / float64(max(len(s.batches), 1))
+	switch {
+	case s.pool.AreDisksBehind(now, int64(batchBytes)):
+		s.diskWindowBytes = min(cmp.Or(s.diskWindowBytes, openBytes), openBytes) * (1 - diskWindowDecay*tickInterval.Seconds())
+	case s.diskWindowBytes > 0 && s.diskWindowBytes < 2*openBytes:
+		s.diskWindowBytes += (diskWindowGrowth*s.diskWindowBytes + batchBytes) * tickInterval.Seconds()
+	default:
+		s.diskWindowBytes = 0
+	}
 }
 
 // getLinkRate returns the bytes per second that the writer's link is known to carry, or zero.

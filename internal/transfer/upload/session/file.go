@@ -16,10 +16,10 @@ import (
 )
 
 // The window bounds what is between Add and registration, and with it the session's memory: about
-// 32,000 small files or tiny extents, or 16 GiB.
+// 32,000 small files or tiny extents, or 256 GiB, which is 20 s at 100 Gbit/s. It holds none of their bytes.
 const (
 	windowWeight   = 1 << 15
-	bytesPerWeight = 512 << 10
+	bytesPerWeight = 8 << 20
 )
 
 // The stored batches of a local file wait for a registration period, so that they share a request, which
