@@ -48,18 +48,22 @@ func (s scenario) pauseDepots(ctx context.Context, cluster *localcluster.Cluster
 }
 
 // killManagers kills one or two managers in every lease period, each time for half of it.
+// With losesQuorum it kills all but one, for longer than a lease.
 func (s scenario) killManagers(ctx context.Context, cluster *localcluster.Cluster) error {
 	faultCtx, cancel := context.WithTimeout(ctx, s.duration)
 	defer cancel()
 	killCount := 0
 	for managers := cluster.Managers(); wait.Sleep(faultCtx, s.maxLease/2) == nil; {
 		rand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
-		targets := managers[:1+rand.N(2)]
+		targets, downtime := managers[:1+rand.N(2)], s.maxLease/2
+		if s.losesQuorum {
+			targets, downtime = managers[1:], s.maxLease*3/2
+		}
 		if err := cluster.Kill(targets...); err != nil {
 			return err
 		}
 		killCount += len(targets)
-		_ = wait.Sleep(faultCtx, s.maxLease/2)
+		_ = wait.Sleep(faultCtx, downtime)
 		if err := cluster.Start(ctx, targets...); err != nil {
 			return err
 		}

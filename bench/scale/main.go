@@ -38,10 +38,10 @@ type scenario struct {
 	siteCount, depotCount      int
 	fileCount, allocationCount int
 	// Each depot's maximum lease is maxLease times a factor from 1 to leaseSpread.
-	maxLease            time.Duration
-	leaseSpread         int
-	duration            time.Duration
-	hasUsers, hasFaults bool
+	maxLease                         time.Duration
+	leaseSpread                      int
+	duration                         time.Duration
+	hasUsers, hasFaults, losesQuorum bool
 	// runJob, if set, replaces the load and its observation. It starts clientCount processes.
 	runJob      func(job, context.Context) error
 	clientCount int
@@ -79,6 +79,7 @@ func main() {
 	flags.DurationVar(&s.duration, "duration", s.duration, "how long to observe the loaded cluster")
 	flags.BoolVar(&s.hasUsers, "users", s.hasUsers, "put, stat, list and read files meanwhile")
 	flags.BoolVar(&s.hasFaults, "faults", s.hasFaults, "pause depots and kill managers meanwhile")
+	flags.BoolVar(&s.losesQuorum, "no-quorum", false, "with -faults and -users=false: leave only one manager running, for 1.5 L at a time")
 	binary := flags.String("binary", "", "depotfs executable (default: build this checkout)")
 	configPath := flags.String("config", "", "client configuration of an existing cluster to use")
 	_ = flags.Parse(os.Args[2:]) // exits on an error

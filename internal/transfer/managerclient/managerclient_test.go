@@ -22,7 +22,7 @@ type fakeManager struct {
 	status                int
 	probeDelay, callDelay time.Duration
 	leaderAddress         string
-	callCount             atomic.Int32
+	callCount, probeCount atomic.Int32
 }
 
 func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -30,6 +30,8 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Path != ReadyPath && request.URL.Path != validity.RenewalPath {
 		delay = m.callDelay
 		m.callCount.Add(1)
+	} else if request.URL.Path == ReadyPath {
+		m.probeCount.Add(1)
 	}
 	if m.status == 0 {
 		return nil, syscall.ECONNREFUSED
@@ -83,6 +85,15 @@ func TestSlowCallToReadyManagerIsNotRepeated(t *testing.T) {
 		_, _, err := timeCall(t, newTestClient(t, &fakeManager{status: http.StatusOK, callDelay: 30 * time.Second}, spare))
 		require.NoError(t, err)
 		require.Zero(t, spare.callCount.Load())
+	})
+}
+
+func TestProbesOfAnOverdueCallSlowDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := &fakeManager{status: http.StatusOK, callDelay: 30 * time.Second}
+		_, _, err := timeCall(t, newTestClient(t, busy))
+		require.NoError(t, err)
+		require.Less(t, busy.probeCount.Load(), int32(20), "one for each probeInterval would be 75")
 	})
 }
 
