@@ -106,7 +106,9 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	read, readErr := t.generateParts("read", work.readerCount, partSize)
 	smallFiles := sampledata.PlanUniform(200, 16<<10)
 	err := errors.Join(writtenErr, readErr, sampledata.Generate(t.joinPath("small"), smallFiles, rand.Uint64()), t.runUnmeasured(func() error {
-		return errors.Join(t.putToDisk("small"), runParts(read, func(index int) error { return t.putToDisk(read.getPartName(index)) }))
+		// A depot lays out its files as for a hard disk only while it measures one.
+		return errors.Join(t.setDiskSpeed(2 / *rateScale), t.putToDisk("small"),
+			runParts(read, func(index int) error { return t.putToDisk(read.getPartName(index)) }))
 	}), t.setDiskSpeed(1))
 	if err != nil {
 		return err
