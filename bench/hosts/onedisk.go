@@ -113,6 +113,7 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	if err != nil {
 		return err
 	}
+	interval := time.Duration(realDiskRate / rate * float64(time.Second))
 	ctx, stop := context.WithCancel(t.ctx)
 	defer stop()
 	var others errgroup.Group
@@ -120,13 +121,13 @@ func (t *trial) measureOneDisk(work diskWork) error {
 		others.Go(func() error { return work.fault(t, ctx) })
 	}
 	others.Go(func() error {
-		return t.repeatCommand(ctx, "small read", len(smallFiles), func(index int) error {
+		return t.repeatCommand(ctx, "small read", interval, len(smallFiles), func(index int) error {
 			_, err := t.readFile(diskClient, "small/"+smallFiles[index*37%len(smallFiles)].Path) // beyond the read-ahead of the last
 			return err
 		})
 	})
 	others.Go(func() error {
-		return t.repeatCommand(ctx, "renewal", len(smallFiles), func(int) error {
+		return t.repeatCommand(ctx, "renewal", interval, len(smallFiles), func(int) error {
 			_, err := t.runClient(diskClient, "refresh", "/small/"+smallFiles[0].Path)
 			return err
 		})
@@ -155,11 +156,10 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	return err
 }
 
-// repeatCommand runs a command up to maxCount times, until ctx ends. It records their durations.
-func (t *trial) repeatCommand(ctx context.Context, name string, maxCount int, runCommand func(index int) error) error {
+// repeatCommand runs a command up to maxCount times, with a mean pause of interval, until ctx ends. It records their durations.
+func (t *trial) repeatCommand(ctx context.Context, name string, interval time.Duration, maxCount int, runCommand func(index int) error) error {
 	var seconds []float64
-	interval := time.Duration(float64(time.Second) / *rateScale)
-	for len(seconds) < maxCount && wait.Sleep(ctx, interval) == nil {
+	for len(seconds) < maxCount && wait.Sleep(ctx, rand.N(2*interval)) == nil {
 		startedAt := time.Now()
 		if err := runCommand(len(seconds)); err != nil {
 			return err

@@ -220,6 +220,21 @@ func TestCancelledRequestLeavesTheQueue(t *testing.T) {
 	})
 }
 
+func TestDiskThatIsMostlyPausedStreamsWhileItRuns(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const cycleCount = 10
+		byteCount := f.startReaders(Requester{}, 30, extentSize)
+		for range cycleCount {
+			f.disk.SetSpeed(0)
+			time.Sleep(3 * maxHoldTime)
+			f.disk.SetSpeed(1)
+			time.Sleep(time.Second)
+		}
+
+		require.Greater(t, computeShare(byteCount, cycleCount*time.Second), 0.75)
+	})
+}
+
 // blockedFile is a file with an unwritable sector.
 type blockedFile struct {
 	disk.File

@@ -2,7 +2,6 @@ package diskqueue
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"strings"
 )
@@ -33,24 +32,20 @@ func countBytes(ranges []Range) (byteCount int64) {
 
 func computeCost(ranges []Range) int64 { return countBytes(ranges) + int64(len(ranges))*seekCost }
 
-// split yields consecutive parts of partBytes, and a last one of up to maxTailBytes more.
-func (r Range) split(partBytes int64) iter.Seq[Range] {
-	return func(yield func(Range) bool) {
-		for rest := r; rest.Length > 0; rest.Offset, rest.Length = rest.Offset+partBytes, rest.Length-partBytes {
-			if rest.Length <= partBytes+maxTailBytes {
-				yield(rest)
-				return
-			} else if !yield(Range{rest.Path, rest.Offset, partBytes}) {
-				return
-			}
-		}
+// cut returns the first headBytes of r, or all of it if it has at most maxTailBytes more.
+func (r Range) cut(headBytes int64) (head, rest Range) {
+	if r.Length <= headBytes+maxTailBytes {
+		return r, Range{}
 	}
+	return Range{r.Path, r.Offset, headBytes}, Range{r.Path, r.Offset + headBytes, r.Length - headBytes}
 }
 
 // planTurns divides ranges into turns that cost about as much as one range of turnBytes.
 func planTurns(ranges []Range) (turns [][]Range) {
-	for _, whole := range ranges {
-		for part := range whole.split(turnBytes) {
+	for _, rest := range ranges {
+		for rest.Length > 0 {
+			var part Range
+			part, rest = rest.cut(turnBytes)
 			if last := len(turns) - 1; last >= 0 && computeCost(turns[last])+part.Length <= turnBytes {
 				turns[last] = append(turns[last], part)
 			} else {

@@ -19,126 +19,113 @@ type request struct {
 	Requester
 	queue *Queue
 	start startFunc
+	turns [][]Range // what has not been submitted
 	steps errgroup.Group
-	// releaseUser and releaseTurn end the admissions that the request holds. They may be called repeatedly.
-	releaseUser, releaseTurn func()
-	hasOverdueStep           atomic.Bool
-	// unsubmittedBytes is the part of the queue's backlog that no step will remove.
-	unsubmittedBytes int64
+	// hasOverdueStep makes the request queue again, once its steps have ended. Further ones would block the others again.
+	hasOverdueStep atomic.Bool
 }
 
 // runRequest returns the first error of a step, or else that of the requester's context.
 func (q *Queue) runRequest(requester Requester, isWrite bool, ranges []Range, start startFunc) (err error) {
-	r := &request{Requester: requester, queue: q, start: start, unsubmittedBytes: countBytes(ranges)}
+	r := &request{Requester: requester, queue: q, start: start}
 	r.Context = cmp.Or(r.Context, context.Background())
-	if r.Class != ClassIdle {
-		q.utilization.addRequests(1)
-		defer q.utilization.addRequests(-1)
-	}
-	q.backlogBytes.Add(r.unsubmittedBytes)
-	defer func() {
-		q.backlogBytes.Add(-r.unsubmittedBytes)
-		err = cmp.Or(r.steps.Wait(), err)
-	}()
-	if r.Class == ClassUser && r.unsubmittedBytes <= maxSmallBytes && len(ranges) <= 2 { // blocks and their hashes
+	q.backlogBytes.Add(countBytes(ranges))
+	if r.Class == ClassUser && countBytes(ranges) <= maxSmallBytes && len(ranges) <= 2 { // blocks and their hashes
 		if r.Class = classSmall; q.expressLimit.Allow() {
-			finish := q.BeginExpress()
-			defer finish()
+			defer q.BeginExpress()()
 			for _, step := range ranges {
-				r.submitStep(step, seekCost+step.Length, nil)
+				q.meter.recordStart()
+				r.startStep(step, seekCost+step.Length, func() {})
 			}
 			return r.steps.Wait()
 		}
 	}
-	for turns := range slices.Chunk(planTurns(ranges), maxTurnsInSequence) {
-		release, err := q.users[r.Class].AcquireWithCharge(r.Context, flowKey{r.User, isWrite}, 1, computeCost(slices.Concat(turns...)))
-		if err != nil {
-			return err
-		}
-		r.releaseUser = sync.OnceFunc(release)
-		for index := 0; index < len(turns) && err == nil; index++ {
-			err = r.submitTurn(turns[index])
-		}
-		if r.releaseUser(); err != nil {
-			return err
+	for r.turns = planTurns(ranges); len(r.turns) > 0 && err == nil; {
+		err = r.submitSequence(flowKey{r.User, isWrite})
+		if r.hasOverdueStep.Load() {
+			err = cmp.Or(r.steps.Wait(), err)
+			r.hasOverdueStep.Store(false)
 		}
 	}
-	return nil
+	q.backlogBytes.Add(-countBytes(slices.Concat(r.turns...)))
+	return cmp.Or(r.steps.Wait(), err)
 }
 
-// submitTurn passes the turn on once its last step is submitted, so the disk does not idle between two.
-func (r *request) submitTurn(turn []Range) error {
-	q := r.queue
-	release, err := q.classes.AcquireWithCharge(r.Context, r.Class, 1, computeCost(turn)/weights[r.Class])
+// submitSequence submits up to maxTurnsInSequence turns as one request of a user.
+func (r *request) submitSequence(key flowKey) error {
+	turnCount := min(len(r.turns), maxTurnsInSequence)
+	release, err := r.queue.users[r.Class].AcquireWithCharge(r.Context, key, 1, computeCost(slices.Concat(r.turns[:turnCount]...)))
 	if err != nil {
 		return err
 	}
-	r.releaseTurn = sync.OnceFunc(release)
-	defer r.releaseTurn()
-	for _, part := range turn {
-		for step := range part.split(q.meter.getStepBytes()) {
-			cost := step.Length
-			if step.Offset == part.Offset {
-				cost += seekCost
-			}
-			releaseWindow, err := r.acquireWindow(cost)
-			if err != nil {
-				return err
-			}
-			r.submitStep(step, cost, sync.OnceFunc(releaseWindow))
-		}
+	release = sync.OnceFunc(release)
+	defer release()
+	for ; turnCount > 0 && err == nil && !r.hasOverdueStep.Load(); turnCount-- {
+		err = r.submitTurn(release)
 	}
-	return nil
+	return err
 }
 
-// acquireWindow waits for the request's own steps if one is overdue, because further ones would block the window again.
-func (r *request) acquireWindow(cost int64) (release func(), err error) {
-	for {
-		if release, err = r.queue.window.Acquire(r.Context, struct{}{}, cost); err != nil || !r.hasOverdueStep.Swap(false) {
-			return release, err
-		}
-		release()
-		_ = r.steps.Wait() // runRequest returns the error
+// submitTurn passes the turn on once its last step is submitted, so the disk does not idle between two.
+func (r *request) submitTurn(releaseUser func()) error {
+	q := r.queue
+	releaseTurn, err := q.classes.AcquireWithCharge(r.Context, r.Class, 1, computeCost(r.turns[0])/weights[r.Class])
+	if err != nil {
+		return err
 	}
-}
-
-// submitStep returns without waiting for the disk. releaseWindow is nil for an express request.
-func (r *request) submitStep(step Range, cost int64, releaseWindow func()) {
-	q, finish := r.queue, func() {}
-	q.meter.recordStart()
-	if releaseWindow != nil {
+	releaseTurn = sync.OnceFunc(releaseTurn)
+	defer releaseTurn()
+	for positioningCost := int64(seekCost); len(r.turns[0]) > 0; {
+		step, rest := r.turns[0][0].cut(q.meter.getStepBytes())
+		cost := positioningCost + step.Length
+		releaseWindow, err := q.window.Acquire(r.Context, struct{}{}, cost)
+		if err != nil {
+			return err
+		} else if r.hasOverdueStep.Load() {
+			releaseWindow()
+			return nil
+		}
+		if r.turns[0][0], positioningCost = rest, 0; rest.Length == 0 {
+			r.turns[0], positioningCost = r.turns[0][1:], seekCost
+		}
+		q.meter.recordStart() // the disk is busy with express operations, too
 		if q.IsSlow() {
 			q.express.waitForEarlier()
 		}
-		releaseTurn, releaseUser := r.releaseTurn, r.releaseUser
+		releaseWindow = sync.OnceFunc(releaseWindow)
 		timer := time.AfterFunc(maxHoldTime, func() {
 			r.hasOverdueStep.Store(true)
 			releaseWindow()
 			releaseTurn()
 			releaseUser()
 		})
-		finish = func() {
+		r.startStep(step, cost, func() {
 			timer.Stop()
 			releaseWindow()
-		}
+		})
 	}
-	finishWatch := func() {}
+	r.turns = r.turns[1:]
+	return nil
+}
+
+// startStep follows meter.recordStart, and returns without waiting for the disk.
+func (r *request) startStep(step Range, cost int64, onEnd func()) {
+	q, finish := r.queue, func() {}
 	if r.OnStep != nil {
-		finishWatch = r.OnStep()
+		finish = r.OnStep()
 	}
 	waitForEnd := r.start(step)
-	r.unsubmittedBytes -= step.Length
 	r.steps.Go(func() (err error) {
-		defer finish()
-		defer finishWatch()
-		defer q.backlogBytes.Add(-step.Length)
 		if waitForEnd == nil {
 			q.meter.recordEnd(0, 0)
-			return nil
+		} else {
+			err = waitForEnd()
+			q.meter.recordEnd(step.Length, cost)
+			q.updateLimits()
 		}
-		err = waitForEnd()
-		q.meter.recordEnd(step.Length, cost)
-		q.updateLimits()
+		q.backlogBytes.Add(-step.Length)
+		finish()
+		onEnd()
 		return err
 	})
 }
