@@ -76,41 +76,6 @@ func (r *Reader) openCurrent(id exnode.AllocationID) (Content, error) {
 	}
 }
 
-// Range is Length bytes of an allocation from Offset, and with WithHashes its block hashes.
-type Range struct {
-	ID             exnode.AllocationID
-	Offset, Length int64
-	WithHashes     bool
-}
-
-// Prefetch waits until ranges can be read without the disk. It skips what is not stored, and leaves I/O errors to the reads.
-// It fails only if the context of the Requester ends.
-func (r *Reader) Prefetch(ranges ...Range) error {
-	fileRanges := make([]diskqueue.Range, 0, len(ranges))
-	var previous entry
-	var path string
-	for _, requested := range ranges {
-		found, err := r.store.getStoredEntry(requested.ID)
-		if err != nil || requested.Offset+requested.Length > int64(found.length) {
-			continue
-		}
-		if found.kind != inSegment || previous.kind != inSegment || found.number != previous.number {
-			previous, path = found, r.store.directory.getDataPath(&found)
-		}
-		start, length := int64(found.offset), int64(found.length)
-		fileRanges = append(fileRanges, diskqueue.Range{Path: path, Offset: start + requested.Offset, Length: requested.Length})
-		if requested.WithHashes {
-			fileRanges = append(fileRanges, diskqueue.Range{Path: path, Offset: start + length, Length: found.getStoredSize() - length})
-		}
-	}
-	return r.store.prefetchRanges(r.Requester, fileRanges...)
-}
-
-func (s *Store) prefetchRanges(requester diskqueue.Requester, ranges ...diskqueue.Range) error {
-	requester.OnStep = s.watchRead
-	return s.directory.queue.Prefetch(requester, ranges...)
-}
-
 // Locate returns the file and offset of an allocation's bytes.
 func (s *Store) Locate(id exnode.AllocationID) (path string, offset int64, err error) {
 	found, err := s.getStoredEntry(id)
