@@ -37,6 +37,10 @@ func (s *Server) registerMetrics() {
 	addGauge("damaged_allocations", "Allocations recently found missing, truncated, corrupt or unreadable.", func(status Status) int64 { return status.Damage.Count })
 	addGauge("active_transfers", "Recent peak number of concurrent user transfers.", func(status Status) int64 { return int64(status.ActiveTransfers) })
 	addGauge("cache_bytes", "Size of the site cache, which counts as free space.", func(status Status) int64 { return status.Cache.SizeBytes })
+	addGauge("disk_backlog_bytes", "Bytes that wait for the disk.", func(Status) int64 { return s.diskQueue.GetLoad().BacklogBytes })
+	addGauge("disk_bytes_per_second", "Recent rate of the disk while it was busy.", func(Status) int64 {
+		return int64(s.diskQueue.GetLoad().BytesPerSecond)
+	})
 	addCounter("cache_hit_bytes_total", "Bytes served from the site cache, or from a fetch for another reader.", func() int64 { return s.cache.GetStatus().HitBytes })
 	addCounter("cache_miss_bytes_total", "Bytes that the site cache fetched for a reader.", func() int64 { return s.cache.GetStatus().MissBytes })
 	addCounter("expired_allocations_total", "Allocations whose lease ended.", func() int64 { return s.store.GetUsage().ExpiredCount })

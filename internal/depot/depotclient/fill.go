@@ -69,9 +69,6 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 		if request.OnLoad != nil {
 			request.OnLoad(response.GetLoad())
 		}
-		if response.GetProgress().GetActivity() == ActivityQueued {
-			ReportQueued(ctx)
-		}
 		return response.GetProgress()
 	}
 	sentAt := time.Now()
