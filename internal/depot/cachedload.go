@@ -51,7 +51,7 @@ func (s *Server) fetchForCache(ctx context.Context, ranges []*fetch.Range) {
 	for _, requested := range ranges {
 		addBlock := requested.OnBlock
 		requested.OnBlock = func(offset int64, block []byte, hashes exnode.BlockHashes) error {
-			s.load.inboundBytes.Add(int64(len(block)))
+			s.load.recordReader(len(block))
 			return cmp.Or(s.traffic.inbound.waitForBytes(ctx, len(block), func() {}), addBlock(offset, block, hashes))
 		}
 	}
@@ -82,6 +82,8 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 	for _, item := range load.Items {
 		if len(item.Replicas) == 0 {
 			peerItems = append(peerItems, item.LoadItem)
+		} else if item.UsesPeers { // the reader needs the site's link even if the cache declines
+			s.load.recordReader(0)
 		}
 	}
 	writer.Header().Set("Content-Type", binaryContentType)

@@ -28,7 +28,6 @@ type attempt struct {
 	isInOnBlock bool
 	onBlockTime time.Duration
 
-	sentAt                       time.Time
 	startedAt, lastBlockAt       time.Time // both exclude the wait in a queue
 	queuedAt                     time.Time // of the last report that it waits in a queue
 	expectedBytes, receivedBytes int64
@@ -69,7 +68,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	} else {
 		a.stream = a.job.flow.StartStream(a.source.Depot, a.expectedBytes)
 	}
-	a.sentAt, a.startedAt, a.lastBlockAt = now, now, now
+	a.startedAt, a.lastBlockAt = now, now
 	a.job.flow.Charge(a.expectedBytes)
 	ctx, a.cancel = context.WithCancelCause(depotclient.WithQueueHandler(ctx, a.recordQueued))
 	go func() {
@@ -122,20 +121,15 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
 func (a *attempt) checkProgress() {
-	a.leaveLongQueue()
 	delay := a.assessDelay()
 	// Only a block ends a silence, or the lateness that it caused.
-	a.isLate = a.isLate && a.isSilent || delay.Lateness >= a.getRequiredLateness()
+	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
 	a.isSilent, a.wasLate = a.isSilent || a.isLate && delay.IsSilent, a.wasLate || a.isLate
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
 	if !a.isCancelled && (a.receivedBytes < a.expectedBytes || a.isSilent) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
 		a.isCancelled = true
 		a.cancel(errReplaced)
 	}
-}
-
-func (a *attempt) getRequiredLateness() float64 {
-	return float64(uint64(1) << min(a.replacedCount, 32))
 }
 
 func (a *attempt) isNeededFor(request *sourceRequest) bool {

@@ -232,10 +232,13 @@ func (j *job) hasRateForAttempt() bool {
 // same depot can serve until the request has one unit, and returns the rest.
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
-	started := &attempt{job: j}
-	started.source, _ = j.chooseCheapest(choices[0].task, choices[0].best, min(roomBytes, choices[0].task.Length))
-	if (started.source.kind == kindSiteCache || choices[0].task.announcement != nil) && j.flow.GetMaxRate() == 0 {
-		roomBytes = max(roomBytes, minSharedUnit) // waits for other depots lower the measured rate, and with it the unit
+	started := &attempt{job: j, source: j.chooseCheapest(choices[0].task, choices[0].best, min(roomBytes, choices[0].task.Length))}
+	switch {
+	case j.flow.GetMaxRate() > 0:
+	case choices[0].task.announcement != nil: // the cache's reader has chosen the size and the number of the requests
+		roomBytes = MaxRequestBytes
+	case started.source.kind == kindSiteCache: // waits for other depots lower the measured rate, and with it the unit
+		roomBytes = max(roomBytes, minSharedUnit)
 	}
 	for _, next := range choices {
 		index := slices.IndexFunc(next.best, started.source.sharesRequestWith)

@@ -26,36 +26,35 @@ func (a *attempt) recordQueued() {
 			request.task.OnQueued()
 		}
 	}
+	a.leaveQueue()
 }
 
-// leaveLongQueue cancels a queued attempt once it has waited much longer than is usual, and than another replica is expected
-// to take for each of its ranges. A site's cache is not left, because it chooses the best source itself.
-func (a *attempt) leaveLongQueue() {
-	if a.isCancelled || a.source.kind == kindSiteCache || a.receivedBytes > 0 || time.Since(a.queuedAt) >= wire.QueueReportTimeout {
+// leaveQueue cancels a short read that waits in a queue, if each of its ranges has another replica that is not known to be busy.
+// A site's cache is not left, because it chooses the best source itself.
+func (a *attempt) leaveQueue() {
+	if a.source.kind == kindSiteCache || a.requests[0].task.isBulk() {
 		return
 	}
-	waited := time.Duration(float64(time.Since(a.sentAt)) / a.getRequiredLateness())
-	if a.requests[0].task.isBulk() && waited < a.job.flow.GetMaxQueueTime() { // the disk may be reading the section already
-		return
-	}
-	lacksBetterSource := func(request *sourceRequest) bool {
-		others := slices.DeleteFunc(a.job.listUntriedReplicas(request.task, a.queuedAt), func(other source) bool {
-			return a.job.rankSource(other, request.task.AvoidedSites) >= rankSlow
-		})
-		_, cost := a.job.chooseCheapest(request.task, others, request.task.Length)
-		return len(others) == 0 || cost > waited.Seconds()
-	}
-	if !slices.ContainsFunc(a.requests, lacksBetterSource) {
+	a.job.health.RecordLate(a.source.Depot.ID)
+	if !a.isCancelled && !slices.ContainsFunc(a.requests, a.lacksIdleSource) {
 		a.isCancelled = true
-		a.job.health.RecordLate(a.source.Depot.ID)
 		a.cancel(errReplaced)
 	}
 }
 
-// assessDelay returns how the attempt compares with a new one. A wait in a depot's queue or for the receiver is no delay.
+func (a *attempt) lacksIdleSource(request *sourceRequest) bool {
+	return !slices.ContainsFunc(a.job.listUntriedReplicas(request.task, a.queuedAt), func(other source) bool {
+		return a.job.rankSource(other, request.task.AvoidedSites) < rankSlow
+	})
+}
+
+// assessDelay returns how the attempt compares with a new one. A wait for the receiver is no delay, and nor is
+// one in a depot's queue, unless a bulk read waits far longer than others do. Its disk may be reading the section already.
 func (a *attempt) assessDelay() link.Delay {
-	switch {
-	case time.Since(a.queuedAt) < wire.QueueReportTimeout:
+	switch isQueued := time.Since(a.queuedAt) < wire.QueueReportTimeout; {
+	case isQueued && a.source.kind == kindReplica && a.receivedBytes == 0 && a.requests[0].task.isBulk():
+		return a.stream.AssessQueueTime()
+	case isQueued:
 		return link.Delay{}
 	case a.source.kind == kindSiteCache:
 		return a.assessSiteCacheDelay()

@@ -138,8 +138,9 @@ func (t *task) getSection() sectionKey {
 	return sectionKey{t.Extent.Digest, start / SectionBytes}
 }
 
-// chooseCheapest returns the source that is expected to deliver byteCount bytes of a task first, and its cost in seconds.
-func (f *Fetcher) chooseCheapest(t *task, sources []source, byteCount int64) (cheapest source, leastCost float64) {
+// chooseCheapest returns the source that is expected to deliver byteCount bytes of a task first.
+func (f *Fetcher) chooseCheapest(t *task, sources []source, byteCount int64) (cheapest source) {
+	var leastCost float64
 	sectionDepot, hasSectionDepot := f.sectionDepots.Peek(t.getSection())
 	for index, candidate := range sources {
 		cost := f.flow.EstimateCost(candidate.Depot, byteCount, hasSectionDepot && candidate.Depot.ID == sectionDepot)
@@ -147,5 +148,5 @@ func (f *Fetcher) chooseCheapest(t *task, sources []source, byteCount int64) (ch
 			cheapest, leastCost = candidate, cost
 		}
 	}
-	return cheapest, leastCost
+	return cheapest
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// rateRetention is how long the measured rate of an unused site or depot stands, before it is tried again.
 	rateRetention = 15 * time.Second
-	// continuationGain is how many times faster another depot must be to take over a part of an extent that one has begun to send.
+	// continuationGain is how many times faster another site must be to take over a part of an extent that one has begun to send.
 	continuationGain = 2
 )
 
@@ -56,7 +56,7 @@ func (f *Flow) isMeasured(measured meter) bool {
 // EstimateCost orders the depots from which byteCount bytes could come. It is the seconds that a stream takes there, so
 // streams run at similar rates everywhere: a slow site or depot gets a share that fits it, and is no long tail.
 // It grows weakly with a site's streams, which spreads them over the sites that are equally fast. The streams of a depot
-// are assumed to share what it has delivered so far, unless isContinuation: it has sent the bytes before these, and has read ahead.
+// share what it has delivered so far, and wait for its disk. isContinuation means that it is reading these bytes ahead already.
 func (f *Flow) EstimateCost(depot exnode.Depot, byteCount int64, isContinuation bool) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -65,19 +65,20 @@ func (f *Flow) EstimateCost(depot exnode.Depot, byteCount int64, isContinuation 
 	if f.isMeasured(site) {
 		rate = site.predictStreamRate()
 	}
-	switch isMeasured := f.isMeasured(host); {
-	case isContinuation && isMeasured:
-		rate = min(rate, host.predictStreamRate())
-	case isMeasured:
+	switch {
+	case isContinuation:
+	case f.isMeasured(host):
 		rate = min(rate, host.getGoodput()/float64(1+host.streamCount))
-	case !isContinuation:
+	default:
 		rate /= float64(1 + host.streamCount)
 	}
-	cost := (f.paths.getRoundTrip(depot.Site).Seconds() + float64(byteCount)/max(rate, 1)) * math.Cbrt(float64(1+site.streamCount))
+	seconds := f.paths.getRoundTrip(depot.Site).Seconds() + float64(byteCount)/max(rate, 1)
 	if isContinuation {
-		return cost / continuationGain
+		seconds /= continuationGain
+	} else {
+		seconds += f.queueTime.Seconds()
 	}
-	return cost
+	return seconds * math.Cbrt(float64(1+site.streamCount))
 }
 
 // IsLocalDepotSlow reports whether the next stream should go to another site although a local depot could serve it:

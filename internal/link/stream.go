@@ -120,11 +120,11 @@ func (s *Stream) RecordQueued() {
 	s.startedAt, s.progressedAt = time.Now(), time.Now()
 }
 
-// GetMaxQueueTime returns the wait in a depot's queue after which a long request should try another depot.
-func (f *Flow) GetMaxQueueTime() time.Duration {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return queueLateFactor * cmp.Or(f.queueTime, BaseStallTimeout)
+// AssessQueueTime compares the wait of a stream that is in a depot's queue with that of the others.
+func (s *Stream) AssessQueueTime() Delay {
+	s.flow.mutex.Lock()
+	defer s.flow.mutex.Unlock()
+	return Delay{Lateness: s.queueTime.Seconds() / (queueLateFactor * cmp.Or(s.flow.queueTime, BaseStallTimeout).Seconds())}
 }
 
 // Finish ends the stream. hasSucceeded means that all its bytes were delivered.

@@ -102,7 +102,8 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 // hasRoomForBatch is false only while a batch is running.
 func (b *batcher) hasRoomForBatch() bool {
 	b.resizeBuffers()
-	heldBytes, window := b.heldBytes.Load(), max(minWindow, int64(b.flow.GetGoodput()*windowTime.Seconds()))
+	heldBytes := b.heldBytes.Load()
+	window := max(minWindow, int64(b.flow.GetGoodput()*max(windowTime, windowRoundTrips*b.flow.GetRoundTrip()).Seconds()))
 	return heldBytes == 0 || heldBytes < window && budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
 }
 

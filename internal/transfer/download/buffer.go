@@ -6,12 +6,12 @@ import (
 	"weak"
 )
 
-// bufferRoundTrips is how long a request may hold its buffer: for a handshake, slow start and the wait for a disk.
-const bufferRoundTrips = 16
+// windowRoundTrips is three times what a request on a new connection takes, so that the goodput can double meanwhile.
+const windowRoundTrips = 32
 
 // resizeBuffers makes the memory for buffers follow the bandwidth-delay product.
 func (e *Engine) resizeBuffers() {
-	e.buffers.SetDemand(int64(e.flow.GetGoodput() * e.flow.GetRoundTrip().Seconds() * bufferRoundTrips))
+	e.buffers.SetDemand(int64(e.flow.GetGoodput() * e.flow.GetRoundTrip().Seconds() * windowRoundTrips))
 }
 
 // bufferPools holds buffers by the base 2 logarithm of their capacity. At
