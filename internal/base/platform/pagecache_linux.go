@@ -20,9 +20,9 @@ func StartWriteback(file *os.File, offset, length int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-// Preallocate hints that the file will have size bytes. ext4 otherwise rounds large files up to 8 MiB, and leaves gaps between them.
-func Preallocate(file *os.File, size int64) {
-	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+// Preallocate hints that a range should be contiguous on the disk. ext4 otherwise allocates pieces of up to 8 MiB.
+func Preallocate(file *os.File, offset, length int64) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
 // WriteBack waits until the disk has a range, which does not make it durable. A later sync does not repeat its error.

@@ -18,7 +18,7 @@ func SyncData(file *os.File) error { return file.Sync() }
 func StartWriteback(*os.File, int64, int64) {}
 
 // Preallocate is a hint that only Linux takes.
-func Preallocate(*os.File, int64) {}
+func Preallocate(*os.File, int64, int64) {}
 
 // WriteBack leaves the write to the next sync, except on Linux.
 func WriteBack(*os.File, int64, int64) error { return nil }

@@ -41,8 +41,8 @@ type File interface {
 	SyncData() error
 	// StartWriteback hints that a range should go to disk now, so that a later sync has less to wait for.
 	StartWriteback(offset, length int64)
-	// Preallocate hints that the file will have size bytes, which should be contiguous and directly follow the previous such file.
-	Preallocate(size int64)
+	// Preallocate hints that a range should be contiguous on the disk.
+	Preallocate(offset, length int64)
 	// WriteBack waits until the disk has a range, which does not make it durable. A later sync does not repeat its error.
 	WriteBack(offset, length int64) error
 	// IsCached reports whether a range can be read without the disk.

@@ -57,7 +57,7 @@ type osFile struct{ *os.File }
 func (f osFile) Stat() (Info, error)                 { return convertInfo(f.File.Stat()) }
 func (f osFile) SyncData() error                     { return platform.SyncData(f.File) }
 func (f osFile) StartWriteback(offset, length int64) { platform.StartWriteback(f.File, offset, length) }
-func (f osFile) Preallocate(size int64)              { platform.Preallocate(f.File, size) }
+func (f osFile) Preallocate(offset, length int64)    { platform.Preallocate(f.File, offset, length) }
 func (f osFile) WriteBack(offset, length int64) error {
 	return platform.WriteBack(f.File, offset, length)
 }

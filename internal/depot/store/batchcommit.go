@@ -89,7 +89,6 @@ func (b *Batch) listFileItems() []*batchItem {
 func (b *Batch) writeBack() {
 	var writes sync.WaitGroup
 	for _, item := range b.listFileItems() {
-		item.file.preallocate(item.getStoredSize())
 		writes.Go(func() { item.file.writeBack(b.Requester, 0, item.getStoredSize()) })
 	}
 	if b.segments != nil {

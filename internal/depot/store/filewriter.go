@@ -60,20 +60,19 @@ func (w *fileWriter) startWriteback(unitStart int64) {
 	}
 }
 
-// preallocate keeps a file on a slow disk contiguous, although it is written back in steps.
-func (w *fileWriter) preallocate(size int64) {
-	if w.err == nil && w.reserve.directory.queue.IsSlow() {
-		defer w.reserve.directory.watchWrite()()
-		w.file.Preallocate(size)
-	}
-}
-
 // writeBack waits until the disk has the bytes from offset to end.
 func (w *fileWriter) writeBack(requester diskqueue.Requester, offset, end int64) {
-	if w.err == nil {
-		requester.OnStep = w.reserve.directory.watchWrite
-		w.err = w.reserve.directory.queue.WriteBack(requester, w.file, offset, end-offset)
+	if w.err != nil {
+		return
 	}
+	directory := w.reserve.directory
+	if directory.queue.IsSlow() { // each step would otherwise be allocated by itself
+		finish := directory.watchWrite()
+		w.file.Preallocate(offset, end-offset)
+		finish()
+	}
+	requester.OnStep = directory.watchWrite
+	w.err = directory.queue.WriteBack(requester, w.file, offset, end-offset)
 }
 
 func (w *fileWriter) sync() error {

@@ -87,7 +87,7 @@ func (f *file) SyncData() error { return f.fileSystem.intercept(Sync, f.path, f.
 
 func (*file) Close() error                    { return nil }
 func (*file) StartWriteback(_, _ int64)       {}
-func (*file) Preallocate(int64)               {}
+func (*file) Preallocate(_, _ int64)          {}
 func (*file) WriteBack(_, _ int64) error      { return nil }
 func (*file) IsCached(_, _ int64) bool        { return true }
 func (*file) StartPrefetch(_, _ int64) func() { return func() {} }
