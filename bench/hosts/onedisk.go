@@ -24,9 +24,10 @@ const (
 	diskWriterCount, diskReaderCount = 8, 30
 	// A paused disk works for runningTime after each pauseTime.
 	runningTime, pauseTime = time.Second, 7 * time.Second
+	pausedSpeed            = float64(runningTime) / float64(runningTime+pauseTime)
 )
 
-var diskClient = host{}
+var diskClient, diskResource = host{}, wan.FormatHostResource(getDepotAddress(0, 0), wan.HardDisk)
 
 // buildOneDiskNetwork leaves -scale to setDiskSpeed, which also slows the seeks.
 func buildOneDiskNetwork() network {
@@ -46,7 +47,7 @@ func init() {
 	addScenario("disk-writers", "only the writers", diskWork{writerCount: diskWriterCount, speed: 1})
 	addScenario("disk-readers", "only the readers", diskWork{readerCount: diskReaderCount, speed: 1})
 	addScenario("disk-slow", "both, on a disk that falls to 2% just after the start", both(slowFactor, (*trial).slowDownDisk))
-	addScenario("disk-paused", "both, on a disk that stops for 7 s of every 8", both(runningTime.Seconds()/(runningTime+pauseTime).Seconds(), (*trial).pauseDisk))
+	addScenario("disk-paused", "both, on a disk that stops for 7 s of every 8", both(pausedSpeed, (*trial).pauseDisk))
 }
 
 // diskFault changes the disk's speed until ctx ends.
@@ -59,7 +60,7 @@ type diskWork struct {
 }
 
 func (t *trial) setDiskSpeed(factor float64) error {
-	return t.ScaleResources(wan.FormatHostResource(getDepotAddress(0, 0), wan.HardDisk), factor**rateScale)
+	return t.ScaleResources(diskResource, factor**rateScale)
 }
 
 func (t *trial) slowDownDisk(context.Context) error {
@@ -85,7 +86,9 @@ func (t *trial) generateParts(name string, count int, partSize int64) (run, erro
 	fileCount := (partSize + int64(maxFileSize) - 1) / int64(maxFileSize)
 	files := sampledata.PlanUniform(int(fileCount), partSize/fileCount)
 	r := run{name, count, int64(count) * sampledata.SumSizes(files)}
-	return r, runParts(r, func(index int) error { return sampledata.Generate(t.joinPath(r.getPartName(index)), files, rand.Uint64()) })
+	return r, runParts(r, func(index int) error {
+		return sampledata.Generate(t.joinPath(r.getPartName(index)), files, rand.Uint64())
+	})
 }
 
 func (t *trial) putToDisk(name string) error {
@@ -105,7 +108,8 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	written, writtenErr := t.generateParts("written", work.writerCount, 2*partSize)
 	read, readErr := t.generateParts("read", work.readerCount, partSize)
 	smallFiles := sampledata.PlanUniform(200, 16<<10)
-	err := errors.Join(writtenErr, readErr, sampledata.Generate(t.joinPath("small"), smallFiles, rand.Uint64()), t.runUnmeasured(func() error {
+	smallErr := sampledata.Generate(t.joinPath("small"), smallFiles, rand.Uint64())
+	err := errors.Join(writtenErr, readErr, smallErr, t.runUnmeasured(func() error {
 		// A depot lays out its files as for a hard disk only while it measures one.
 		return errors.Join(t.setDiskSpeed(2 / *rateScale), t.putToDisk("small"),
 			runParts(read, func(index int) error { return t.putToDisk(read.getPartName(index)) }))
@@ -134,7 +138,9 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	})
 	step, err := t.measureStep(func() error {
 		var writers errgroup.Group
-		writers.Go(func() error { return runParts(written, func(index int) error { return t.putToDisk(written.getPartName(index)) }) })
+		writers.Go(func() error {
+			return runParts(written, func(index int) error { return t.putToDisk(written.getPartName(index)) })
+		})
 		return errors.Join(runParts(read, func(index int) error {
 			return t.getFromDisk(read.getPartName(index), fmt.Sprint("copies/", index))
 		}), writers.Wait())
@@ -145,7 +151,7 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	}
 	t.addTime("all commands", step.elapsed, computeTransferTime(written.size+read.size, rate))
 	t.addFigure("seeks per GB", float64(step.sumDisks().SeekCount)/float64(written.size+read.size)*1e9)
-	t.addFigure("disk busy, %", 100*step.usage[wan.FormatHostResource(getDepotAddress(0, 0), wan.HardDisk)].BusyTime.Seconds()/step.elapsed.Seconds())
+	t.addFigure("disk busy, %", 100*step.usage[diskResource].BusyTime.Seconds()/step.elapsed.Seconds())
 	if work.readerCount > 0 {
 		err = errors.Join(sampledata.CompareContents(t.joinPath(read.name), t.joinPath("copies")), os.RemoveAll(t.joinPath("copies")))
 	}
@@ -157,11 +163,11 @@ func (t *trial) measureOneDisk(work diskWork) error {
 }
 
 // repeatCommand runs a command up to maxCount times, with a mean pause of interval, until ctx ends. It records their durations.
-func (t *trial) repeatCommand(ctx context.Context, name string, interval time.Duration, maxCount int, runCommand func(index int) error) error {
+func (t *trial) repeatCommand(ctx context.Context, name string, interval time.Duration, maxCount int, command func(int) error) error {
 	var seconds []float64
 	for len(seconds) < maxCount && wait.Sleep(ctx, rand.N(2*interval)) == nil {
 		startedAt := time.Now()
-		if err := runCommand(len(seconds)); err != nil {
+		if err := command(len(seconds)); err != nil {
 			return err
 		}
 		seconds = append(seconds, time.Since(startedAt).Seconds())

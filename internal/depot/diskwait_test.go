@@ -27,7 +27,8 @@ func TestWaitForTheDiskIsReportedToTheCaller(t *testing.T) {
 
 	hardDisk.DropCaches()
 	hardDisk.SetSpeed(0)
-	loaded, err := f.client.Load(ctx, depot, []depotclient.LoadItem{extents[0].buildLoadItem(0)}, func(int, int64, []byte) error { return nil })
+	items := []depotclient.LoadItem{extents[0].buildLoadItem(0)}
+	loaded, err := f.client.Load(ctx, depot, items, func(int, int64, []byte) error { return nil })
 	require.NoError(t, err)
 	require.NoError(t, loaded[0].Err)
 

@@ -79,7 +79,8 @@ func (l loadResponse) writeItems(items []wire.LoadItem, readsAhead bool) error {
 				item.Offset, item.Length = item.Offset-item.Offset%wire.SectionBytes, item.Length+item.Offset%wire.SectionBytes
 				item.WithHashes = item.WithHashes || item.Offset+item.Length == item.AllocationLength
 			}
-			ranges = append(ranges, store.Range{ID: item.Key.AllocationID(), Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes})
+			id := item.Key.AllocationID()
+			ranges = append(ranges, store.Range{ID: id, Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes})
 			byteCount += item.Length
 		}
 		if err := l.reader.Prefetch(ranges...); err != nil {

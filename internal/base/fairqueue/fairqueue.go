@@ -56,7 +56,8 @@ func (q *Queue[Key]) Acquire(ctx context.Context, key Key, cost int64) (release 
 	return q.AcquireWithCharge(ctx, key, cost, q.clampCost(cost))
 }
 
-// AcquireWithCharge is Acquire, but charge replaces cost in the order of the requests. A flow that is charged half as much gets twice the share.
+// AcquireWithCharge is Acquire, but charge replaces cost in the order of the requests.
+// A flow that is charged half as much gets twice the share.
 func (q *Queue[Key]) AcquireWithCharge(ctx context.Context, key Key, cost, charge int64) (release func(), err error) {
 	added := q.addRequest(key, cost, charge)
 	if added == nil {
@@ -111,7 +112,8 @@ func (q *Queue[Key]) addRequest(key Key, cost, charge int64) *request {
 	q.waiterCount++
 	q.arrivalCount++
 	owner.finishTime = max(owner.finishTime, q.virtualTime) + charge
-	added := &request{cost: q.clampCost(cost), charge: charge, finishTime: owner.finishTime, arrivalNumber: q.arrivalCount, granted: make(chan struct{})}
+	added := &request{cost: q.clampCost(cost), charge: charge, finishTime: owner.finishTime, arrivalNumber: q.arrivalCount}
+	added.granted = make(chan struct{})
 	owner.waiters = append(owner.waiters, added)
 	q.grantRequests()
 	return added

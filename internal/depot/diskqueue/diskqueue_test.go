@@ -105,7 +105,8 @@ func TestUsersGetEqualSharesHoweverManyRequestsTheyHave(t *testing.T) {
 }
 
 func TestEachClassGetsItsShareBesideUsers(t *testing.T) {
-	for class, expectedRatio := range map[Class]float64{ClassUrgent: 3, ClassBackground: 0.25, ClassVerification: 0.125, ClassIdle: 1.0 / 32} {
+	ratios := map[Class]float64{ClassUrgent: 3, ClassBackground: 0.25, ClassVerification: 0.125, ClassIdle: 1.0 / 32}
+	for class, expectedRatio := range ratios {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			var users []*atomic.Int64
 			for index := range 4 {
@@ -120,7 +121,8 @@ func TestEachClassGetsItsShareBesideUsers(t *testing.T) {
 }
 
 func TestSmallReadAndSyncPassTheQueueAndAStream(t *testing.T) {
-	for speed, maxWait := range map[float64]time.Duration{1: 60 * time.Millisecond, 0.02: 1200 * time.Millisecond} { // a seek then takes 500 ms
+	// At 2%, a seek takes 500 ms.
+	for speed, maxWait := range map[float64]time.Duration{1: 60 * time.Millisecond, 0.02: 1200 * time.Millisecond} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.disk.SetSpeed(speed)
 			f.startReaders(Requester{}, 30, 4*extentSize)

@@ -20,7 +20,8 @@ import (
 
 func openStoreOn(t *testing.T, fileSystem disk.FileSystem) *testStore {
 	s := newUnopenedStore(t)
-	s.open(Config{Directory: "/depot", Capacity: 1 << 30, MaxLease: testMaxLease, FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+	logger := slog.New(slog.DiscardHandler)
+	s.open(Config{Directory: "/depot", Capacity: 1 << 30, MaxLease: testMaxLease, FileSystem: fileSystem, Logger: logger})
 	t.Cleanup(s.Close)
 	return s
 }
@@ -70,7 +71,9 @@ func TestFailedSyncFailsOnlyItsOwnCommit(t *testing.T) {
 			return call()
 		})
 
-		s.commitConcurrently(allocations, func(index int, err error) { assert.Equal(t, index == 2, err != nil, "commit %d: %v", index, err) })
+		s.commitConcurrently(allocations, func(index int, err error) {
+			assert.Equal(t, index == 2, err != nil, "commit %d: %v", index, err)
+		})
 
 		s.requireReadError(depoterr.ErrAbsent, allocations[2])
 		s.requireReadable(allocations[3:]...)

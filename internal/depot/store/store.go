@@ -123,7 +123,8 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FileSystem = cmp.Or(config.FileSystem, disk.OS)
-	directory := &dataDirectory{FileSystem: config.FileSystem, path: config.Directory, queue: cmp.Or(config.Queue, diskqueue.New(config.FileSystem))}
+	queue := cmp.Or(config.Queue, diskqueue.New(config.FileSystem))
+	directory := &dataDirectory{FileSystem: config.FileSystem, path: config.Directory, queue: queue}
 	s := &Store{
 		config: config, directory: directory, readMachineTime: readMachineTime,
 		expiries:          expiryLog{fileSystem: config.FileSystem, path: directory.getPath(expiryLogName)},

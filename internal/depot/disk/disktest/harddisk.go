@@ -8,8 +8,8 @@ import (
 	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
+// These describe a HardDisk at speed 1.
 const (
-	// HardDiskRate and HardDiskSeekTime describe a HardDisk at speed 1.
 	HardDiskRate     = 200e6
 	HardDiskSeekTime = 10 * time.Millisecond
 
