@@ -40,7 +40,7 @@ type Config struct {
 	Credentials sigv4.Credentials
 	Store       objectstore.Store
 	// SkipMD5 answers a HEAD without an MD5 if none is stored. That spares a read of the whole object. It is off by default
-	// because rclone then compares by size alone, and is for clients that never compare (journal/whole-file-checksums.md).
+	// because rclone then compares by size alone, and is for clients that never compare (journal/md5-on-demand.md).
 	SkipMD5 bool
 	// Timeout limits how long an S3 client may stall within a request or a response.
 	Timeout time.Duration

@@ -16,7 +16,7 @@ import (
 )
 
 // S3 clients compare files by MD5, which cannot be computed in parallel. An upload records it if that takes no time. Otherwise
-// the gateway has to read the file once more, if an S3 client ever asks (journal/whole-file-checksums.md).
+// the gateway has to read the file once more, if an S3 client ever asks (journal/md5-on-demand.md).
 
 const (
 	// maxMD5WaitBytes is the most that an upload waits to have hashed, so a file of that size always gets an MD5.

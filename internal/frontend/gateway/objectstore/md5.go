@@ -16,7 +16,7 @@ import (
 )
 
 // rclone takes two files of one size for equal if it finds no MD5, and "rclone move" then deletes one. It looks in the listing,
-// and then sends a HEAD. So a HEAD is answered only with an MD5, which is computed if need be (journal/whole-file-checksums.md).
+// and then sends a HEAD. So a HEAD is answered only with an MD5, which is computed if need be (journal/md5-on-demand.md).
 
 const (
 	// maxRunningMD5s bounds the objects that are read at once.
