@@ -12,7 +12,8 @@ const shareFactor = 4
 // smallest useful buffer, whatever its allowance is. Memory is safe for concurrent use.
 type Memory struct {
 	minCapacity, maxCapacity int64
-	demand, used             atomic.Int64
+	demand, uploadDemand     atomic.Int64
+	used                     atomic.Int64
 }
 
 // NewMemory returns a Memory of capacity bytes.
@@ -21,7 +22,15 @@ func NewMemory(capacity int64) *Memory { return &Memory{minCapacity: capacity, m
 // SetDemand raises the capacity to the byteCount that a long, fast path needs at present, as far as the host's memory allows.
 func (m *Memory) SetDemand(byteCount int64) { m.demand.Store(byteCount) }
 
-func (m *Memory) getCapacity() int64 { return min(max(m.demand.Load(), m.minCapacity), m.maxCapacity) }
+// SetUploadDemand is SetDemand for the other direction of the path.
+func (m *Memory) SetUploadDemand(byteCount int64) { m.uploadDemand.Store(byteCount) }
+
+// GetMaxCapacity returns the capacity that no demand exceeds.
+func (m *Memory) GetMaxCapacity() int64 { return m.maxCapacity }
+
+func (m *Memory) getCapacity() int64 {
+	return min(max(m.demand.Load()+m.uploadDemand.Load(), m.minCapacity), m.maxCapacity)
+}
 
 // GetAllowance returns how many more bytes a consumer that holds heldBytes may charge.
 func (m *Memory) GetAllowance(heldBytes int64) int64 {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
@@ -65,6 +66,10 @@ func (b *streamBuffer) release() {
 // minScarceBufferSize is the shortest buffer, and so the shortest extent, that a lack of memory causes.
 const minScarceBufferSize = 1 << 20
 
+// Streams may buffer their goodput for holdTimeFactor times the fastest upload of a buffer, up to maxBufferedTime. A typical
+// upload would be no measure, because it waits behind the other buffers.
+const holdTimeFactor, maxBufferedTime = 6, 8 * time.Second
+
 // bufferQuota is one stream's share of the process's memory. A stream may always
 // have one buffer, so streams with stalled inputs cannot block the others.
 type bufferQuota struct {
@@ -73,10 +78,12 @@ type bufferQuota struct {
 	released  chan struct{}
 	mutex     sync.Mutex
 	heldBytes int64
+	// minHoldTime is the least time that a full buffer has taken to be stored and registered.
+	minHoldTime time.Duration
 }
 
 func newBufferQuota(memory *budget.Memory) *bufferQuota {
-	return &bufferQuota{memory: memory, released: make(chan struct{}, 1)}
+	return &bufferQuota{memory: memory, released: make(chan struct{}, 1), minHoldTime: maxBufferedTime}
 }
 
 // getMaxBufferSize returns a power of two that the stream's share has room for, unless memory is very scarce.
@@ -116,6 +123,14 @@ func (q *bufferQuota) release(size int64) {
 	q.heldBytes -= size
 	q.memory.Release(size)
 	wait.Notify(q.released)
+}
+
+// estimateDemand returns the memory that streams need for goodput bytes per second, now that one more buffer was held for holdTime.
+func (q *bufferQuota) estimateDemand(holdTime time.Duration, goodput float64) int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.minHoldTime = min(q.minHoldTime, holdTime)
+	return int64(goodput * min(holdTimeFactor*q.minHoldTime, maxBufferedTime).Seconds())
 }
 
 // close returns the quota of the buffers that were not released.

@@ -10,7 +10,15 @@ import (
 
 const cachePageSize = int64(len(hashBuffer{}))
 
-// cachedSourceBytes is what all source caches of the process hold. They are one consumer of its memory.
+// maxCachedSourceBytes is over a second of 25 Gbit/s. Only what the scheduler has hashed and not yet sent is used.
+const maxCachedSourceBytes = 5 << 30
+
+// getSourceMemory is apart from the buffers of the process, which a full cache must not take from readers and streams.
+var getSourceMemory = sync.OnceValue(func() *budget.Memory {
+	return budget.NewMemory(min(budget.Get().Buffers.GetMaxCapacity()/2, maxCachedSourceBytes))
+})
+
+// cachedSourceBytes is what all source caches of the process hold. They are one consumer of their memory.
 var cachedSourceBytes atomic.Int64
 
 // sourceCache lets the block hashes, the MD5 and the transfer of a file share one read of it. A page is kept until each of
@@ -19,7 +27,7 @@ type sourceCache struct {
 	source io.ReaderAt
 	size   int64
 	memory *budget.Memory
-	// getReaderCount returns how often a new page will be read.
+	// getReaderCount returns how often a new page will be read, apart from previews.
 	getReaderCount func() int64
 	// sourceBytes counts what has been read from source. If it ends at size, all readers have got the same bytes.
 	sourceBytes atomic.Int64
@@ -41,14 +49,19 @@ func newSourceCache(source io.ReaderAt, size int64, memory *budget.Memory, getRe
 	return &sourceCache{source: source, size: size, memory: memory, getReaderCount: getReaderCount, pages: map[int64]*cachePage{}}
 }
 
-func (c *sourceCache) ReadAt(destination []byte, offset int64) (byteCount int, err error) {
+func (c *sourceCache) ReadAt(destination []byte, offset int64) (int, error) {
+	return c.readRange(destination, offset, false)
+}
+
+// readRange is ReadAt. A preview leaves the bytes unread.
+func (c *sourceCache) readRange(destination []byte, offset int64, isPreview bool) (byteCount int, err error) {
 	for byteCount < len(destination) {
 		position := offset + int64(byteCount)
 		if position >= c.size {
 			return byteCount, io.EOF
 		}
 		length := min(int64(len(destination)-byteCount), cachePageSize-position%cachePageSize, c.size-position)
-		if err := c.readPage(destination[byteCount:][:length], position); err != nil {
+		if err := c.readPage(destination[byteCount:][:length], position, isPreview); err != nil {
 			return byteCount, err
 		}
 		byteCount += int(length)
@@ -57,13 +70,16 @@ func (c *sourceCache) ReadAt(destination []byte, offset int64) (byteCount int, e
 }
 
 // readPage fills destination, which lies within one page.
-func (c *sourceCache) readPage(destination []byte, offset int64) error {
+func (c *sourceCache) readPage(destination []byte, offset int64, isPreview bool) error {
 	start := offset - offset%cachePageSize
 	length := min(cachePageSize, c.size-start)
 	page := c.getPage(start, length)
 	page.mutex.Lock()
 	defer page.mutex.Unlock()
-	if !page.isLoaded && c.memory.GetAllowance(cachedSourceBytes.Load()) >= cachePageSize {
+	if !isPreview {
+		page.unreadBytes -= int64(len(destination))
+	}
+	if !page.isLoaded && page.unreadBytes > 0 && c.memory.GetAllowance(cachedSourceBytes.Load()) >= cachePageSize {
 		c.memory.Charge(cachePageSize)
 		cachedSourceBytes.Add(cachePageSize)
 		page.buffer, _ = hashBuffers.Get().(*hashBuffer)
@@ -75,7 +91,7 @@ func (c *sourceCache) readPage(destination []byte, offset int64) error {
 	if page.isLoaded = true; page.buffer == nil {
 		return c.readSource(destination, offset)
 	}
-	if page.unreadBytes -= int64(copy(destination, page.buffer[offset-start:])); page.unreadBytes <= 0 {
+	if copy(destination, page.buffer[offset-start:]); page.unreadBytes <= 0 {
 		c.dropPage(page)
 	}
 	return nil

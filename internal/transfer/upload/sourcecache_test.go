@@ -56,3 +56,17 @@ func TestSourceCacheKeepsNothingOfAReleasedRange(t *testing.T) {
 		require.Empty(t, cache.pages)
 	}
 }
+
+func TestSourceCacheKeepsAPreviewUntilItIsSent(t *testing.T) {
+	content, memory := sampledata.GenerateBytes("cache", 3*int(cachePageSize)), budget.NewMemory(1<<30)
+	allowance, output := memory.GetAllowance(0), make([]byte, len(content))
+	cache := newSourceCache(bytes.NewReader(content), int64(len(content)), memory, func() int64 { return 1 })
+	for _, isPreview := range []bool{true, false} {
+		clear(output)
+		_, err := cache.readRange(output, 0, isPreview)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, output))
+		require.Equal(t, isPreview, memory.GetAllowance(0) < allowance)
+	}
+	require.EqualValues(t, len(content), cache.sourceBytes.Load())
+}

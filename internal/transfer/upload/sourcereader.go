@@ -1,7 +1,8 @@
 package upload
 
 import (
-	"github.com/suvela/depotfs/internal/base/budget"
+	"io"
+
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
@@ -22,20 +23,33 @@ func newSourceReader(entry *localsource.Entry, isWhole bool, md5Budget *md5Budge
 	if !isWhole && entry.Size() > maxMD5WaitBytes {
 		r.md5.giveUp()
 	}
-	r.cache = newSourceCache(r.file, entry.Size(), budget.Get().Buffers, func() int64 {
+	r.cache = newSourceCache(r.file, entry.Size(), getSourceMemory(), func() int64 {
 		if r.md5.isGivenUp.Load() {
-			return 2 // the block hashes and the transfer
+			return 1
 		}
-		return 3
+		return 2
 	})
 	return r
 }
 
 func (r *sourceReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.readRange(buffer, offset, false)
+}
+
+// GetPreview implements [replicate.Previewer].
+func (r *sourceReader) GetPreview() io.ReaderAt { return sourcePreview{r} }
+
+type sourcePreview struct{ reader *sourceReader }
+
+func (p sourcePreview) ReadAt(buffer []byte, offset int64) (int, error) {
+	return p.reader.readRange(buffer, offset, true)
+}
+
+func (r *sourceReader) readRange(buffer []byte, offset int64, isPreview bool) (int, error) {
 	if r.cache.size > maxMD5WaitBytes && r.md5.budget.isPaused() {
 		r.md5.isGivenUp.Store(true) // before a page is kept for it
 	}
-	byteCount, err := r.cache.ReadAt(buffer, offset)
+	byteCount, err := r.cache.readRange(buffer, offset, isPreview)
 	if byteCount > 0 {
 		r.md5.extendInput(r.cache, offset+int64(byteCount))
 	}

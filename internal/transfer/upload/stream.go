@@ -222,6 +222,7 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 	u.warnOfTinyExtents(u.size)
 	u.md5.extendInput(buffer, buffer.end)
 
+	addedAt := time.Now()
 	countBytes := func(byteCount int64) {
 		if u.addBytes(byteCount); buffer.end > maxMD5WaitBytes {
 			u.md5.budget.recordUpload(byteCount)
@@ -229,7 +230,9 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 	}
 	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnProgress: countBytes, OnRegistered: func() {
 		u.md5.releaseInput(buffer.end)
-		buffer.release()
+		if buffer.release(); !isLast {
+			u.quota.memory.SetUploadDemand(u.quota.estimateDemand(time.Since(addedAt), u.engine.cluster.Network.Send.GetGoodput()))
+		}
 		releaseQuota()
 	}}
 	if isLast {

@@ -107,3 +107,12 @@ func TestSharedSessionReservesBoundedExtraBytes(t *testing.T) {
 	}
 	require.NoError(t, s.Close(session.Dropped))
 }
+
+func TestStreamBuffersFollowTheBandwidthDelayProduct(t *testing.T) {
+	const goodput = 1_000_000_000
+	quota := newBufferQuota(nil)
+	require.Greater(t, quota.estimateDemand(time.Second, goodput), int64(4*goodput))
+	demand := quota.estimateDemand(time.Millisecond, goodput)
+	require.Less(t, demand, int64(goodput/100))
+	require.Equal(t, demand, quota.estimateDemand(time.Minute, goodput), "a queue of buffers must not call for more of them")
+}

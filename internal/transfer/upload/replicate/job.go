@@ -29,6 +29,19 @@ func (e *NoSourceError) Error() string {
 	return fmt.Sprintf("%d extents have no readable replica, including the one at offset %d", len(e.Extents), e.Extents[0].Offset)
 }
 
+// Previewer is an optional interface of [Extent.Data].
+type Previewer interface {
+	// GetPreview returns the reader for bytes that will soon be read again, to be sent.
+	GetPreview() io.ReaderAt
+}
+
+func getPreview(data io.ReaderAt) io.ReaderAt {
+	if previewer, isPreviewer := data.(Previewer); isPreviewer {
+		return previewer.GetPreview()
+	}
+	return data
+}
+
 // Extent is a byte range that needs replicas. It belongs to the scheduler from Submit until Wait
 // succeeds; after a failure the scheduler may still read Data.
 type Extent struct {

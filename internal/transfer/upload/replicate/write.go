@@ -20,7 +20,7 @@ func (s *Scheduler) startHashing(b *batch) {
 	extent := b.extents[0]
 	b.isHashing = true
 	s.goroutines.Go(func() {
-		hashes, err := computeHashes(io.NewSectionReader(extent.Data, extent.Offset, extent.Length))
+		hashes, err := computeHashes(io.NewSectionReader(getPreview(extent.Data), extent.Offset, extent.Length))
 		s.update(func() {
 			if b.isHashing = false; err == nil {
 				extent.hashes, err = hashes, extent.setDigest(hashes.Digest())
