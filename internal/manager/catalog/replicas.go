@@ -44,6 +44,9 @@ func (r *reader) GetLiveExtent(id ExtentID) (content Content, extent Extent, fou
 	return content, extent, found, err
 }
 
+// HasSameDirectory reports whether two contents are in one directory, and so are both live or both removed.
+func (c Content) HasSameDirectory(other Content) bool { return c.directory == other.directory }
+
 // GetLapsedLeaseCount returns how many listed replicas have ever been lost to an expired lease.
 func (r *reader) GetLapsedLeaseCount() (int64, error) {
 	count, _, err := rowstore.Get(&r.rows, newKey(tableLapsedLeases), decodeInt64Value)
@@ -55,6 +58,19 @@ func (r *reader) GetLapsedLeaseCount() (int64, error) {
 type replicaEditor struct {
 	t       *transaction
 	content Content
+}
+
+// newReplicaEditor prefetches the rows that editing the extents of items looks up.
+func newReplicaEditor[T any](t *transaction, items []T, getExtent func(T) *pb.ExtentReference) (*replicaEditor, error) {
+	if len(items) < minPrefetchCount {
+		return &replicaEditor{t: t}, nil
+	}
+	keys := make([][]byte, 0, 3*len(items))
+	for _, item := range items {
+		id := decodeExtentReference(getExtent(item))
+		keys = append(keys, newKey(tableContent).withContent(id.Content), newKey(tableExtent).withExtent(id), newKey(tableUnsettled).withExtent(id))
+	}
+	return &replicaEditor{t: t}, t.rows.Prefetch(keys)
 }
 
 // editReplicas replaces the replicas of an extent by the result of edit, which
@@ -139,7 +155,12 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 		return reject(connect.CodeAborted, "the new replicas were confirmed %v ago, the limit is %v", age, validity)
 	}
 	t.confirmation = command.GetConfirmation()
-	editor := replicaEditor{t: t}
+	editor, err := newReplicaEditor(t, command.GetAdditions(), func(addition *pb.AddReplicasCommand_Addition) *pb.ExtentReference {
+		return addition.GetReplica().GetExtent()
+	})
+	if err != nil {
+		return err
+	}
 	defer editor.flush()
 	for _, addition := range command.GetAdditions() {
 		replica, err := t.decodeReplicaReference(addition.GetReplica())
@@ -172,7 +193,10 @@ func (t *transaction) removeReplicas(command *pb.RemoveReplicasCommand) error {
 	if expiry := Time(command.GetExpiryTime()); expiry != 0 && t.time > expiry && !t.predatesFormat(4) {
 		return reject(connect.CodeAborted, "the confirmation of the surviving replicas expired %v ago", t.time.Sub(expiry))
 	}
-	editor := replicaEditor{t: t}
+	editor, err := newReplicaEditor(t, command.GetRemovals(), (*pb.RemoveReplicasCommand_Removal).GetExtent)
+	if err != nil {
+		return err
+	}
 	defer editor.flush()
 	for _, removal := range command.GetRemovals() {
 		err := editor.editReplicas(removal.GetExtent(), func(content Content, extent Extent) []Replica {
