@@ -39,12 +39,19 @@ func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedF
 	}
 	if paths := request.GetSummedPaths(); len(paths) > 0 {
 		sums, err := sumDamage(ctx, view, survey.Ranking, paths)
-		return &pb.ListDamagedFilesResponse{Files: sums, TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+		return &pb.ListDamagedFilesResponse{Files: sums, TotalFiles: survey.FileCount, IsPartial: survey.IsPartial || survey.IsTruncated()}, err
+	}
+	if after := decodeRank(request.GetAfter()); request.GetAfter() != nil && endsBefore(survey, after) {
+		if survey, err = s.surveyLaterRanks(ctx, view, after); err != nil {
+			return nil, err
+		}
 	}
 	start := findPageStart(survey.Ranking, request.GetAfter())
 	remaining := survey.Ranking[start:]
 	files, err := describeDamagedFiles(ctx, view, remaining[:min(len(remaining), int(request.GetLimit()), maxDamagedFilePage)])
-	return &pb.ListDamagedFilesResponse{Files: files, PrecedingFiles: int64(start), TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+	return &pb.ListDamagedFilesResponse{
+		Files: files, PrecedingFiles: survey.SkippedCount + int64(start), TotalFiles: survey.FileCount, IsPartial: survey.IsPartial,
+	}, err
 }
 
 // sumDamage returns the damage at or below each of paths. It holds the descriptions of only one page of ranking at a time.
@@ -76,11 +83,15 @@ func sumDamage(ctx context.Context, view *catalog.View, ranking []reconcile.Dama
 	return sums, nil
 }
 
-func findPageStart(ranking []reconcile.DamagedContent, after *pb.DamagedFile) int {
-	last := reconcile.DamagedContent{
-		Content: exnode.ContentID(after.GetContentId()),
-		Damage:  reconcile.Damage{UnderReplicatedExtents: after.GetUnderReplicatedExtents(), LostExtents: after.GetLostExtents()},
+func decodeRank(file *pb.DamagedFile) reconcile.DamagedContent {
+	return reconcile.DamagedContent{
+		Content: exnode.ContentID(file.GetContentId()),
+		Damage:  reconcile.Damage{UnderReplicatedExtents: file.GetUnderReplicatedExtents(), LostExtents: file.GetLostExtents()},
 	}
+}
+
+func findPageStart(ranking []reconcile.DamagedContent, after *pb.DamagedFile) int {
+	last := decodeRank(after)
 	return sort.Search(len(ranking), func(index int) bool { return after == nil || reconcile.CompareRanks(ranking[index], last) > 0 })
 }
 

@@ -2,6 +2,7 @@ package maintenanceservice
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,32 @@ func TestNextPageOfDamagedFilesSkipsNoneAfterRepair(t *testing.T) {
 		remaining := ranking[repairedCount:]
 		require.Equal(t, ranking[2:], remaining[findPageStart(remaining, &pb.DamagedFile{ContentId: 2, UnderReplicatedExtents: 1}):])
 	}
+}
+
+func TestPagesListEveryDamagedFileAlthoughASurveyKeepsOnlyTheWorst(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	service.maxRankedFiles = 3
+	var expected, actual []string
+	for index := range 8 {
+		c.SaveFile(fmt.Sprint("/", index), 1+index, 5)
+		expected = slices.Insert(expected, 0, fmt.Sprint("/", index))
+	}
+	c.StopDepot(5)
+
+	for request := (&pb.ListDamagedFilesRequest{Limit: 2}); len(actual) < len(expected); {
+		page, err := service.ListDamagedFiles(t.Context(), request)
+		require.NoError(t, err)
+		require.NotEmpty(t, page.GetFiles())
+		require.Equal(t, []int64{int64(len(actual)), 8}, []int64{page.GetPrecedingFiles(), page.GetTotalFiles()})
+		for _, request.After = range page.GetFiles() {
+			actual = append(actual, string(request.GetAfter().GetPath()))
+		}
+	}
+
+	require.Equal(t, expected, actual)
+	sums, err := service.ListDamagedFiles(t.Context(), &pb.ListDamagedFilesRequest{SummedPaths: [][]byte{[]byte("/0")}})
+	require.NoError(t, err)
+	require.True(t, sums.GetIsPartial())
 }
 
 func TestSumOfDamageCoversMoreFilesThanAPage(t *testing.T) {

@@ -27,7 +27,9 @@ type Config struct {
 type Service struct {
 	config            Config
 	surveys           surveyCache
+	laterRanks        laterRanks
 	maxRequestExtents int64
+	maxRankedFiles    int
 }
 
 var (
@@ -37,7 +39,7 @@ var (
 
 // New returns a Service. The caller must call Run.
 func New(config Config) *Service {
-	return &Service{config: config, maxRequestExtents: maxRequestExtents}
+	return &Service{config: config, maxRequestExtents: maxRequestExtents, maxRankedFiles: maxRankedFiles}
 }
 
 // ReportReplicas queues a check of each replica.

@@ -46,7 +46,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		UnderReplicatedExtents: survey.UnderReplicatedExtents,
 		LostExtents:            survey.LostExtents,
 		RepairBacklogBytes:     survey.BacklogBytes,
-		DamagedFileCount:       int64(len(survey.Ranking)),
+		DamagedFileCount:       survey.FileCount,
 		DamageAgeNanos:         int64(age),
 		DamageIsPartial:        survey.IsPartial,
 	}

@@ -14,8 +14,12 @@ import (
 
 const (
 	// maxRequestExtents is how many extents a status request reads itself. It takes about a tenth of a second.
-	maxRequestExtents  = 1 << 13
+	maxRequestExtents = 1 << 13
+	// maxRankedFiles bounds the memory of a survey. A listing of more files takes a survey for each so many.
+	maxRankedFiles     = 1 << 18
 	surveyPollInterval = 250 * time.Millisecond
+	// A background survey starts once no depot has failed or returned for stableTime, or after maxStableWaits of those.
+	stableTime, maxStableWaits = 750 * time.Millisecond, 6
 	// A background survey is followed by a rest of surveyRestFactor times its duration, so
 	// that polling cannot occupy a manager. Its result is used for surveyLifetime longer.
 	surveyRestFactor = 3
@@ -34,7 +38,7 @@ type surveyCache struct {
 // surveyDamage counts limited damage at once. For more, it returns the last background survey and its age, or else lower bounds.
 func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey reconcile.Survey, age time.Duration, err error) {
 	isDirectoryKnown := s.config.Resolver.CheckDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
-	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, s.maxRequestExtents)
+	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, reconcile.SurveyLimits{MaxExtents: s.maxRequestExtents, MaxFiles: s.maxRankedFiles})
 	if err != nil || !survey.IsPartial || !isDirectoryKnown {
 		survey.IsPartial = !isDirectoryKnown
 		return survey, 0, err
@@ -44,7 +48,7 @@ func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey 
 	defer cache.mutex.Unlock()
 	cache.isRequested = true
 	cached, unusableDepots := cache.survey, reconcile.ListUnusableDepots(view, s.config.Resolver)
-	cached.IsPartial = !maps.Equal(cache.unusableDepots, unusableDepots)
+	cached.IsPartial = !haveSameDepots(cache.unusableDepots, unusableDepots)
 	isValid := time.Now().Before(cache.expiresAt)
 	for number := range cache.unusableDepots { // its lost extents stay lost until a depot returns
 		_, isUnusable := unusableDepots[number]
@@ -56,11 +60,66 @@ func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey 
 	return survey, 0, nil
 }
 
+// haveSameDepots ignores which depots are awaited, which changes no count of the damage.
+func haveSameDepots(first, second map[catalog.DepotNumber]bool) bool {
+	return maps.EqualFunc(first, second, func(bool, bool) bool { return true })
+}
+
+func (s *Service) surveyAll(ctx context.Context, view *catalog.View, after *reconcile.DamagedContent) (reconcile.Survey, error) {
+	limits := reconcile.SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: s.maxRankedFiles, After: after}
+	return reconcile.SurveyDamage(ctx, view, s.config.Resolver, limits)
+}
+
+// laterRanks holds the last survey that was made to continue a truncated ranking.
+type laterRanks struct {
+	mutex     sync.Mutex // held during the survey, so that one runs at a time
+	after     reconcile.DamagedContent
+	survey    reconcile.Survey
+	expiresAt time.Time
+}
+
+// surveyLaterRanks returns a survey whose ranking has the files that follow after.
+func (s *Service) surveyLaterRanks(ctx context.Context, view *catalog.View, after reconcile.DamagedContent) (reconcile.Survey, error) {
+	cache := &s.laterRanks
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().Before(cache.expiresAt) && reconcile.CompareRanks(cache.after, after) <= 0 && !endsBefore(cache.survey, after) {
+		return cache.survey, nil
+	}
+	survey, err := s.surveyAll(ctx, view, &after)
+	if err == nil {
+		cache.after, cache.survey, cache.expiresAt = after, survey, time.Now().Add(surveyLifetime)
+	}
+	return survey, err
+}
+
+// endsBefore reports whether the files that follow after were cut from the ranking of survey.
+func endsBefore(survey reconcile.Survey, after reconcile.DamagedContent) bool {
+	return survey.IsTruncated() && reconcile.CompareRanks(survey.Ranking[len(survey.Ranking)-1], after) <= 0
+}
+
 // Run surveys extensive damage in the background until ctx ends. It starts when a
 // request has asked for it, and when a depot fails or returns, so that the result is ready early.
 func (s *Service) Run(ctx context.Context) {
 	for delay := surveyPollInterval; wait.Sleep(ctx, delay) == nil; {
+		s.waitForStableDepots(ctx)
 		delay = max(surveyPollInterval, surveyRestFactor*s.refreshSurvey(ctx))
+	}
+}
+
+// waitForStableDepots delays a survey while depots keep failing, as those of one site do, since its result would be outdated.
+func (s *Service) waitForStableDepots(ctx context.Context) {
+	s.surveys.mutex.Lock()
+	last := s.surveys.unusableDepots
+	s.surveys.mutex.Unlock()
+	for range maxStableWaits {
+		view := s.config.Catalog.OpenLocalView()
+		current := reconcile.ListUnusableDepots(view, s.config.Resolver)
+		view.Close()
+		if haveSameDepots(last, current) || wait.Sleep(ctx, stableTime) != nil {
+			return
+		}
+		last = current
 	}
 }
 
@@ -80,7 +139,7 @@ func (s *Service) refreshSurvey(ctx context.Context) time.Duration {
 	if !isDue {
 		return 0
 	}
-	survey, err := reconcile.SurveyDamage(ctx, view, s.config.Resolver, math.MaxInt64)
+	survey, err := s.surveyAll(ctx, view, nil)
 	duration := time.Since(startedAt)
 	if err == nil { // a request reports the errors of the catalog
 		cache.mutex.Lock()

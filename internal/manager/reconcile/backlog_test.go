@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 func TestBacklogIsChargedToTheSitesThatCarryIt(t *testing.T) {
@@ -34,4 +36,53 @@ func TestBusySiteIsPacedByItsOwnBacklog(t *testing.T) {
 
 	require.InDelta(t, backlogBytes/100, float64(p.getLink("source").outboundBucket.Limit()), 1)
 	require.InDelta(t, backlogBytes/100, float64(p.getLink("target").inboundBucket.Limit()), 1)
+}
+
+func TestCopiesWaitWhileTooManyAwaitTheirCommit(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.StopDepot(1)
+	d := newDispatcher(f.reconciler)
+	unlisted, release := fillWindow(d, f.Depots[4].Depot)
+	release()
+	unlisted.items = make([]copyItem, maxUnlistedCopies)
+	unlisted.isConfirmed.Store(true)
+	require.Empty(t, f.planRound(d).copies)
+
+	d.batches = nil
+
+	require.Len(t, f.planRound(d).copies, 1)
+}
+
+func TestLostReplicaIsDelistedOnlyOnceRepairsHaveEnded(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.StopDepot(1)
+	d := newDispatcher(f.reconciler)
+	f.runRoundToCompletion(d)
+	d.backlogBytes.Store(1)
+	d.repairedAt.Store(time.Now().Add(time.Hour).UnixNano())
+	require.Empty(t, f.planRound(d).removals)
+
+	d.backlogBytes.Store(0)
+
+	require.Len(t, f.planRound(d).removals, 1)
+}
+
+func TestSurveyCountsAnExtentOnSeveralLostDepotsOnceAndKeepsTheWorstFiles(t *testing.T) {
+	f := newFixture(t, 3)
+	for index := range 9 {
+		f.SaveFile(fmt.Sprint("/", index), 1+index, catalog.DepotNumber(1+index%2), 3)
+	}
+	f.SaveFile("/both", 20, 1, 2, 3)
+	f.StopDepot(1)
+	f.StopDepot(2)
+
+	survey, err := SurveyDamage(t.Context(), f.Catalog.GetView(), f.Resolver, SurveyLimits{MaxExtents: 65, MaxFiles: 2})
+
+	require.NoError(t, err)
+	require.False(t, survey.IsPartial)
+	require.Equal(t, []int64{65, 10}, []int64{survey.UnderReplicatedExtents, survey.FileCount})
+	require.Len(t, survey.Ranking, 2)
+	require.Equal(t, []int64{20, 9}, []int64{survey.Ranking[0].UnderReplicatedExtents, survey.Ranking[1].UnderReplicatedExtents})
 }

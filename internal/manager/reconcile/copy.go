@@ -24,6 +24,8 @@ const (
 	// confirmTimeout bounds a request that frees or confirms allocations. A batch may wait longer for its target's syncs.
 	confirmTimeout    = 15 * time.Second
 	maxCommitAttempts = 3
+	// maxProposedCopies is a few tenths of a second of the catalog's work.
+	maxProposedCopies = 8 * maxBatchItems
 	// Copies that wait for their commit are renewed after this part of their lease.
 	renewalDivisor = 8
 )
@@ -213,6 +215,10 @@ func (r *Reconciler) commitCopies(
 		})
 	}
 	command.Confirmation = r.config.Resolver.EncodeLease(catalog.DepotNumber(batch.target.Number), deadline)
+	if err := r.commitSlots.Acquire(ctx, int64(len(items))); err != nil {
+		return err
+	}
+	defer r.commitSlots.Release(int64(len(items)))
 	_, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	return err
 }

@@ -66,6 +66,7 @@ func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []i
 	batch.items, batch.cost, batch.byteCount = append(batch.items, item), batch.cost+getCopyCost(extent.Length), batch.byteCount+extent.Length
 	batch.maxLength, batch.isRepair = max(batch.maxLength, extent.Length), batch.isRepair || pace.priority.isRepair()
 	r.batchesByExtent[extent.ExtentID] = append(r.batchesByExtent[extent.ExtentID], batch)
+	r.unlistedCount++
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.chargeRates(item.sources, batch.target.Site, extent.Length, pace)
 	cost := float64(getCopyCost(extent.Length))

@@ -64,9 +64,16 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	for _, item := range batch.items {
 		doublings = max(doublings, d.peers.get(item.sources[0].Depot.ID).asSource.doublings)
 	}
+	isRepair := batch.isRepair
+	recordProgress := func(receivedCost int64) {
+		if isRepair && receivedCost > batch.receivedBytes.Load() {
+			d.repairedAt.Store(time.Now().UnixNano())
+		}
+		batch.recordProgress(receivedCost)
+	}
 	options := depotclient.CallOptions{
 		Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings),
-		WaitsForDisk: true, OnProgress: batch.recordProgress,
+		WaitsForDisk: true, OnProgress: recordProgress,
 	}
 	if inbound := &batch.link.inbound; inbound.peakRate > 0 {
 		blockTime := scaleDuration(time.Second, float64(inbound.receivingCount*exnode.BlockSize)/inbound.peakRate)
@@ -81,7 +88,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		defer cancel()
 		transfer := d.transferBatch(jobCtx, batch, options)
 		if len(transfer.copied) == len(batch.items) {
-			batch.recordProgress(batch.cost)
+			recordProgress(batch.cost)
 		} else if jobCtx.Err() != nil { // no depot is at fault
 			transfer = copyOutcome{copied: transfer.copied, copiedBytes: transfer.copiedBytes}
 		}

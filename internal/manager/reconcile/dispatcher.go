@@ -19,16 +19,18 @@ const roundDelay = 10 * time.Millisecond
 // run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events        chan func()
-	backlogBytes  atomic.Int64 // of repair, as last scanned
-	jobs          sync.WaitGroup
+	events       chan func()
+	backlogBytes atomic.Int64 // of repair, as last scanned
+	jobs         sync.WaitGroup
+	// repairedAt is the Unix time in nanoseconds at which a repair last received a block.
+	repairedAt    atomic.Int64
 	shortages     shortageTable
 	displacements displacementTable
 	peers         *peerTable
 	// slowSites have only overdue depots; see isSlowSite.
 	slowSites atomic.Pointer[[]exnode.Site]
 
-	queue            taskQueue
+	queue            *taskQueue
 	batches          []*copyBatch // running, oldest first
 	batchesByExtent  map[catalog.ExtentID][]*copyBatch
 	hasRemoval       map[catalog.ExtentID]bool // whether a running removal batch includes the extent
@@ -45,6 +47,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		Reconciler:      r,
 		events:          make(chan func()),
 		peers:           newPeerTable(),
+		queue:           newTaskQueue(),
 		hasRemoval:      map[catalog.ExtentID]bool{},
 		batchesByExtent: map[catalog.ExtentID][]*copyBatch{},
 		pool:            placement.NewPool(nil, r.config.Random),
@@ -68,11 +71,11 @@ func (d *dispatcher) run(ctx context.Context) {
 	defer d.jobs.Wait()
 	var afterEvent, afterPoll <-chan time.Time
 	for {
-		d.queueLength.Store(int64(len(d.queue.tasks)))
+		d.queueLength.Store(int64(d.queue.tasks.Len()))
 		select {
 		case event := <-d.events:
 			event()
-			if afterEvent == nil && len(d.queue.tasks) > 0 {
+			if afterEvent == nil && d.queue.tasks.Len() > 0 {
 				afterEvent = time.After(roundDelay)
 			}
 			continue
@@ -83,7 +86,7 @@ func (d *dispatcher) run(ctx context.Context) {
 		}
 		d.runRound(ctx)
 		afterEvent, afterPoll = nil, nil
-		if len(d.queue.tasks)+len(d.batches)+len(d.userLimits) > 0 {
+		if d.queue.tasks.Len()+len(d.batches)+len(d.userLimits) > 0 {
 			afterPoll = time.After(pollInterval)
 		}
 	}
@@ -135,6 +138,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()
 	d.peers.rewindTrials()
+	d.peers.dropExpired(time.Now())
 	current.reviewBatches()
 	current.controlUsers()
 	d.queue.offerTasks(current.acceptTask)

@@ -162,7 +162,7 @@ func (f *fixture) requireGoodCopies(path string, siteCount int) {
 }
 
 func (f *fixture) surveyDamage() Survey {
-	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver, math.MaxInt64)
+	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver, SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
 	require.NoError(f.t, err)
 	return survey
 }

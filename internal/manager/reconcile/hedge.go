@@ -242,6 +242,9 @@ func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace ur
 		if !rival.isTrial {
 			rivalTime = min(rivalTime, rival.remainingTime)
 		}
+		if !rival.isTrial && !pace.isOverdue { // its rate says little until it has run for as long as the hedge would
+			rivalTime = min(rivalTime, minSpeedup*time.Since(rival.startedAt))
+		}
 	}
 	for _, index := range sourceIndexes {
 		sourceWait = max(sourceWait, r.pacer.getLink(extent.resolved[index].Depot.Site).outbound.estimateWait(extent.Length))

@@ -83,18 +83,19 @@ func TestRoomForOneBatchCarriesManySmallCopies(t *testing.T) {
 
 func TestQueueMatchesASortedSet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var queue taskQueue
+	queue := newTaskQueue()
 	var expected []task
 	for range 100 {
 		tasks := make([]task, random.IntN(20))
 		for index := range tasks {
-			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2), random.Uint32N(2), random.IntN(2) == 0}
+			id := catalog.ExtentID{Offset: random.Int64N(50)}
+			tasks[index] = task{id, priority(random.IntN(3)), random.IntN(2) == 0, uint8(random.IntN(2)), random.Uint32N(2)}
 		}
 		expected = append(expected, tasks...)
 		queue.addTasks(tasks)
 	}
 	slices.SortFunc(expected, compareTasks)
-	require.Equal(t, slices.Compact(expected), queue.tasks)
+	require.Equal(t, slices.Compact(expected), queue.tasks.Items())
 }
 
 func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
@@ -102,7 +103,7 @@ func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
 	for offset := range int64(3 * maxDeferredTasks) {
 		tasks = append(tasks, task{ExtentID: catalog.ExtentID{Offset: offset}, priority: 2})
 	}
-	var queue taskQueue
+	queue := newTaskQueue()
 	queue.addTasks(tasks)
 	offerCount := 0
 
@@ -112,5 +113,5 @@ func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
 	})
 
 	require.Equal(t, maxDeferredTasks+1, offerCount)
-	require.Len(t, queue.tasks, 3*maxDeferredTasks)
+	require.Len(t, queue.tasks.Items(), 3*maxDeferredTasks)
 }

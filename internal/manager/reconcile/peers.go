@@ -63,6 +63,14 @@ func (t *peerTable) get(id exnode.DepotID) *peer {
 	return t.depots[id]
 }
 
+// dropExpired deletes the records that no longer have an effect.
+func (t *peerTable) dropExpired(now time.Time) {
+	isExpired := func(r roleRecord) bool { return min(now.Sub(r.retryAt), now.Sub(r.unansweredAt)) > penaltyDuration }
+	maps.DeleteFunc(t.depots, func(_ exnode.DepotID, known *peer) bool {
+		return known.trial == sourceTrial{} && isExpired(known.asSource) && isExpired(known.asTarget)
+	})
+}
+
 // listPenalties returns the remaining time of each penalty, which is highest for the most recent failure.
 func (t *peerTable) listPenalties(now time.Time) (sources, targets map[exnode.DepotID]time.Duration) {
 	sources, targets = map[exnode.DepotID]time.Duration{}, map[exnode.DepotID]time.Duration{}

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 const (
 	// maxQueuedTasks bounds memory. The least urgent tasks are dropped, and a later scan finds them again.
-	maxQueuedTasks = 1 << 17
+	maxQueuedTasks = 1 << 19
 	// maxDeferredTasks is how many tasks of one priority a pass defers at the head of the queue, and again at its [taskCursor].
 	maxDeferredTasks = 512
 	// trashSizeClass exceeds every size class, and so puts the trash and uncommitted uploads after the saved files of its priority.
@@ -26,13 +28,13 @@ const (
 type task struct {
 	catalog.ExtentID
 	priority priority
-	// sizeClass puts small files first, so that a huge augment does not delay a small
-	// one. It is coarse, so that files of similar size share batches.
-	sizeClass int
-	// rank shuffles the tasks of a size class, so that the head of the queue has the same mix of sources as all of them.
-	rank uint32
 	// isHedge means that the extent's copies are slow. It comes before first copies, because they occupy windows meanwhile.
 	isHedge bool
+	// sizeClass puts small files first, so that a huge augment does not delay a small
+	// one. It is coarse, so that files of similar size share batches.
+	sizeClass uint8
+	// rank shuffles the tasks of a size class, so that the head of the queue has the same mix of sources as all of them.
+	rank uint32
 }
 
 func (t task) asHedge() task {
@@ -41,7 +43,7 @@ func (t task) asHedge() task {
 }
 
 func newTask(extent *extentState, level priority) task {
-	sizeClass := bits.Len64(uint64(extent.content.Size) >> 20)
+	sizeClass := uint8(bits.Len64(uint64(extent.content.Size) >> 20))
 	if extent.isRemoved || extent.content.IsPending() {
 		sizeClass += trashSizeClass
 	}
@@ -53,82 +55,98 @@ func newTask(extent *extentState, level priority) task {
 }
 
 func compareTasks(a, b task) int {
-	if a.priority == b.priority && a.isHedge != b.isHedge {
-		if a.isHedge {
-			return -1
-		}
-		return 1
+	if first, second := a.getClassKey(), b.getClassKey(); first != second {
+		return cmp.Compare(first, second)
 	}
-	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.rank, b.rank),
-		cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
+	return compareExtentIDs(a.ExtentID, b.ExtentID)
 }
 
-// taskQueue holds tasks, most urgent first.
+// getClassKey orders tasks by all fields but the extent.
+func (t task) getClassKey() uint64 {
+	key := uint64(t.priority)<<48 | uint64(t.sizeClass)<<32 | uint64(t.rank)
+	if !t.isHedge {
+		key |= 1 << 40
+	}
+	return key
+}
+
+func compareExtentIDs(a, b catalog.ExtentID) int {
+	return cmp.Or(cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
+}
+
+// taskQueue holds distinct tasks, most urgent first.
 type taskQueue struct {
-	tasks   []task
+	tasks   *btree.BTreeG[task]
 	cursors [priorityCount]taskCursor
 }
 
-// addTasks merges tasks, which it sorts in place, into the queue.
+func newTaskQueue() *taskQueue {
+	return &taskQueue{tasks: btree.NewBTreeGOptions(func(a, b task) bool { return compareTasks(a, b) < 0 }, btree.Options{NoLocks: true})}
+}
+
 func (q *taskQueue) addTasks(tasks []task) {
-	slices.SortFunc(tasks, compareTasks)
-	oldIndex := len(q.tasks) - 1
-	q.tasks = append(q.tasks, tasks...)
-	for newIndex := len(tasks) - 1; newIndex >= 0; {
-		if destination := &q.tasks[oldIndex+newIndex+1]; oldIndex >= 0 && compareTasks(q.tasks[oldIndex], tasks[newIndex]) > 0 {
-			*destination, oldIndex = q.tasks[oldIndex], oldIndex-1
-		} else {
-			*destination, newIndex = tasks[newIndex], newIndex-1
+	last, _ := q.tasks.Max()
+	for _, next := range tasks {
+		if q.tasks.Len() < maxQueuedTasks || compareTasks(next, last) < 0 {
+			q.tasks.Set(next)
 		}
 	}
-	q.tasks = slices.Compact(q.tasks)
-	q.tasks = q.tasks[:min(len(q.tasks), maxQueuedTasks)]
+	for q.tasks.Len() > maxQueuedTasks {
+		q.tasks.PopMax()
+	}
 }
 
 // offerTasks passes tasks to accept in order, and removes those for which it returns true.
 func (q *taskQueue) offerTasks(accept func(task) bool) {
-	var deferredCounts [priorityCount]int
-	now := time.Now()
-	for level := range q.cursors {
-		q.cursors[level].beginPass(now)
+	for head, exists := q.tasks.Min(); exists; {
+		cursor := &q.cursors[head.priority]
+		end, _ := q.offerRange(head, accept)
+		if time.Since(cursor.acceptedAt) > averagingTime {
+			cursor.start = cursor.end
+		}
+		if cursor.end = end; end != (task{}) && cursor.start != (task{}) {
+			var hasAccepted bool
+			if cursor.end, hasAccepted = q.offerRange(slices.MaxFunc([]task{end, cursor.start}, compareTasks), accept); hasAccepted {
+				cursor.acceptedAt = time.Now()
+			}
+		}
+		level := head.priority
+		exists = false
+		q.tasks.Ascend(task{priority: level + 1, isHedge: true}, func(next task) bool {
+			head, exists = next, level < priorityRemoval
+			return false
+		})
 	}
-	q.tasks = slices.DeleteFunc(q.tasks, func(next task) bool {
-		if deferredCounts[next.priority] >= maxDeferredTasks {
-			return q.cursors[next.priority].offerTask(next, accept, now)
+}
+
+// offerRange offers the tasks of one priority from start on, until maxDeferredTasks have been deferred. It returns the next, or zero.
+func (q *taskQueue) offerRange(start task, accept func(task) bool) (end task, hasAccepted bool) {
+	var accepted []task
+	deferredCount := 0
+	q.tasks.Ascend(start, func(next task) bool {
+		switch {
+		case next.priority != start.priority:
+			return false
+		case deferredCount == maxDeferredTasks:
+			end = next
+			return false
+		case accept(next):
+			accepted = append(accepted, next)
+		default:
+			deferredCount++
 		}
-		isAccepted := accept(next)
-		if !isAccepted {
-			deferredCounts[next.priority]++
-		}
-		return isAccepted
+		return true
 	})
+	for _, next := range accepted {
+		q.tasks.Delete(next)
+	}
+	return end, len(accepted) > 0
 }
 
 // taskCursor selects a second range of one priority's tasks, so that those which wait for one site's link do not
 // hide those for other sites. It moves on with each pass, unless its range has recently had work that could start.
 type taskCursor struct {
-	start         task // zero for a pass that only finds the end of the head
-	acceptedAt    time.Time
-	deferredCount int  // in this pass
-	end           task // the first that this pass did not reach, or zero
-}
-
-func (c *taskCursor) beginPass(now time.Time) {
-	if now.Sub(c.acceptedAt) > averagingTime {
-		c.start = c.end
-	}
-	c.deferredCount, c.end = 0, task{}
-}
-
-func (c *taskCursor) offerTask(next task, accept func(task) bool, now time.Time) (isAccepted bool) {
-	switch {
-	case c.start == task{} || c.deferredCount == maxDeferredTasks:
-		c.end = cmp.Or(c.end, next)
-	case compareTasks(next, c.start) < 0:
-	case accept(next):
-		c.acceptedAt, isAccepted = now, true
-	default:
-		c.deferredCount++
-	}
-	return isAccepted
+	start      task // zero for a pass that only finds the end of the head
+	end        task // the first that the last pass did not reach, or zero
+	acceptedAt time.Time
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -59,6 +60,9 @@ type Reconciler struct {
 	// runningBatches is the set of each *copyBatch, from before its transfer until after its proposal.
 	runningBatches sync.Map
 
+	// commitSlots keeps the queue of the log short, in which users' commands wait too.
+	commitSlots *semaphore.Weighted
+
 	queueLength       atomic.Int64
 	copiedBytes       prometheus.Counter
 	failedCopies      prometheus.Counter
@@ -77,6 +81,7 @@ func New(config Config) *Reconciler {
 	}
 	r := &Reconciler{
 		config:            config,
+		commitSlots:       semaphore.NewWeighted(maxProposedCopies),
 		copiedBytes:       newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
 		failedCopies:      newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
 		removedReplicas:   newCounter("depotfs_reconcile_removed_replicas_total", "Replicas whose removal was proposed."),

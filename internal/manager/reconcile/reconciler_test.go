@@ -19,7 +19,8 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.StopDepot(1)
 	f.StopDepot(2)
 	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
-	require.Equal(t, Survey{Damage: damage, Ranking: []DamagedContent{{f.ListExtents("/file")[0].Content, damage}}}, f.surveyDamage())
+	ranking := []DamagedContent{{f.ListExtents("/file")[0].Content, damage}}
+	require.Equal(t, Survey{Damage: damage, FileCount: 1, Ranking: ranking}, f.surveyDamage())
 
 	f.startReconciler()
 

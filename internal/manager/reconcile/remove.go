@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -54,6 +55,13 @@ func (i removalItem) hasAllSurvivors(observed exnode.Extent) bool {
 
 func (b *removalBatch) isFull() bool {
 	return len(b.items) >= maxRemovalExtents || b.byteCount >= maxRemovalBytes
+}
+
+// postponesRemoval reports whether work only delists replicas on failed depots while repairs make progress. That
+// frees no space, and its re-reads of the survivors would more than double the repair's work on the disks.
+func (d *dispatcher) postponesRemoval(extent *extentState, work plan) bool {
+	return time.Since(time.Unix(0, d.repairedAt.Load())) < averagingTime && d.backlogBytes.Load() > 0 && !extent.isDisplaced() &&
+		!slices.ContainsFunc(work.surplus, func(index int) bool { return extent.conditions[extent.Replicas[index].Depot] != conditionFailed })
 }
 
 // rereadSurvivors returns, for each item, the survivors as their depots report them.

@@ -25,6 +25,7 @@ type round struct {
 	onlineSites       []exnode.Site
 	currentPenalties  map[exnode.DepotID]time.Duration
 	subtractAdoptions func(*extentState, plan) plan
+	unlistedCount     int // see maxUnlistedCopies
 	isFull            map[depotClass]bool
 
 	copies       []*copyBatch
@@ -42,7 +43,8 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 		}
 	}
 	return &round{
-		dispatcher: d, snapshot: current, onlineSites: slices.Sorted(maps.Keys(userTransfers)),
+		unlistedCount: countUnlistedCopies(d.batches),
+		dispatcher:    d, snapshot: current, onlineSites: slices.Sorted(maps.Keys(userTransfers)),
 		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
 		isFull: map[depotClass]bool{},
 	}
@@ -54,6 +56,8 @@ func (r *round) acceptTask(next task) bool {
 	isCopying, isRemoving := r.isCopying(next), r.hasRemoval[next.ExtentID]
 	if isRemoval := next.priority == priorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
 		return true
+	} else if !isRemoval && !next.isHedge && !r.admitsUnlistedCopy(next.priority) {
+		return false
 	}
 	extent, err := r.snapshot.readExtent(next.ExtentID)
 	if err != nil {
@@ -77,7 +81,7 @@ func (r *round) acceptTask(next task) bool {
 			return result == attemptStarted
 		}
 	}
-	return len(work.surplus) == 0 || isRemoving || r.addRemoval(extent, work)
+	return len(work.surplus) == 0 || isRemoving || r.postponesRemoval(extent, work) || r.addRemoval(extent, work)
 }
 
 // addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.

@@ -1,7 +1,7 @@
 package reconcile
 
 import (
-	"maps"
+	"iter"
 	"slices"
 	"time"
 
@@ -41,8 +41,8 @@ type snapshot struct {
 	overloadedSites []exnode.Site
 	// unpurgeableSites are set by the purger; see assessPurges.
 	unpurgeableSites []exnode.Site
-	// isLocatedRemoved is extentState.isRemoved of locatedContent, the last that was read.
-	locatedContent   exnode.ContentID
+	// isLocatedRemoved is extentState.isRemoved of the files in the directory of locatedContent.
+	locatedContent   catalog.Content
 	isLocatedRemoved bool
 }
 
@@ -68,9 +68,9 @@ func (s *snapshot) readUnresolvedExtent(id catalog.ExtentID) (*extentState, erro
 	if !found {
 		return nil, err
 	}
-	if s.locatedContent != content.ID {
+	if !s.locatedContent.HasSameDirectory(content) {
 		_, isLive, _ := s.view.GetContentPath(content) // it only orders the work
-		s.locatedContent, s.isLocatedRemoved = content.ID, !isLive
+		s.locatedContent, s.isLocatedRemoved = content, !isLive
 	}
 	return &extentState{Extent: extent, content: content, isRemoved: s.isLocatedRemoved, conditions: s.conditions}, nil
 }
@@ -94,18 +94,6 @@ func (e *extentState) findAffectedReplica() int {
 	return slices.IndexFunc(e.Replicas, func(replica catalog.Replica) bool { return e.conditions[replica.Depot] != conditionUsable })
 }
 
-// findFirstAffectedKey returns the key of the affected replica on the depot that scanAffected reads first.
-// So a scan that stops early has visited nearly every extent that it has read.
-func (e *extentState) findFirstAffectedKey() exnode.ManageKey {
-	first := e.Replicas[e.findAffectedReplica()]
-	for _, replica := range e.Replicas {
-		if replica.Depot < first.Depot && e.conditions[replica.Depot] != conditionUsable {
-			first = replica
-		}
-	}
-	return first.Key
-}
-
 // selectReplicas returns the extent with only the replicas at the given indexes.
 func (e *extentState) selectReplicas(indexes ...int) catalog.Extent {
 	selection := e.Extent
@@ -118,33 +106,65 @@ func (e *extentState) selectReplicas(indexes ...int) catalog.Extent {
 
 // scanUnsettled visits the extents whose committed replicas differ from their policy.
 func (s *snapshot) scanUnsettled(visit func(*extentState) error) error {
-	for id, err := range s.view.ScanUnsettled(catalog.ExtentID{}) {
+	return s.visitExtents(s.view.ScanUnsettled(catalog.ExtentID{}), visit)
+}
+
+// scanAffected visits the extents with a replica on a depot that is not usable.
+func (s *snapshot) scanAffected(visit func(*extentState) error) error {
+	return s.visitExtents(mergeScans(s.listAffectedScans()), visit)
+}
+
+// listAffectedScans returns the index of each depot that is not usable.
+func (s *snapshot) listAffectedScans() (scans []catalog.Scan[catalog.ExtentID]) {
+	for depot := range s.conditions {
+		scans = append(scans, func(yield func(catalog.ExtentID, error) bool) {
+			for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
+				if !yield(row.ExtentID, err) {
+					return
+				}
+			}
+		})
+	}
+	return scans
+}
+
+// mergeScans returns the union of ordered scans. In that order the catalog's tables are read in one pass, and a file's extents are adjacent.
+func mergeScans(scans []catalog.Scan[catalog.ExtentID]) catalog.Scan[catalog.ExtentID] {
+	return func(yield func(catalog.ExtentID, error) bool) {
+		type head struct {
+			id      catalog.ExtentID
+			getNext func() (catalog.ExtentID, error, bool)
+		}
+		heads := make([]head, 0, len(scans)) // in descending order
+		for _, scan := range scans {
+			getNext, stop := iter.Pull2(iter.Seq2[catalog.ExtentID, error](scan))
+			defer stop()
+			heads = append(heads, head{getNext: getNext})
+		}
+		for last := (catalog.ExtentID{}); len(heads) > 0; {
+			least := heads[len(heads)-1]
+			if least.id != last && !yield(least.id, nil) {
+				return
+			}
+			last, heads = least.id, heads[:len(heads)-1]
+			if id, err, exists := least.getNext(); err != nil {
+				yield(id, err)
+				return
+			} else if exists {
+				index, _ := slices.BinarySearchFunc(heads, id, func(other head, id catalog.ExtentID) int { return compareExtentIDs(id, other.id) })
+				heads = slices.Insert(heads, index, head{id, least.getNext})
+			}
+		}
+	}
+}
+
+func (s *snapshot) visitExtents(ids catalog.Scan[catalog.ExtentID], visit func(*extentState) error) error {
+	for id, err := range ids {
 		if err == nil {
 			err = s.visitExtent(id, visit)
 		}
 		if err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// scanAffected visits, once each, the extents with a replica on a depot that is not usable.
-func (s *snapshot) scanAffected(visit func(*extentState) error) error {
-	for _, depot := range slices.Sorted(maps.Keys(s.conditions)) {
-		for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
-			if err != nil {
-				return err
-			}
-			err = s.visitExtent(row.ExtentID, func(extent *extentState) error {
-				if extent.findFirstAffectedKey() != row.Key {
-					return nil
-				}
-				return visit(extent)
-			})
-			if err != nil {
-				return err
-			}
 		}
 	}
 	return nil

@@ -52,6 +52,7 @@ type scanResult struct {
 	backlog              siteBacklog
 	overloadedSites      []exnode.Site
 	repairBytes          int64
+	taskCount            int
 	// awaitedSpace is missing from space, although its depots may be back by now.
 	awaitedSpace []directory.Entry
 }
@@ -107,7 +108,9 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 			shortages.addCopies(current.space, work, extent)
 		}
 		if work.needsWork() {
-			tasks = append(tasks, newTask(extent, work.getPriority()))
+			if work.canCopy() || !d.postponesRemoval(extent, work) {
+				tasks, result.taskCount = append(tasks, newTask(extent, work.getPriority())), result.taskCount+1
+			}
 		} else if len(settled) < scanBatchSize && !isAffected && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
 			settled = append(settled, extent.EncodeReference())
 		}
@@ -135,7 +138,7 @@ func (r *scanResult) recordPlan(work plan, length int64) {
 }
 
 // waitForNextScan pauses, and then waits for a change. The pause ends early if the depots
-// change in a way that matters, or if the dispatcher has taken the work that the scan found.
+// change in a way that matters, or if the dispatcher has taken half of the work that the scan found.
 func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
 	finishedAt := time.Now()
 	for wait.Sleep(ctx, minScanInterval) == nil {
@@ -143,7 +146,7 @@ func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanD
 		switch elapsed := time.Since(finishedAt); {
 		case haveDepotsChanged:
 			return
-		case elapsed < pauseFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize):
+		case elapsed < pauseFactor*scanDuration && (!last.foundWork || d.queueLength.Load() > int64(min(last.taskCount, maxQueuedTasks)/2)):
 			_ = wait.Sleep(ctx, pollInterval) // the loop checks ctx
 			continue
 		case haveExtentsChanged, elapsed >= retryInterval && (last.foundWork || elapsed >= idleFactor*scanDuration):

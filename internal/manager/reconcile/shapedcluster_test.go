@@ -232,7 +232,7 @@ func (c *shapedCluster) repairLoss(lost *shapedDepot, onSecond func()) time.Dura
 			onSecond()
 		}
 		view := c.catalog.OpenLocalView()
-		survey, err := SurveyDamage(c.ctx, view, c.reconciler.config.Resolver, math.MaxInt64)
+		survey, err := SurveyDamage(c.ctx, view, c.reconciler.config.Resolver, SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
 		view.Close()
 		require.NoError(c.t, err)
 		duration := time.Since(lostAt)

@@ -3,8 +3,11 @@ package reconcile
 import (
 	"cmp"
 	"context"
-	"errors"
+	"runtime"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -36,8 +39,11 @@ type DamagedContent struct {
 // Survey is the damage to all saved files.
 type Survey struct {
 	Damage
-	Ranking []DamagedContent // every damaged file: by lost extents, then by under-replicated ones
-	Delays  [DelayReasonCount]Delay
+	FileCount int64
+	// Ranking has the worst files, by lost extents and then by under-replicated ones, apart from the first SkippedCount.
+	Ranking      []DamagedContent
+	SkippedCount int64
+	Delays       [DelayReasonCount]Delay
 	// IsPartial means that the survey stopped at its limit, so its counts are lower bounds.
 	IsPartial bool
 }
@@ -80,59 +86,114 @@ func ListUnusableDepots(view *catalog.View, resolver *renewal.Resolver) map[cata
 	return depots
 }
 
-var errSurveyLimit = errors.New("the survey has reached maxExtents")
+// IsTruncated reports whether further damaged files follow Ranking.
+func (s *Survey) IsTruncated() bool { return s.SkippedCount+int64(len(s.Ranking)) < s.FileCount }
 
-// SurveyDamage applies the health rule to every extent that may fail it, up to maxExtents. Its
-// cost grows with the damage, not with the catalog. Any manager may call it.
-func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver, maxExtents int64) (Survey, error) {
+// SurveyLimits bound the time and the memory of a survey.
+type SurveyLimits struct {
+	MaxExtents int64 // to read
+	MaxFiles   int   // in the ranking
+	// After, if set, makes the ranking start at the next rank.
+	After *DamagedContent
+}
+
+const (
+	// A worker reads whole files, with about surveyChunkSize extents at a time.
+	surveyChunkSize  = 4096
+	maxSurveyWorkers = 8
+)
+
+// SurveyDamage applies the health rule to every extent that may fail it. Its time grows with
+// the damage, not with the catalog, and it uses up to half of the cores. Any manager may call it.
+func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver, limits SurveyLimits) (Survey, error) {
 	current := newSnapshot(view, resolver)
 	defer current.Close()
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxSurveyWorkers))
+	var mutex sync.Mutex
 	var survey Survey
-	files := map[exnode.ContentID]Damage{}
-	countExtent := func(extent *extentState) error {
-		maxExtents--
-		if maxExtents < 0 {
-			return errSurveyLimit
+	surveyChunk := func(ids []catalog.ExtentID) {
+		workers.Go(func() error {
+			part, err := current.surveyExtents(ids)
+			mutex.Lock()
+			defer mutex.Unlock()
+			survey.addPart(part, limits)
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	var chunk []catalog.ExtentID
+	var scanErr error
+	remainingCount := limits.MaxExtents
+	for id, err := range mergeScans(append(current.listAffectedScans(), view.ScanUnsettled(catalog.ExtentID{}))) {
+		if scanErr, remainingCount = err, remainingCount-1; err != nil || remainingCount < 0 {
+			break
+		}
+		if len(chunk) >= surveyChunkSize && chunk[len(chunk)-1].Content != id.Content {
+			if surveyChunk(chunk); ctx.Err() != nil {
+				break
+			}
+			chunk = nil
+		}
+		chunk = append(chunk, id)
+	}
+	surveyChunk(chunk)
+	err := cmp.Or(workers.Wait(), scanErr)
+	survey.IsPartial = remainingCount < 0
+	survey.trimRanking(limits.MaxFiles)
+	return survey, err
+}
+
+// surveyExtents returns the damage among ids, with an unsorted ranking. It may run concurrently with itself.
+func (s *snapshot) surveyExtents(ids []catalog.ExtentID) (part Survey, err error) {
+	reader := *s
+	reader.ExtentReader = s.view.NewExtentReader()
+	defer reader.Close()
+	for _, id := range ids {
+		extent, err := reader.readExtent(id)
+		if err != nil {
+			return part, err
+		} else if extent == nil {
+			continue
 		}
 		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
 		// Removal is the remedy for a file that is lost for good, and must end its report.
 		isDiscarded := extent.isRemoved && health.IsLost() && health.Uncertain == 0
 		if extent.content.IsPending() || isDiscarded || health.Satisfies(minReplicas) {
-			return ctx.Err()
+			continue
 		}
-		survey.addExtent(extent.Length, health, minReplicas)
-		if reason, isDelayed := getDelayReason(current.space.planWithinSpace(extent)); isDelayed {
-			survey.Delays[reason].ExtentCount++
-			survey.Delays[reason].ByteCount += extent.Length
+		if reason, isDelayed := getDelayReason(s.space.planWithinSpace(extent)); isDelayed {
+			part.Delays[reason].ExtentCount++
+			part.Delays[reason].ByteCount += extent.Length
 		}
-		damage := files[extent.Content]
-		damage.addExtent(extent.Length, health, minReplicas)
-		files[extent.Content] = damage
-		return ctx.Err()
+		if len(part.Ranking) == 0 || part.Ranking[len(part.Ranking)-1].Content != id.Content {
+			part.Ranking = append(part.Ranking, DamagedContent{Content: id.Content})
+		}
+		part.Ranking[len(part.Ranking)-1].addExtent(extent.Length, health, minReplicas)
 	}
-
-	err := current.scanAffected(countExtent)
-	if err == nil {
-		err = current.scanUnsettled(func(extent *extentState) error {
-			if extent.findAffectedReplica() >= 0 {
-				return nil
-			}
-			return countExtent(extent)
-		})
-	}
-	if survey.IsPartial = errors.Is(err, errSurveyLimit); err == nil || survey.IsPartial {
-		survey.Ranking, err = rankFiles(files), nil
-	}
-	return survey, err
+	return part, nil
 }
 
-func rankFiles(files map[exnode.ContentID]Damage) []DamagedContent {
-	ranking := make([]DamagedContent, 0, len(files))
-	for id, damage := range files {
-		ranking = append(ranking, DamagedContent{id, damage})
+func (s *Survey) addPart(part Survey, limits SurveyLimits) {
+	for reason, delay := range part.Delays {
+		s.Delays[reason].ExtentCount += delay.ExtentCount
+		s.Delays[reason].ByteCount += delay.ByteCount
 	}
-	slices.SortFunc(ranking, CompareRanks)
-	return ranking
+	for _, file := range part.Ranking {
+		s.FileCount++
+		s.UnderReplicatedExtents += file.UnderReplicatedExtents
+		s.LostExtents += file.LostExtents
+		s.BacklogBytes += file.BacklogBytes
+		if limits.After != nil && CompareRanks(file, *limits.After) <= 0 {
+			s.SkippedCount++
+		} else if s.Ranking = append(s.Ranking, file); len(s.Ranking) >= 2*limits.MaxFiles {
+			s.trimRanking(limits.MaxFiles)
+		}
+	}
+}
+
+func (s *Survey) trimRanking(maxFiles int) {
+	slices.SortFunc(s.Ranking, CompareRanks)
+	s.Ranking = s.Ranking[:min(len(s.Ranking), maxFiles)]
 }
 
 // CompareRanks is the order of [Survey.Ranking].

@@ -13,7 +13,7 @@ import (
 
 func TestDeferredTasksHideNoOthersOfTheirPriority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var queue taskQueue
+		queue := newTaskQueue()
 		for offset := range int64(5 * maxDeferredTasks) {
 			queue.addTasks([]task{{ExtentID: catalog.ExtentID{Content: 1, Offset: offset}, priority: priorityPolicy}})
 		}
@@ -28,7 +28,7 @@ func TestDeferredTasksHideNoOthersOfTheirPriority(t *testing.T) {
 				require.LessOrEqual(t, offerCount, 2*maxDeferredTasks+1)
 				time.Sleep(2 * averagingTime)
 			}
-			require.False(t, slices.ContainsFunc(queue.tasks, isReady))
+			require.False(t, slices.ContainsFunc(queue.tasks.Items(), isReady))
 		}
 	})
 }

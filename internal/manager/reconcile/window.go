@@ -24,6 +24,10 @@ const (
 	minBatchCount, minBatchRate = 4, 2 * exnode.BlockSize
 	// maxDepotBatches bounds the batches that wait for one depot's syncs.
 	maxDepotBatches = 64
+	// maxUnlistedCopies makes copies wait for the catalog. A copy counts until its commit, except
+	// from unconfirmedTime until its confirmation, so that a few hung depots cannot stop all others.
+	maxUnlistedCopies = 1 << 15
+	unconfirmedTime   = 10 * time.Second
 )
 
 // computeWindow returns the window of measured, which starts from leastCost and belongs to site.
@@ -76,6 +80,27 @@ func (p *pacer) admitsIdleDepots(site exnode.Site, cost int64, totalRate float64
 	return !link.queuedSince.IsZero() && link.inbound.hasRateForBatch() &&
 		queuedCost <= initialWindowCost*math.Exp2(p.now.Sub(link.queuedSince).Seconds()) &&
 		(totalRate <= rate || queuedCost*totalRate <= p.remainingBytes*rate)
+}
+
+func countUnlistedCopies(batches []*copyBatch) (count int) {
+	for _, batch := range batches {
+		if batch.isConfirmed.Load() || time.Since(batch.startedAt) < unconfirmedTime {
+			count += len(batch.items)
+		}
+	}
+	return count
+}
+
+// admitsUnlistedCopy starts no copies until there is room for a whole batch, and keeps room for last replicas.
+func (r *round) admitsUnlistedCopy(level priority) bool {
+	limit := maxUnlistedCopies
+	if level == priorityLastReplica {
+		limit *= 2
+	}
+	if len(r.copies) == 0 {
+		limit -= 2 * maxBatchItems
+	}
+	return r.unlistedCount < limit
 }
 
 // estimateRepairTime returns how long the backlog takes at the sum of getRate over the sites.
