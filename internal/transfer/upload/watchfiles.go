@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -27,7 +28,8 @@ const (
 // queuedFile is a declared file that waits for the send stage.
 type queuedFile struct {
 	task
-	ready localsource.Ready
+	ready       localsource.Ready
+	declaration *session.Declaration // as in sendRequest
 }
 
 // openRootDirectory declares that more is to come.
@@ -45,10 +47,6 @@ func (w *watch) openRootDirectory() error {
 		w.addTask(d, compared[0], false)
 	}
 	d.addWork("")
-	return w.declareAndOpen(d)
-}
-
-func (w *watch) declareAndOpen(d *declarations) error {
 	d.openDirectories()
 	return w.startDeclarations(d)(w.recordDirectory)
 }
@@ -74,12 +72,25 @@ func (w *watch) saveReadyFiles() error {
 			readyByEntry[ready.Entry], batch.tasks = ready, append(batch.tasks, task{Entry: ready.Entry})
 		}
 	}
-	tasks, err := w.compareAndDeclare(batch.tasks)
+	tasks, err := w.compareBatch(batch.tasks)
+	d := newDeclarations(w.marked)
 	for _, t := range tasks {
-		if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() && w.assignShare(&t) {
-			delete(readyByEntry, t.Entry)
-			w.queueReadyFile(queuedFile{t, ready})
+		if w.addTask(d, t, false); t.output != nil {
+			err = cmp.Or(err, w.discardOtherType(t))
 		}
+	}
+	if err == nil { // the bytes travel while the declarations are applied
+		d.openDirectories()
+		waitForDeclarations := w.startDeclarations(d)
+		var files []queuedFile
+		for _, t := range tasks {
+			if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() && w.assignShare(&t) {
+				delete(readyByEntry, t.Entry)
+				files = append(files, queuedFile{t, ready, d.last})
+			}
+		}
+		w.sender.addItems(slices.DeleteFunc(files, func(file queuedFile) bool { return !w.beginFile(file) })...)
+		err = waitForDeclarations(w.recordDirectory)
 	}
 	for _, ready := range readyByEntry {
 		w.scanner.Finish(ready, err == nil, 0)
@@ -115,49 +126,42 @@ func (w *watch) isBlocked(o *output) bool {
 		(!final.isCompared || w.outputs.isComplete(final, runGoesOn))
 }
 
-// compareAndDeclare omits the files of outputs that equal the published ones, since those may need no new version.
-func (w *watch) compareAndDeclare(batch []task) ([]task, error) {
+// compareBatch omits the files of outputs that equal the published ones, since those may need no new version.
+func (w *watch) compareBatch(batch []task) ([]task, error) {
 	var ordinary, published, staged []task
 	for _, t := range batch {
 		if o, _ := w.outputs.findOutput(t.RelativePath, t.IsDir()); o == nil {
 			ordinary = append(ordinary, t)
 		} else {
 			published = append(published, o.newTask(t.Entry, w.getPublishedPath(o)))
+			staged = append(staged, o.newTask(t.Entry, w.getStagedPath(o)))
 		}
 	}
-	ordinary, err := w.compareAll(ordinary, rereadReplicas)
-	if err != nil {
+	var comparisons errgroup.Group
+	for tasks, check := range map[*[]task]replicaCheck{&ordinary: rereadReplicas, &published: skipReplicas, &staged: skipReplicas} {
+		comparisons.Go(func() (err error) {
+			*tasks, err = w.compareAll(*tasks, check)
+			return err
+		})
+	}
+	if err := comparisons.Wait(); err != nil {
 		return nil, err
 	}
 	for _, t := range ordinary {
 		if source, isPublished := w.findPublishedSource(t); isPublished && w.outputs.bySource[source] == nil {
 			w.outputs.addOutput(source, source, endRule, "")
-			return w.compareAndDeclare(batch)
+			return w.compareBatch(batch)
 		}
 	}
-	if published, err = w.compareAll(published, skipReplicas); err != nil {
-		return nil, err
-	}
+	var changed []task
 	hasNewFile := map[*output]bool{}
-	for _, t := range published {
+	for index, t := range published {
 		if t.IsDir() || !t.hasContent() || t.output.mustStage {
-			staged = append(staged, t.output.newTask(t.Entry, w.getStagedPath(t.output)))
+			changed = append(changed, staged[index])
 			hasNewFile[t.output] = hasNewFile[t.output] || !t.IsDir()
 		}
 	}
-	if staged, err = w.compareAll(slices.DeleteFunc(staged, func(t task) bool { return !hasNewFile[t.output] }), skipReplicas); err != nil {
-		return nil, err
-	}
-	d, tasks := newDeclarations(w.marked), slices.Concat(ordinary, staged)
-	for _, t := range tasks {
-		if w.addTask(d, t, false); t.output != nil {
-			err = cmp.Or(err, w.discardOtherType(t))
-		}
-	}
-	if err = cmp.Or(err, w.declareAndOpen(d)); err != nil {
-		return nil, err
-	}
-	return tasks, nil
+	return append(ordinary, slices.DeleteFunc(changed, func(t task) bool { return !hasNewFile[t.output] })...), nil
 }
 
 // ancestorBatch is a list of tasks in which each directory precedes its contents.
@@ -182,16 +186,16 @@ func (b *ancestorBatch) addAncestors(relativePath string) bool {
 	return b.isListed[parentPath]
 }
 
-// queueReadyFile passes a file to the send stage, unless that has an earlier version of it.
-func (w *watch) queueReadyFile(file queuedFile) {
+// beginFile reports whether to pass a file to the send stage, which may still have an earlier version of it.
+func (w *watch) beginFile(file queuedFile) bool {
 	remotePath := w.getTaskPath(file.task)
 	if w.isSending[remotePath] {
 		w.scanner.Finish(file.ready, false, 0)
-		return
+		return false
 	} else if w.isSending[remotePath] = true; file.output != nil {
 		w.sendCounts[file.output.name]++
 	}
-	w.sender.addItems(file)
+	return true
 }
 
 // finishFile takes the result of the send stage. delay is that of the next attempt.
@@ -209,6 +213,14 @@ func (w *watch) finishFile(file queuedFile, isSaved bool, delay time.Duration) {
 
 // sendQueued runs beside the scans, because queueing a large file takes as long as sending it. A file that is refused space holds up no smaller one.
 func (w *watch) sendQueued(files []queuedFile) {
+	var byteCount int64
+	for _, file := range files {
+		byteCount += file.getSentSize()
+	}
+	// One request then serves all files, which would otherwise each wait for their own at the start of a run.
+	if time.Since(w.refusedAt) > refusalDelay && !w.isDraining.Load() && w.session.TryReserve(w.ctx, byteCount) == nil {
+		w.session.ReleaseReservation(byteCount)
+	}
 	for _, file := range files {
 		if !w.isDraining.Load() && (file.Size() < w.refusedSize || time.Since(w.refusedAt) > refusalDelay) {
 			err := w.resumePiece(&file.task)
@@ -216,7 +228,7 @@ func (w *watch) sendQueued(files []queuedFile) {
 				err = w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
 			}
 			if err == nil {
-				w.sendTask(sendRequest{task: file.task, requiresStableSource: true},
+				w.sendTask(sendRequest{task: file.task, declaration: file.declaration, requiresStableSource: true},
 					func(version sentVersion, err error) { w.recordSent(file, version, err) })
 				continue
 			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
