@@ -50,6 +50,14 @@ func (b *benchmark) waitForManagers(ctx context.Context) error {
 	})
 }
 
+// startManagers starts nodes, and waits until every manager is ready.
+func (b *benchmark) startManagers(ctx context.Context, nodes ...localcluster.Node) error {
+	if err := b.cluster.Start(ctx, nodes...); err != nil {
+		return err
+	}
+	return b.waitForManagers(ctx)
+}
+
 // waitForSweeps waits until the renewal that follows the managers' start has ended.
 func (b *benchmark) waitForSweeps(ctx context.Context) error {
 	return waitUntil(ctx, func() (bool, error) {
@@ -202,7 +210,7 @@ func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work 
 func (b *benchmark) runRollingRestart(ctx context.Context) error {
 	return b.reportSlowestRequest(ctx, "rolling restart", func() error {
 		for _, manager := range b.cluster.Managers() {
-			if err := cmp.Or(b.cluster.Stop(manager), b.cluster.Start(ctx, manager), b.waitForManagers(ctx)); err != nil {
+			if err := cmp.Or(b.cluster.Stop(manager), b.startManagers(ctx, manager)); err != nil {
 				return err
 			}
 		}
@@ -219,9 +227,7 @@ func (b *benchmark) runCatchUp(ctx context.Context) error {
 	if err := cmp.Or(b.cluster.Kill(follower), os.RemoveAll(follower.DataDirectory())); err != nil {
 		return err
 	}
-	if err := b.reportSlowestRequest(ctx, "catch-up", func() error {
-		return cmp.Or(b.cluster.Start(ctx, follower), b.waitForManagers(ctx))
-	}); err != nil {
+	if err := b.reportSlowestRequest(ctx, "catch-up", func() error { return b.startManagers(ctx, follower) }); err != nil {
 		return err
 	}
 	metrics, err := b.cluster.ScrapeMetrics(ctx, follower)
@@ -238,7 +244,7 @@ func (b *benchmark) runElection(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = cmp.Or(b.cluster.Kill(leader), wait.Sleep(ctx, b.maxLease/4), b.cluster.Start(ctx, leader), b.waitForManagers(ctx))
+		err = cmp.Or(b.cluster.Kill(leader), wait.Sleep(ctx, b.maxLease/4), b.startManagers(ctx, leader))
 		if err != nil {
 			return err
 		}

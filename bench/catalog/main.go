@@ -25,6 +25,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
 // benchmark is a running cluster and the parameters of one scenario.
@@ -118,23 +119,44 @@ func main() {
 	})
 }
 
-func (b *benchmark) runScenarios(ctx context.Context, names []string, nodesDirectory string) (err error) {
-	stubCtx, stopStubs := context.WithCancel(ctx)
-	defer stopStubs()
-	// The managers of a kept cluster would begin to repair the seeded files if the stub depots started later.
-	if b.cluster, err = localcluster.Open(localcluster.Options{Directory: filepath.Join(nodesDirectory, "cluster")}); err == nil {
-		if err := b.startStubDepots(stubCtx); err != nil {
+// startCluster creates a cluster in nodesDirectory, or starts the one that is there.
+func (b *benchmark) startCluster(ctx context.Context, nodesDirectory string) (err error) {
+	if b.binary == "" {
+		if b.binary, err = testbinary.Build(b.scratch); err != nil {
 			return err
 		}
 	}
-	startCluster := testbed.StartCluster
-	if b.binary != "" {
-		startCluster = testbed.CreateCluster
-	}
-	if b.cluster, err = startCluster(ctx, nodesDirectory, b.binary, b.topology); err != nil {
+	options := localcluster.Options{Directory: filepath.Join(nodesDirectory, "cluster"), Binary: b.binary, StopWithCaller: true}
+	if b.cluster, err = localcluster.Open(options); errors.Is(err, os.ErrNotExist) {
+		b.cluster, err = testbed.CreateCluster(ctx, nodesDirectory, b.binary, b.topology)
+		return err
+	} else if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.cluster.Down()) }()
+	// The managers would begin to repair the seeded files if the stub depots started later.
+	if err := b.startStubDepots(ctx); err != nil {
+		return err
+	}
+	if b.client, err = b.cluster.NewClient(b.cluster.Sites()[0]); err != nil {
+		return err
+	}
+	defer b.client.Close()
+	startedAt := time.Now()
+	err = b.startManagers(ctx, b.cluster.Nodes()...)
+	fmt.Printf("start of all managers: %.1f s\n", time.Since(startedAt).Seconds())
+	return err
+}
+
+func (b *benchmark) runScenarios(ctx context.Context, names []string, nodesDirectory string) (err error) {
+	stubCtx, stopStubs := context.WithCancel(ctx)
+	defer stopStubs()
+	err = b.startCluster(stubCtx, nodesDirectory)
+	if b.cluster != nil {
+		defer func() { err = errors.Join(err, b.cluster.Down()) }()
+	}
+	if err != nil {
+		return err
+	}
 	if b.client, err = b.addUser(ctx, otherUser, 0); err != nil {
 		return err
 	}

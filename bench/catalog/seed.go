@@ -66,7 +66,7 @@ func (b *benchmark) seedCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(b.cluster.Start(ctx, managers...), b.waitForManagers(ctx))
+	return b.startManagers(ctx, managers...)
 }
 
 func (b *benchmark) waitForStubDepots(ctx context.Context) error {
