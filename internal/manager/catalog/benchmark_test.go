@@ -89,6 +89,47 @@ func BenchmarkOneExtent(b *testing.B) {
 	}
 }
 
+// BenchmarkApplyRepair times the commands that replace one replica of each of benchmarkBatchSize small files, which are
+// every tenth of a million, as on one of ten depots of a site.
+func BenchmarkApplyRepair(b *testing.B) {
+	const fileCount, stride = 1_000_000, 10
+	fixture := catalogtest.Open(b, catalog.StoreConfig{Directory: b.TempDir()})
+	fixture.AddSites(4)
+	s := session{Fixture: fixture, t: b}.switchUser("alice")
+	for first := 0; first < fileCount; first += benchmarkBatchSize {
+		var updates []*pb.FileUpdate
+		for index := range benchmarkBatchSize {
+			updates = append(updates, catalogtest.NewFile(fmt.Sprintf("/run/output-%08d/file-%04d", first, index), 1))
+		}
+		s.SaveFiles(s.ctx, s.token, updates...)
+	}
+	view := s.OpenLocalView()
+	rows := collectAll(b, view.ScanDepotIndex(1, catalog.IndexRow{}))
+	view.Close()
+	for batchIndex := 0; b.Loop(); batchIndex++ {
+		b.StopTimer()
+		view, additions, removals := s.OpenLocalView(), &pb.AddReplicasCommand{}, &pb.RemoveReplicasCommand{}
+		for index := range benchmarkBatchSize {
+			position := (batchIndex*benchmarkBatchSize + index) * stride
+			row, manageKey := rows[position%fileCount+position/fileCount], exnode.NewManageKey()
+			content, extent, _, err := view.GetLiveExtent(row.ExtentID)
+			require.NoError(b, err)
+			addition := &pb.AddReplicasCommand_Addition{Replica: row.EncodeReplicaReference(4, manageKey), Digest: extent.Digest[:]}
+			additions.Additions = append(additions.Additions, addition)
+			removals.Removals = append(removals.Removals, &pb.RemoveReplicasCommand_Removal{
+				Extent: row.EncodeReference(), PolicyVersion: uint64(content.PolicyVersion), RemovedKeys: [][]byte{row.Key[:]},
+				SurvivorKeys: [][]byte{extent.Replicas[1].Key[:], extent.Replicas[2].Key[:], manageKey[:]},
+			})
+		}
+		view.Close()
+		b.StartTimer()
+		s.MustPropose(b.Context(), &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: additions}})
+		s.MustPropose(b.Context(), &pb.Command{Operation: &pb.Command_RemoveReplicas{RemoveReplicas: removals}})
+	}
+	require.EqualValues(b, fileCount-b.N*benchmarkBatchSize, s.GetView().GetDepotUsage(1).Replicas)
+	b.ReportMetric(float64(b.N*benchmarkBatchSize)/b.Elapsed().Seconds(), "replicas/s")
+}
+
 // replaceReplica delists the first replica of an extent and lists a new one, in two commands.
 func (s session) replaceReplica(id catalog.ExtentID) {
 	view := s.OpenLocalView()

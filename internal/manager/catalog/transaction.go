@@ -54,7 +54,7 @@ type transaction struct {
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
 	batch := s.db.NewIndexedBatch()
 	t := &transaction{
-		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}, storedDirectories: map[DirectoryID]*Directory{}},
+		reader:            reader{rows: rowstore.NewCachingReader(batch), state: s.state, changedDirectories: map[DirectoryID]*Directory{}, storedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
 		treeChanges:       map[DirectoryID]*treeChange{},
@@ -81,6 +81,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	if err := cmp.Or(chargeErr, rowstore.WrapError(t.writeErr)); err != nil {
 		return err
 	}
+	t.rows.DropCachedRows()
 	if err := t.batch.Commit(&pebble.WriteOptions{Sync: t.ownsDepots}); err != nil {
 		return rowstore.WrapError(err)
 	}
@@ -97,7 +98,10 @@ func (s *Store) commitTransaction(t *transaction) error {
 }
 
 // close discards the writes of t, unless it was committed.
-func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
+func (t *transaction) close() {
+	t.rows.DropCachedRows()
+	_ = t.batch.Close() // fails only if called twice
+}
 
 func (t *transaction) tracksDigest(rowKey []byte) bool {
 	return t.digest != nil && isDigested(rowKey[0])
@@ -169,6 +173,6 @@ func (t *transaction) deleteRange(keys rowstore.Range) {
 			return true
 		}))
 	}
-	t.rows.DropPrefetched()
+	t.rows.DropCachedRows()
 	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.Start, keys.End, nil))
 }

@@ -18,7 +18,7 @@ type prefetched struct {
 }
 
 // Prefetch reads rows with one iterator, which is several times cheaper than a Get for each if the keys are close together. It sorts rowKeys.
-// No row may exist in emptyRanges. From then on, the caller must report each write with RecordWrite, RecordDeletion or DropPrefetched.
+// No row may exist in emptyRanges. From then on, the caller must report each write, as for [NewCachingReader].
 func (r *Reader) Prefetch(rowKeys [][]byte, emptyRanges ...Range) error {
 	r.prefetched = prefetched{values: make(map[string][]byte, len(rowKeys)), completeRanges: emptyRanges}
 	if len(rowKeys) == 0 {
@@ -49,22 +49,17 @@ func (r *Reader) Prefetch(rowKeys [][]byte, emptyRanges ...Range) error {
 	})
 }
 
-// RecordWrite keeps the prefetched rows current.
-func (r *Reader) RecordWrite(rowKey, value []byte) {
-	if _, isKnown := r.prefetched.findValue(rowKey); isKnown {
-		r.prefetched.values[string(rowKey)] = append([]byte{}, value...)
+func (p *prefetched) recordWrite(rowKey, value []byte) {
+	if _, isKnown := p.findValue(rowKey); isKnown {
+		p.values[string(rowKey)] = append([]byte{}, value...)
 	}
 }
 
-// RecordDeletion is RecordWrite for a deleted row.
-func (r *Reader) RecordDeletion(rowKey []byte) {
-	if value, _ := r.prefetched.findValue(rowKey); value != nil {
-		r.prefetched.values[string(rowKey)] = nil
+func (p *prefetched) recordDeletion(rowKey []byte) {
+	if value, _ := p.findValue(rowKey); value != nil {
+		p.values[string(rowKey)] = nil
 	}
 }
-
-// DropPrefetched makes Get look up every row again.
-func (r *Reader) DropPrefetched() { r.prefetched = prefetched{} }
 
 func (p *prefetched) findValue(rowKey []byte) (value []byte, isKnown bool) {
 	value, isKnown = p.values[string(rowKey)]

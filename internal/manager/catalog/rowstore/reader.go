@@ -27,9 +27,10 @@ func WrapError(err error) error {
 type Reader struct {
 	Source pebble.Reader
 	// OnRead, if set, is called for each lookup, scan and scanned row, with the bytes that it has read.
-	// Prefetching does not change these calls. The user of a Cursor or of WithIterator must call ReportRead.
+	// Caching and prefetching do not change these calls. The user of a Cursor or of WithIterator must call ReportRead.
 	OnRead     func(byteCount int)
 	prefetched prefetched
+	lookups    map[byte]*tableLookups // by table; nil unless the reader caches
 }
 
 // ReportRead calls OnRead.
@@ -52,14 +53,9 @@ type Decoder[T any] func(suffix, value []byte) (T, error)
 
 // Get looks up one row.
 func Get[T any](r *Reader, rowKey []byte, decode Decoder[T]) (row T, found bool, err error) {
-	value, isKnown := r.prefetched.findValue(rowKey)
-	if found = value != nil; !isKnown {
-		stored, closer, err := r.Source.Get(rowKey)
-		if value, found = stored, err == nil; found {
-			defer closer.Close()
-		} else if !errors.Is(err, pebble.ErrNotFound) {
-			return row, false, WrapError(err)
-		}
+	value, found, err := r.lookUpRow(rowKey)
+	if err != nil {
+		return row, false, WrapError(err)
 	}
 	if r.ReportRead(len(rowKey) + len(value)); !found {
 		return row, false, nil
