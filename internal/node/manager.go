@@ -5,21 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// managerMemoryLimit is a soft limit that keeps the heap, which includes the
-// catalog's cache, from doubling during a burst. GOMEMLIMIT overrides it.
-const managerMemoryLimit = 1088 << 20
+// managerGarbageBytes keeps the heap, which includes the catalog's cache, from doubling during a burst.
+const managerGarbageBytes = 384 << 20
 
 func (n *runningNode) runManager(ctx context.Context) error {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(managerMemoryLimit)
-	}
+	budget.Get().ConfigureServer(managerGarbageBytes)
 	authority, err := n.directory.LoadAuthority()
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ type Budget struct {
 	// Buffers is the memory for file bytes in transit.
 	Buffers *Memory
 
+	// ServerHeapBytes is the soft limit on the heap of a server that is the main process of its host.
+	ServerHeapBytes int64
+
 	coreCount int
 	heapBytes int64
 }
@@ -50,7 +53,7 @@ func divideLimits(available limits) Budget {
 		BlockingCalls: max(1, threads/4), coreCount: max(1, threads/8),
 		// The rest of the memory holds the program, socket buffers and dirty pages.
 		Buffers:   &Memory{minCapacity: baseBufferBytes, maxCapacity: min(available.memoryBytes, available.hostMemoryBytes) / 4},
-		heapBytes: available.memoryBytes / 8 * 5,
+		heapBytes: available.memoryBytes / 8 * 5, ServerHeapBytes: min(available.memoryBytes, available.hostMemoryBytes) / 8 * 5,
 	}
 }
 

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	minGarbagePercent = 25
+	minGarbagePercent, defaultGarbagePercent = 25, 100
 	// minGarbageBytes keeps collections of a small heap rare.
 	minGarbageBytes = 64 << 20
 	// minHeapBytes is the size from which the runtime computes the goal of a smaller heap.
@@ -18,17 +19,29 @@ const (
 // ReduceGarbage is for the main program of a server whose heap is mostly buffers. Those hold no pointers and cost the
 // garbage collector nothing, yet by default it lets the heap grow to twice their size. ReduceGarbage allows a quarter instead,
 // or minGarbageBytes if that is more. It runs again after each collection (journal/process-limits.md).
-func ReduceGarbage() {
+func ReduceGarbage() { followLiveHeap(minGarbageBytes, math.MaxInt) }
+
+// ConfigureServer is for the main program of a server whose heap is mostly a cache. It allows as much garbage as by default up to
+// garbageBytes, and then a quarter of the live heap. Unlike a low memory limit, that does not make the garbage collector
+// run continuously when the live heap grows. GOGC and GOMEMLIMIT override it.
+func (b Budget) ConfigureServer(garbageBytes uint64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(b.ServerHeapBytes)
+	}
+	followLiveHeap(garbageBytes, defaultGarbagePercent)
+}
+
+func followLiveHeap(garbageBytes uint64, maxPercent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(liveHeap)
-	debug.SetGCPercent(chooseGarbagePercent(liveHeap[0].Value.Uint64()))
+	debug.SetGCPercent(chooseGarbagePercent(liveHeap[0].Value.Uint64(), garbageBytes, maxPercent))
 	// An object with a pointer is not batched with others, so the next collection frees it.
-	runtime.AddCleanup(new(*byte), func(struct{}) { ReduceGarbage() }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { followLiveHeap(garbageBytes, maxPercent) }, struct{}{})
 }
 
-func chooseGarbagePercent(liveBytes uint64) int {
-	return int(max(minGarbagePercent, 100*minGarbageBytes/max(liveBytes, minHeapBytes)))
+func chooseGarbagePercent(liveBytes, garbageBytes uint64, maxPercent int) int {
+	return min(maxPercent, int(max(minGarbagePercent, 100*garbageBytes/max(liveBytes, minHeapBytes))))
 }
