@@ -7,16 +7,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const (
-	// cacheSize bounds the block cache and the memtables together.
-	cacheSize    = 384 << 20
+	// maxCacheSize bounds the block cache and the memtables together. A small host gives them less.
+	maxCacheSize = 384 << 20
 	memTableSize = 32 << 20
 	maxOpenFiles = 1000
 	lastLevel    = 6
+	// Each block that is read costs a system call, an allocation and a cache entry, which dominate a scan of smaller ones.
+	blockSize, indexBlockSize = 16 << 10, 64 << 10
 	// bloomBitsPerKey gives 1% false positives. Most lookups of an upload are for keys that do not exist.
 	bloomBitsPerKey = 10
 )
@@ -28,7 +32,7 @@ func newPebbleOptions(config StoreConfig) *pebble.Options {
 		Logger:                      pebbleLogger{cmp.Or(config.Logger, slog.Default())},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MaxOpenFiles:                min(maxOpenFiles, transport.GetDescriptorShare()),
-		CacheSize:                   cacheSize,
+		CacheSize:                   min(maxCacheSize, budget.Get().ServerHeapBytes/2),
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       48,
@@ -38,7 +42,10 @@ func newPebbleOptions(config StoreConfig) *pebble.Options {
 	if config.OnCorruption != nil {
 		options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { config.OnCorruption(info.Details) }}
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
+	options.Levels[0] = pebble.LevelOptions{ // deeper levels inherit them
+		FilterPolicy: bloom.FilterPolicy(bloomBitsPerKey), BlockSize: blockSize, IndexBlockSize: indexBlockSize,
+		Compression: func() *block.CompressionProfile { return block.MinLZCompression },
+	}
 	options.EnsureDefaults()
 	return options
 }
