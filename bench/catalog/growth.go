@@ -169,7 +169,7 @@ func (b *benchmark) runPurge(ctx context.Context) error {
 	})
 }
 
-// reportSlowestRequest runs work beside one user at each site, who starts at that site's manager, and beside one bulk upload.
+// reportSlowestRequest runs work beside one user at each site, who starts at that site's manager, and another user's bulk uploads.
 func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work func() error) error {
 	source, err := b.generateRun()
 	if err != nil {
@@ -189,7 +189,7 @@ func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work 
 	defer stopUploads()
 	uploads.Go(func() (err error) {
 		for err == nil && uploadCtx.Err() == nil {
-			err = b.newCommand(ctx, "put", "-q", source, "/bulk/"+rand.Text()).Run()
+			err = b.runAsUser(ctx, otherUser, "put", "-q", source, "/bulk-"+rand.Text())
 		}
 		return err
 	})
@@ -208,6 +208,9 @@ func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work 
 
 // runRollingRestart restarts one manager after another, as docs/deployment.md says.
 func (b *benchmark) runRollingRestart(ctx context.Context) error {
+	if err := b.reportSlowestRequest(ctx, "no restart", func() error { return wait.Sleep(ctx, 5*time.Second) }); err != nil {
+		return err
+	}
 	return b.reportSlowestRequest(ctx, "rolling restart", func() error {
 		for _, manager := range b.cluster.Managers() {
 			if err := cmp.Or(b.cluster.Stop(manager), b.startManagers(ctx, manager)); err != nil {

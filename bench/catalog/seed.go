@@ -171,7 +171,7 @@ func (w *runWriter) applyCommand(command *pb.Command) (*pb.CommandResult, error)
 	if err != nil {
 		return nil, err
 	}
-	results, err := w.store.Apply([]consensus.Entry{{Index: w.store.AppliedIndex() + 1, Command: encoded}})
+	results, err := w.store.Apply([]consensus.Entry{{Index: w.store.AppliedIndex() + 1, Command: encoded, Decoded: command}})
 	if err != nil {
 		return nil, err
 	}
@@ -191,11 +191,18 @@ func (w *runWriter) saveRun(root string) error {
 	opening := &pb.OpenUploadCommand{Request: &pb.OpenUploadRequest{Root: []byte(root)}, ManagerSites: replicaCount}
 	result, err := w.applyCommand(&pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: opening}})
 	token := result.GetOpenUpload().GetToken()
-	for directory := 0; directory < runFileCount/directoryFileCount && err == nil; directory++ {
-		w.confirmation.Revision = w.store.AppliedIndex()
-		files := w.generateFiles(fmt.Sprintf("%s/output-%03d", root, directory))
-		saving := &pb.SaveFilesCommand{Token: token, Files: files, Confirmation: w.confirmation}
-		_, err = w.applyCommand(&pb.Command{Operation: &pb.Command_SaveFiles{SaveFiles: saving}})
+	directories := make(chan []*pb.FileUpdate, 1)
+	go func() {
+		defer close(directories)
+		for index := range runFileCount / directoryFileCount {
+			directories <- w.generateFiles(fmt.Sprintf("%s/output-%03d", root, index))
+		}
+	}()
+	for files := range directories {
+		if w.confirmation.Revision = w.store.AppliedIndex(); err == nil {
+			saving := &pb.SaveFilesCommand{Token: token, Files: files, Confirmation: w.confirmation}
+			_, err = w.applyCommand(&pb.Command{Operation: &pb.Command_SaveFiles{SaveFiles: saving}})
+		}
 	}
 	if err == nil {
 		_, err = w.applyCommand(&pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: token, Completed: true}}})
