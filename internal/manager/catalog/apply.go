@@ -137,7 +137,7 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 }
 
 func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
-	command, err := decodeCommand(entry.Command)
+	command, err := getEntryCommand(entry)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -23,4 +24,17 @@ func decodeCommand(encoded []byte) (*pb.Command, error) {
 		return nil, errUnknownCommand
 	}
 	return command, nil
+}
+
+// Decode implements [consensus.StateMachine]. It leaves an invalid command to Apply, which reports the error.
+func (*Store) Decode(encoded []byte) any {
+	command, _ := decodeCommand(encoded)
+	return command
+}
+
+func getEntryCommand(entry consensus.Entry) (*pb.Command, error) {
+	if command, _ := entry.Decoded.(*pb.Command); command != nil {
+		return command, nil
+	}
+	return decodeCommand(entry.Command)
 }

@@ -10,6 +10,8 @@ type Entry struct {
 	// Command is the argument of Propose. An empty Command only advances the
 	// applied index.
 	Command []byte
+	// Decoded is the result of StateMachine.Decode for Command, or nil.
+	Decoded any
 }
 
 // StateMachine is the deterministic state that a group replicates.
@@ -20,6 +22,9 @@ type StateMachine interface {
 	// AppliedIndex returns the Index of the last applied entry, or 0 for an
 	// empty state.
 	AppliedIndex() uint64
+
+	// Decode does the part of applying command that needs no state, while Apply works on earlier entries. It may return nil.
+	Decode(command []byte) any
 
 	// Apply applies entries in order and returns one result for each, which
 	// Propose returns to the proposer. An entry's effects and its Index must be

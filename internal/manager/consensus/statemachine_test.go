@@ -60,6 +60,8 @@ func (m *testStateMachine) cloneSynced() *testStateMachine {
 func (m *testStateMachine) AppliedIndex() uint64        { return m.getState().Index }
 func (m *testStateMachine) Snapshot() (Snapshot, error) { return m.getState(), nil }
 
+func (*testStateMachine) Decode([]byte) any { return nil }
+
 func (m *testStateMachine) Apply(entries []Entry) ([]any, error) {
 	for range entries {
 		time.Sleep(time.Duration(m.applyDelay.Load()))

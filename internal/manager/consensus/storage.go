@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,13 @@ const (
 	maxChunkEntries = 16
 	maxChunkBytes   = 32 << 10
 )
+
+// entryChunk has the same entries in each of its fields.
+type entryChunk struct {
+	logEntries []*raftpb.Entry
+	ids        []requestID
+	entries    []Entry
+}
 
 // raftStorage adapts the log to raft.Storage.
 type raftStorage struct {
@@ -101,15 +109,17 @@ func (n *Node) processApplyTasks(_ context.Context, tasks []applyTask) error {
 	for _, task := range tasks {
 		entries = append(entries, task.message.GetEntries()...)
 	}
-	for len(entries) > 0 {
-		count := 0
-		for byteCount := 0; count < min(len(entries), maxChunkEntries) && byteCount < maxChunkBytes; count++ {
-			byteCount += len(entries[count].GetData())
+	var decoder sync.WaitGroup
+	for chunk := n.decodeChunk(entries); len(chunk.entries) > 0; {
+		var next entryChunk
+		if entries = entries[len(chunk.entries):]; len(entries) > 0 {
+			decoder.Go(func() { next = n.decodeChunk(entries) })
 		}
-		if err := n.applyEntries(entries[:count]); err != nil {
+		err := n.applyChunk(chunk)
+		if decoder.Wait(); err != nil {
 			return err
 		}
-		entries = entries[count:]
+		chunk = next
 	}
 	for _, task := range tasks {
 		if task.barrier != nil {
@@ -119,11 +129,20 @@ func (n *Node) processApplyTasks(_ context.Context, tasks []applyTask) error {
 	return nil
 }
 
-func (n *Node) applyEntries(logEntries []*raftpb.Entry) error {
-	ids, entries := make([]requestID, len(logEntries)), make([]Entry, len(logEntries))
-	for i, logEntry := range logEntries {
-		ids[i], entries[i] = decodeEntry(logEntry)
+// decodeChunk returns the first chunk of logEntries.
+func (n *Node) decodeChunk(logEntries []*raftpb.Entry) (chunk entryChunk) {
+	for byteCount := 0; len(chunk.entries) < min(len(logEntries), maxChunkEntries) && byteCount < maxChunkBytes; {
+		logEntry := logEntries[len(chunk.entries)]
+		id, entry := decodeEntry(logEntry)
+		entry.Decoded, byteCount = n.config.StateMachine.Decode(entry.Command), byteCount+len(logEntry.GetData())
+		chunk.ids, chunk.entries = append(chunk.ids, id), append(chunk.entries, entry)
 	}
+	chunk.logEntries = logEntries[:len(chunk.entries)]
+	return chunk
+}
+
+func (n *Node) applyChunk(chunk entryChunk) error {
+	logEntries, ids, entries := chunk.logEntries, chunk.ids, chunk.entries
 	values, err := n.config.StateMachine.Apply(entries)
 	if err != nil {
 		return fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, entries[len(entries)-1].Index, err)
