@@ -17,6 +17,8 @@ const (
 	// A real disk seeks in the time that it needs for a 32nd of an extent of 64 MiB. A slower one does so for an extent of 4 MiB.
 	minSeekTime, bytesPerSeek = 10 * time.Millisecond, 128 << 10
 	defaultCapacity           = 50 << 30
+	// Depots without a disk share one file system, which must hold the capacities of a site, or that counts as full.
+	memoryCapacity = 8 << 30
 	// The last byte of an address is 1 for a site's manager. Its clients follow, and then its depots.
 	firstClientNumber, firstDepotNumber = 2, 20
 )
@@ -42,6 +44,9 @@ type depot struct {
 // newSite applies -scale and -depot-factor. With a depotCount of zero, the site has only clients.
 func newSite(megabits float64, depotCount int, depotMegabits, diskRate float64) site {
 	d := depot{megabits: *rateScale * depotMegabits, diskRate: *rateScale * diskRate, capacity: defaultCapacity}
+	if diskRate == 0 {
+		d.capacity = memoryCapacity / int64(*depotScale)
+	}
 	return site{megabits: scaleSiteRate(megabits), roundTrip: 80 * time.Millisecond, depots: slices.Repeat([]depot{d}, *depotScale*depotCount)}
 }
 
