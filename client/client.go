@@ -22,7 +22,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 
 	"connectrpc.com/connect"
 
@@ -95,11 +94,6 @@ func New(config Config) (*Client, error) {
 	})
 	return c, nil
 }
-
-// SelectFastestManager does nothing.
-//
-// Deprecated: Every client moves from a distant follower to the leader by itself.
-func (*Client) SelectFastestManager(context.Context) {}
 
 // Close releases the client's connections.
 func (c *Client) Close() error {

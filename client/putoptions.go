@@ -25,8 +25,6 @@ type PutOptions struct {
 	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
 	// It is implied for a stream without GetAttributes.
 	KeepMode bool
-	// VerifyAll has no effect: Put and Import always have every file that they would skip re-read on its depots.
-	VerifyAll bool
 	// Checksum makes Put compare the content of every file, whatever its times say.
 	Checksum bool
 	// SkipExisting makes Put skip a file whose source has an unchanged status, without a read of that or of its replicas, and count it in

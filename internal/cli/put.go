@@ -114,7 +114,6 @@ files after their run has ended, use --remove-source --watch --until-file .`,
 		"with --watch, publish each file that no --output matches once it is unchanged for --min-age")
 	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
-	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "no effect: depots re-read a skipped file, except with --skip-existing")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
 	return command
 }
