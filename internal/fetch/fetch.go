@@ -137,7 +137,7 @@ type Fetcher struct {
 	// timeouts has the time at which a job last gave up on each depot that has not answered since.
 	// Its key includes the address, because one caller's may be outdated.
 	timeouts *lru.Cache[exnode.Depot, time.Time]
-	// sectionDepots has the replica that was last asked for each recent section.
+	// sectionDepots has the replica or site cache that was last asked for each recent section.
 	sectionDepots *lru.Cache[sectionKey, exnode.DepotID]
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64

@@ -165,7 +165,7 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 			continue
 		}
 		if sources := j.listUntriedSources(task, now); len(sources) > 0 {
-			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites)})
+			choices = append(choices, choice{task, j.listBestSources(task, sources)})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
@@ -253,7 +253,7 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
 		roomBytes -= next.task.Length
 		j.markStarted(next.task)
-		if started.source.kind == kindReplica && next.task.isBulk() {
+		if started.source.kind != kindPeer && next.task.isBulk() {
 			j.sectionDepots.Add(next.task.getSection(), started.source.Depot.ID)
 		}
 		if !next.task.skipsSiteCache && !slices.Contains(next.task.retriedDepots, started.source.Depot) {

@@ -138,6 +138,17 @@ func (t *task) getSection() sectionKey {
 	return sectionKey{t.Extent.Digest, start / SectionBytes}
 }
 
+// listBestSources keeps a bulk read with the source of its section while disks are the limit, since another would read the section again.
+func (f *Fetcher) listBestSources(t *task, sources []source) []source {
+	if id, exists := f.sectionDepots.Peek(t.getSection()); exists && t.isBulk() && f.flow.HasDiskWaits() {
+		index := slices.IndexFunc(sources, func(candidate source) bool { return candidate.Depot.ID == id })
+		if index >= 0 && f.health.GetCondition(sources[index].Depot) == link.Healthy && f.rankSource(sources[index], t.AvoidedSites) <= rankSlow {
+			return sources[index : index+1]
+		}
+	}
+	return f.listBestRanked(sources, t.AvoidedSites)
+}
+
 // chooseCheapest returns the source that is expected to deliver byteCount bytes of a task first.
 func (f *Fetcher) chooseCheapest(t *task, sources []source, byteCount int64) (cheapest source) {
 	var leastCost float64

@@ -46,6 +46,7 @@ type Flow struct {
 	unitRate float64
 	// queueTime is a moving average of the waits of such streams, if a depot has reported one.
 	queueTime time.Duration
+	queuedAt  time.Time // of the last such report
 	// hasClearPaths means that the probes of the last interval met no queue.
 	hasClearPaths bool
 

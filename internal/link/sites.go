@@ -56,7 +56,7 @@ func (f *Flow) isMeasured(measured meter) bool {
 // EstimateCost orders the depots from which byteCount bytes could come. It is the seconds that a stream takes there, so
 // streams run at similar rates everywhere: a slow site or depot gets a share that fits it, and is no long tail.
 // It grows weakly with a site's streams, which spreads them over the sites that are equally fast. The streams of a depot
-// share what it has delivered so far, and wait for its disk. isContinuation means that it is reading these bytes ahead already.
+// share what it has delivered so far, unless isContinuation: it has been asked for the bytes before these.
 func (f *Flow) EstimateCost(depot exnode.Depot, byteCount int64, isContinuation bool) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -75,10 +75,15 @@ func (f *Flow) EstimateCost(depot exnode.Depot, byteCount int64, isContinuation 
 	seconds := f.paths.getRoundTrip(depot.Site).Seconds() + float64(byteCount)/max(rate, 1)
 	if isContinuation {
 		seconds /= continuationGain
-	} else {
-		seconds += f.queueTime.Seconds()
 	}
 	return seconds * math.Cbrt(float64(1+site.streamCount))
+}
+
+// HasDiskWaits reports whether a depot has lately made a long request wait.
+func (f *Flow) HasDiskWaits() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Since(f.queuedAt) < rateRetention
 }
 
 // IsLocalDepotSlow reports whether the next stream should go to another site although a local depot could serve it:

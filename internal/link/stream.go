@@ -116,7 +116,9 @@ func (s *Stream) recordProgress(deliveredBytes int64) {
 func (s *Stream) RecordQueued() {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	s.queueTime += time.Since(s.startedAt)
+	if s.queueTime += time.Since(s.startedAt); s.size >= minUnitBytes {
+		s.flow.queuedAt = time.Now()
+	}
 	s.startedAt, s.progressedAt = time.Now(), time.Now()
 }
 
