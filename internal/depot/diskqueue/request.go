@@ -29,6 +29,10 @@ type request struct {
 func (q *Queue) runRequest(requester Requester, isWrite bool, ranges []Range, start startFunc) (err error) {
 	r := &request{Requester: requester, queue: q, start: start}
 	r.Context = cmp.Or(r.Context, context.Background())
+	if r.Class != ClassIdle {
+		q.utilization.addRequests(1)
+		defer q.utilization.addRequests(-1)
+	}
 	q.backlogBytes.Add(countBytes(ranges))
 	if r.Class == ClassUser && countBytes(ranges) <= maxSmallBytes && len(ranges) <= 2 { // blocks and their hashes
 		if r.Class = classSmall; q.expressLimit.Allow() {
