@@ -183,7 +183,7 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 		if hasFill = true; len(item.Sources) > 0 {
 			c.ranges[index] = fetch.Range{
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
-				SharesSources: !c.request.Background, LimitsStreamsByRate: c.transfer.copyLink != siteLink{},
+				SharesSources: !c.request.Background,
 				OnQueued: func() { c.queuedAt.Store(new(time.Now())) },
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 					c.storingCount.Add(1)

@@ -112,7 +112,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
 	a.stream.Advance(a.receivedBytes)
 	if isNew = target.acceptBlock(offset, block); isNew {
-		a.job.idleTime, a.job.hasReachedCatalog, a.job.receivedBytes = 0, false, a.job.receivedBytes+int64(len(block))
+		a.job.idleTime, a.job.hasReachedCatalog = 0, false
 		a.job.operation.recordBytes(a.source.Depot, a.lastBlockAt)
 		a.isInOnBlock = target.OnBlock != nil
 	}

@@ -98,9 +98,6 @@ type Range struct {
 	// SharesSources means that many other processes pull from the same sources. While paths have queues, or on a LAN, each job
 	// then runs a few streams, because the oldest would otherwise put all of them on one source's link.
 	SharesSources bool
-	// LimitsStreamsByRate bounds the streams by the job's rate, before its first block and while one is late.
-	// On a slow link, many would each look silent and be replaced.
-	LimitsStreamsByRate bool
 	// OnQueued, if set, is called periodically while a request for the range waits in a depot's queue. It must not block.
 	OnQueued func()
 	// Timeout, if positive, replaces Config.Timeout.

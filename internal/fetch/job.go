@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	minSharedAttempts, maxSharedStreams = 2, 16
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
-	// minStreamRate is the bytes per second that a job with Range.LimitsStreamsByRate needs for each attempt.
-	minStreamRate = 64 << 10
 )
 
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
@@ -32,13 +28,11 @@ type job struct {
 	// streamFreed tells the first job in the queue that it may have room.
 	streamFreed chan struct{}
 	number      uint64
-	startedAt   time.Time
 
 	// mutex is held by the event loop except while it waits, and by attempts while they deliver a block.
-	mutex         sync.Mutex
-	tasks         []*task // unfinished
-	attempts      []*attempt
-	receivedBytes int64
+	mutex    sync.Mutex
+	tasks    []*task // unfinished
+	attempts []*attempt
 	// idleTime is the time since the last new byte. It counts ticks, so that
 	// suspending this process does not use up the timeout.
 	idleTime time.Duration
@@ -54,7 +48,7 @@ type job struct {
 func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
 	j.streamFreed, j.number = make(chan struct{}, 1), fetcher.queue.jobCount.Add(1)
-	j.startedAt, j.startedAfterTimeout = time.Now(), operation.hasTimedOut.Load()
+	j.startedAfterTimeout = operation.hasTimedOut.Load()
 	for _, requested := range ranges {
 		added := &task{Range: *requested, origin: requested}
 		added.Length, added.Timeout = requested.getLength(), cmp.Or(requested.Timeout, fetcher.config.Timeout)
@@ -112,7 +106,7 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time) {
 	j.queue.mutex.Lock()
 	defer j.queue.mutex.Unlock()
-	for len(choices) > 0 && j.hasRoomForAttempt(choices[0].task) {
+	for len(choices) > 0 && j.hasRoomForAttempt() {
 		choices = j.startAttempt(ctx, choices, now)
 	}
 	j.queue.setWaiting(j, len(choices) > 0 && !j.isSharingSources())
@@ -197,8 +191,8 @@ func (j *job) chooseUnit() int64 {
 
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
 // Idle streams go to the oldest job that can use them.
-func (j *job) hasRoomForAttempt(next *task) bool {
-	if j.flow.IsPaced() || next.LimitsStreamsByRate && !next.isStarted && !j.hasRateForAttempt() {
+func (j *job) hasRoomForAttempt() bool {
+	if j.flow.IsPaced() {
 		return false
 	}
 	count, byteCount := 0, int64(0)
@@ -211,21 +205,6 @@ func (j *job) hasRoomForAttempt(next *task) bool {
 		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
-}
-
-// hasRateForAttempt counts late attempts too while they deliver. On a slow link all look late, and another would make each slower.
-// Between the first block and a late attempt, only the link layer limits the streams.
-func (j *job) hasRateForAttempt() bool {
-	if j.receivedBytes > 0 && !slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.isLate }) {
-		return true
-	}
-	count := 0
-	for _, attempt := range j.attempts {
-		if time.Since(attempt.lastBlockAt) < maxSilenceAfterTimeout {
-			count++
-		}
-	}
-	return count < max(minSharedAttempts+1, int(statistics.ComputeRate(j.receivedBytes, time.Since(j.startedAt))/minStreamRate))
 }
 
 // startAttempt picks a depot for the first choice, adds other choices that the
