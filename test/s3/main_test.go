@@ -43,6 +43,7 @@ func TestAPI(t *testing.T) {
 		"last-modified":      testLastModifiedIsArrivalTime,
 		"legacy-presigned":   testLegacyPresignedURLs,
 		"md5":                testMD5OfOtherFiles,
+		"md5-of-reader":      testMD5ForAUserWhoMayNotStoreIt,
 		"listing":            testListing,
 		"move-onto-itself":   testMoveOntoItselfWithMetadataKeepsObject,
 		"upload-during-list": testPagedListingShowsUploadThatBeginsDuringIt,

@@ -66,3 +66,22 @@ func testStaleMD5IsDropped(t *testing.T, f fixture) {
 		}
 	}
 }
+
+func testMD5ForAUserWhoMayNotStoreIt(t *testing.T, f fixture) {
+	const content = "content"
+	root, sum := "/"+f.plain.bucket, md5.Sum([]byte(content))
+	_, err := f.client.PutStream(t.Context(), strings.NewReader(content), root+"/data", client.PutStreamOptions{SkipMD5: true})
+	require.NoError(t, err)
+	f.cli.MustRun("chmod", "-R", "a+rX", root)
+	reader := f.cli.LogInNewUser("md5-reader")
+	skipping := newBucketClient(t, reader.StartGateway("--skip-md5"), f.plain.bucket)
+	require.Empty(t, skipping.mustSend("HEAD", "data", "").header.Get("X-Amz-Meta-Md5chksum"))
+
+	c := newBucketClient(t, reader.StartGateway(), f.plain.bucket)
+	for range 2 {
+		header := c.mustSend("HEAD", "data", "").header
+		require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
+		require.Equal(t, c.listPage("").Contents[0].ETag, header.Get("ETag"))
+		skipping.mustSend("GET", "data", "", "If-Match", header.Get("ETag"))
+	}
+}

@@ -21,7 +21,7 @@ import (
 const (
 	// maxRunningMD5s bounds the objects that are read at once.
 	maxRunningMD5s = 64
-	// maxCachedMD5s bounds the results that are kept in memory, since the catalog stores only those of a user who may write the file.
+	// maxCachedMD5s bounds the results that the catalog has not stored, because the user may not write the file.
 	maxCachedMD5s = 1 << 16
 	// waitNoticeInterval is well below the 60 s read timeout of the AWS clients.
 	waitNoticeInterval = 10 * time.Second
@@ -41,19 +41,25 @@ type contentKey struct {
 	size, modTime int64
 }
 
+// computedMD5 is hexadecimal. Unless the catalog has stored it, it must not become the ETag, which other requests would not find.
+type computedMD5 struct {
+	sum      string
+	isStored bool
+}
+
 // md5Job is the computation of one MD5.
 type md5Job struct {
 	abandonTimer *time.Timer
 	done         chan struct{} // closed once the fields below are final
-	sum          string
+	result       computedMD5
 	err          error
 }
 
 // MD5Source computes the MD5s that objects lack, once for all requests. It is safe for concurrent use.
 type MD5Source struct {
-	computeMD5 func(context.Context, exnode.File) (string, error)
+	computeMD5 func(context.Context, exnode.File) (computedMD5, error)
 	slots      chan struct{}
-	results    *expirable.LRU[contentKey, string]
+	results    *expirable.LRU[contentKey, computedMD5]
 
 	mutex sync.Mutex
 	jobs  map[contentKey]*md5Job
@@ -61,8 +67,9 @@ type MD5Source struct {
 
 // NewMD5Source returns a source that reads objects with c, and stores their MD5s in the catalog if the user may.
 func NewMD5Source(c *client.Client) *MD5Source {
-	return newMD5Source(func(ctx context.Context, file exnode.File) (sum string, err error) {
-		_, err = c.Checksum(ctx, file.Path, client.ChecksumOptions{OnlyMD5: true, Partial: true}, func(hashed exnode.File) error {
+	return newMD5Source(func(ctx context.Context, file exnode.File) (computedMD5, error) {
+		var sum string
+		counts, err := c.Checksum(ctx, file.Path, client.ChecksumOptions{OnlyMD5: true, Partial: true}, func(hashed exnode.File) error {
 			if hashed.Content != file.Content {
 				return s3error.OperationAborted.Errorf("%q was replaced before its MD5 was computed", file.Path)
 			}
@@ -70,18 +77,18 @@ func NewMD5Source(c *client.Client) *MD5Source {
 			return nil
 		})
 		if sum != "" {
-			return sum, nil // even if the catalog has not stored it
+			return computedMD5{sum: sum, isStored: err == nil && counts.UnstoredFiles == 0}, nil
 		} else if ignoreNotFound(err) == nil {
-			return "", s3error.OperationAborted.Errorf("%q was removed before its MD5 was computed", file.Path)
+			err = s3error.OperationAborted.Errorf("%q was removed before its MD5 was computed", file.Path)
 		}
-		return "", err
+		return computedMD5{}, err
 	})
 }
 
-func newMD5Source(computeMD5 func(context.Context, exnode.File) (string, error)) *MD5Source {
+func newMD5Source(computeMD5 func(context.Context, exnode.File) (computedMD5, error)) *MD5Source {
 	return &MD5Source{
 		computeMD5: computeMD5, slots: make(chan struct{}, maxRunningMD5s),
-		results: expirable.NewLRU[contentKey, string](maxCachedMD5s, nil, 0), jobs: map[contentKey]*md5Job{},
+		results: expirable.NewLRU[contentKey, computedMD5](maxCachedMD5s, nil, 0), jobs: map[contentKey]*md5Job{},
 	}
 }
 
@@ -93,7 +100,7 @@ func (s *MD5Source) AddMD5(ctx context.Context, object Object, onWait func()) (O
 	entry := object.entry
 	key := contentKey{entry.Content, entry.Size, entry.ModTime.UnixNano()}
 	for {
-		sum, job := s.findOrStart(key, entry.File)
+		result, job := s.findOrStart(key, entry.File)
 		if job != nil {
 			select {
 			case <-ctx.Done():
@@ -103,49 +110,51 @@ func (s *MD5Source) AddMD5(ctx context.Context, object Object, onWait func()) (O
 				continue
 			case <-job.done:
 			}
-			if sum = job.sum; job.err != nil {
+			if result = job.result; job.err != nil {
 				return Object{}, job.err
 			}
 		}
-		entry.Checksums.MD5 = sum
-		return decodeObject(entry), nil
+		if object.entry.Checksums.MD5 = result.sum; result.isStored {
+			object.ETag = getETag(object.entry.File)
+		}
+		return object, nil
 	}
 }
 
 // findOrStart returns the MD5 of file, or else the job that computes it.
-func (s *MD5Source) findOrStart(key contentKey, file exnode.File) (string, *md5Job) {
+func (s *MD5Source) findOrStart(key contentKey, file exnode.File) (computedMD5, *md5Job) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sum, isCached := s.results.Get(key); isCached {
-		return sum, nil
+	if result, isCached := s.results.Get(key); isCached {
+		return result, nil
 	} else if job := s.jobs[key]; job != nil {
 		job.abandonTimer.Reset(abandonedMD5Timeout)
-		return "", job
+		return computedMD5{}, job
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	job := &md5Job{abandonTimer: time.AfterFunc(abandonedMD5Timeout, cancel), done: make(chan struct{})}
 	s.jobs[key] = job
 	go func() {
 		defer cancel()
-		job.sum, job.err = s.computeInSlot(ctx, file)
+		job.result, job.err = s.computeInSlot(ctx, file)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if job.err == nil {
-			s.results.Add(key, job.sum)
+		if job.err == nil && !job.result.isStored {
+			s.results.Add(key, job.result)
 		}
 		job.abandonTimer.Stop()
 		delete(s.jobs, key)
 		close(job.done)
 	}()
-	return "", job
+	return computedMD5{}, job
 }
 
-func (s *MD5Source) computeInSlot(ctx context.Context, file exnode.File) (string, error) {
+func (s *MD5Source) computeInSlot(ctx context.Context, file exnode.File) (computedMD5, error) {
 	select {
 	case s.slots <- struct{}{}:
 		defer func() { <-s.slots }()
 		return s.computeMD5(ctx, file)
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return computedMD5{}, ctx.Err()
 	}
 }

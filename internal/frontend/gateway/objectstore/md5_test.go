@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	computedMD5 = "0123456789abcdef0123456789abcdef"
+	expectedMD5 = "0123456789abcdef0123456789abcdef"
 	computeTime = time.Hour + time.Second
 )
 
@@ -32,10 +32,10 @@ func newObjectWithoutMD5() Object {
 // newSlowSource returns a source whose computations take computeTime, and counts those that have started and ended.
 func newSlowSource() (source *MD5Source, startCount, endCount *atomic.Int64) {
 	startCount, endCount = new(atomic.Int64), new(atomic.Int64)
-	return newMD5Source(func(ctx context.Context, _ exnode.File) (string, error) {
+	return newMD5Source(func(ctx context.Context, _ exnode.File) (computedMD5, error) {
 		startCount.Add(1)
 		defer endCount.Add(1)
-		return computedMD5, wait.Sleep(ctx, computeTime)
+		return computedMD5{sum: expectedMD5}, wait.Sleep(ctx, computeTime)
 	}), startCount, endCount
 }
 
@@ -54,14 +54,14 @@ func TestRequestsAndRetriesShareOneComputation(t *testing.T) {
 				noticeCount := 0
 				object, err := source.AddMD5(t.Context(), newObjectWithoutMD5(), func() { noticeCount++ })
 				assert.NoError(t, err)
-				assert.Equal(t, computedMD5, object.ETag)
+				assert.Equal(t, expectedMD5, object.entry.Checksums.MD5)
 				assert.Equal(t, int((computeTime-6*time.Minute)/waitNoticeInterval), noticeCount)
 			})
 		}
 		requests.Wait()
 		object, err := source.AddMD5(t.Context(), newObjectWithoutMD5(), nil)
 		require.NoError(t, err)
-		require.Equal(t, computedMD5, object.ETag)
+		require.Equal(t, expectedMD5, object.entry.Checksums.MD5)
 		require.EqualValues(t, 1, startCount.Load())
 	})
 }
@@ -83,7 +83,7 @@ func TestAbandonedComputationEnds(t *testing.T) {
 
 func TestObjectWhoseMD5FailsIsNotDescribed(t *testing.T) {
 	readErr := errors.New("missing extent")
-	source := newMD5Source(func(context.Context, exnode.File) (string, error) { return "", readErr })
+	source := newMD5Source(func(context.Context, exnode.File) (computedMD5, error) { return computedMD5{}, readErr })
 	object := newObjectWithoutMD5()
 	object.Headers[md5Header] = "c2hvcnQ=" // rclone ignores a value of another length
 	_, err := source.AddMD5(t.Context(), object, nil)
