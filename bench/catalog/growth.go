@@ -201,8 +201,8 @@ func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work 
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	description, err := b.describeManagers()
-	fmt.Printf("%s: %.1f s; slowest request %.0f ms, p99 %.0f ms; %s\n",
-		name, elapsed.Seconds(), users.GetPercentile(100, operations...), users.GetPercentile(99, operations...), description)
+	fmt.Printf("%s: %.1f s; slowest put %.0f ms, read %.0f ms, stat or ls %.0f ms; %s\n",
+		name, elapsed.Seconds(), users.GetPercentile(100, "put"), users.GetPercentile(100, "read"), users.GetPercentile(100, "stat", "ls"), description)
 	return err
 }
 
