@@ -22,6 +22,8 @@ const (
 	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
 	// A replica that feeds another must also be within maxRelaySlowdown on its link alone.
 	maxSlowdown, maxRelaySlowdown = 2, 1.5
+	// Nor may it take longer than the rest of the upload and endingSlowdown times the best, because it would be the tail.
+	endingSlowdown = 1.2
 	// A site with readers is passed over if the fastest site has over maxReaderSlowdown times its rate.
 	maxReaderSlowdown = 4
 )
@@ -42,6 +44,8 @@ type TargetRequest struct {
 	IsReachable func(exnode.DepotID) bool
 	// PrefersLongLease is set for the last replica if no other has a long lease.
 	PrefersLongLease bool
+	// RemainingTime is how long the upload still needs its link, or zero if that is unknown.
+	RemainingTime time.Duration
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
 	// replica may join, so that the user who has waited longest is admitted first.
 	RefusedTime time.Duration
@@ -109,9 +113,8 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		for _, site := range sites {
 			leastSeconds = min(leastSeconds, estimate(site, request.Length))
 		}
-		sites = keepPreferred(sites, func(site *sitePool) bool {
-			return estimate(site, request.Length) <= max(factor*leastSeconds, QueueTime.Seconds()/2)
-		})
+		maxSeconds := max(min(factor*leastSeconds, endingSlowdown*leastSeconds+request.RemainingTime.Seconds()), QueueTime.Seconds()/2)
+		sites = keepPreferred(sites, func(site *sitePool) bool { return estimate(site, request.Length) <= maxSeconds })
 	}
 	sites = keepPreferred(sites, (*sitePool).hasReserve)
 	if len(sites) > request.Count {

@@ -42,7 +42,7 @@ func countTargets(t *testing.T, pool *Pool, request TargetRequest) map[exnode.Si
 
 func TestSlowSiteIsUsedOnlyWhileTheFastOnesLackRoom(t *testing.T) {
 	pool := newPoolWithRates(1000, 1000, 0, 100)
-	request := TargetRequest{Request: Request{Count: 1, Length: 1000}}
+	request := TargetRequest{Request: Request{Count: 1, Length: 1000}, RemainingTime: time.Minute}
 	counts := countTargets(t, pool, request)
 	require.NotZero(t, counts[formatSite(2)], "a site without a rate is tried")
 	require.Zero(t, counts[formatSite(3)])

@@ -75,7 +75,6 @@ type hop struct {
 	tickBytes      int64 // receivedBytes at the last tick
 	sourceAheadAt  time.Time
 	stragglingTime time.Duration
-	isTrial        bool // its site was slow when it started
 	// isReadable means that the depot has admitted the fill, so that its allocations can be written and pulled from.
 	isReadable bool
 	// isLate means that another hop replaces it, unless it finishes first.

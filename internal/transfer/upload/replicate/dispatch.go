@@ -182,12 +182,13 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		Count: s.countRequiredSites(b) - len(sites), Length: b.byteCount, RemainingBytes: s.config.GetRemainingBytes(),
 		ExcludedSites: append(sites, s.config.Policy.ExcludedSites...), PinnedSites: s.config.Policy.PinnedSites,
 	}}
-	if b.hasData() && s.isWriterSiteKeepingUp(now, b.byteCount) {
+	// In the middle of a chain, the writer's site would send the bytes a second time.
+	if b.hasData() && (len(sites) == 0 || request.Count == 1 || b.byteCount <= maxDirectBytes) && s.isWriterSiteKeepingUp(now, b.byteCount) {
 		request.WriterSite = s.config.WriterSite
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
 	request.LocalSite, request.AvoidsLocalSite = s.config.WriterSite, b.hasData()
-	request.IsReachable = s.isReachable
+	request.IsReachable, request.RemainingTime = s.isReachable, s.estimateRemainingTime()
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {

@@ -94,6 +94,7 @@ func Start(ctx context.Context, config Config) *Scheduler {
 		slowSites: map[exnode.Site]*probation{}, isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
+	s.isPushingLocally = slices.ContainsFunc(config.Candidates, func(candidate placement.Candidate) bool { return candidate.Site == config.WriterSite })
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if len(config.Candidates) > 0 {
 		s.flow.MeasurePath(config.Candidates[rand.IntN(len(config.Candidates))].Depot)

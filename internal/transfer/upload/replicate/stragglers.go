@@ -45,8 +45,8 @@ type endedRate struct {
 
 // probation is the state of a slow site.
 type probation struct {
-	failureCount int
-	retryAt      time.Time
+	failureCount     int
+	beganAt, retryAt time.Time
 }
 
 // judgedHop is a hop that waits for nothing but its path and its two ends.
@@ -154,7 +154,7 @@ func (s *Scheduler) findSlowSite(now time.Time, judged []judgedHop) {
 		}
 	}
 	if slowest != "" {
-		s.slowSites[slowest] = &probation{retryAt: now.Add(probationPause)}
+		s.slowSites[slowest] = &probation{beganAt: now, retryAt: now.Add(probationPause)}
 	}
 }
 
@@ -162,13 +162,21 @@ func (s *Scheduler) findSlowSite(now time.Time, judged []judgedHop) {
 // A trial is the last replica of its batch, and never among the last batches.
 func (s *Scheduler) isSiteTooSlow(now time.Time, site exnode.Site, missingCount int) bool {
 	slow := s.slowSites[site]
-	return slow != nil && (now.Before(slow.retryAt) || missingCount > 1 || s.estimateRemainingTime() < minStragglerTime)
+	return slow != nil && (now.Before(slow.retryAt) || missingCount > 1 || s.estimateRemainingTime() < s.hopTime)
+}
+
+// endProbation takes a hop that has stored its replica. Its bytes must have arrived well after its site was found slow.
+func (s *Scheduler) endProbation(h *hop) {
+	slow := s.slowSites[h.target.Site]
+	if slow != nil && h.completedAt.Sub(slow.beganAt) > minJudgedTime && time.Since(h.startedAt) < idleLateFactor*s.hopTime {
+		delete(s.slowSites, h.target.Site)
+	}
 }
 
 // startTrial takes a new hop, which postpones the next one if its site is slow.
 func (s *Scheduler) startTrial(now time.Time, h *hop) {
 	if slow := s.slowSites[h.target.Site]; slow != nil {
 		slow.failureCount++
-		slow.retryAt, h.isTrial = now.Add(wait.ComputeBackoff(probationPause, slow.failureCount, maxProbationPause)), true
+		slow.retryAt = now.Add(wait.ComputeBackoff(probationPause, slow.failureCount, maxProbationPause))
 	}
 }

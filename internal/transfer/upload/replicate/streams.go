@@ -93,8 +93,8 @@ func (s *Scheduler) mayStore(byteCount int64) bool {
 	case byteCount < minExtraStoreBytes:
 		return false
 	case s.isPushingLocally && s.isWriterSiteKeepingUp(time.Now(), byteCount):
-		pushLimit, _ := s.computePushLimit(time.Now(), byteCount)
-		return s.streams.local < pushLimit && s.mayExceedLimit()
+		pushLimit, _ := s.computePushLimit(time.Now(), byteCount, true)
+		return float64(s.streams.local) < pushLimit && s.mayExceedLimit()
 	default:
 		return s.hasFreeStream()
 	}

@@ -59,8 +59,10 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 		return nil
 	}
 	extentCount, byteCount := measureBatch(s.queue, min(unit, s.batchLimit))
-	if byteCount <= unit && !s.mayStore(byteCount) || !s.hasRoomInWindow(now, byteCount, byteCount > unit && s.queue[0].Data != nil) {
+	if byteCount <= unit && !s.mayStore(byteCount) {
 		return nil // the batch may be larger if it is formed later
+	} else if !s.hasRoomInWindow(byteCount) || byteCount > unit && s.queue[0].Data != nil && !s.hasRoomForPush(now, byteCount) {
+		return nil
 	}
 	isFull := extentCount < len(s.queue) || extentCount == MaxBatchExtents || 2*byteCount > unit
 	if dueAt := s.openedAt.Add(time.Duration(len(s.batches)-1) * batchingDelay); !isFull && now.Before(dueAt) {
@@ -91,16 +93,40 @@ func (s *Scheduler) computeWindowBytes(batchBytes int64) int64 {
 	return max(int64(rate*seconds), minWindowBytes)
 }
 
-// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once, and whether rates are known for that.
-func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64) (count int, isMeasured bool) {
-	isTarget := func(site exnode.Site) bool {
-		return site == s.config.WriterSite == (s.isPushingLocally && !s.isSendingDirectly())
+// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once, if all go to its own site or all to others.
+func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64, isLocal bool) (count float64, isMeasured bool) {
+	depotRate := s.pool.GetIntakeRateAt(now, func(site exnode.Site) bool { return site == s.config.WriterSite == isLocal })
+	if depotRate == 0 {
+		return minPushCount, false
 	}
-	depotRate, seconds := s.pool.GetIntakeRateAt(now, isTarget), s.answerTime.Seconds()
-	if depotRate > 0 {
-		seconds += pushGain*float64(batchBytes)/depotRate + startupRoundTrips*s.flow.GetRoundTrip().Seconds()
+	seconds := float64(batchBytes) / depotRate
+	if !isLocal {
+		seconds += startupRoundTrips * s.flow.GetRoundTrip().Seconds()
 	}
-	return max(minPushCount, int(s.pushed.GetRate()*seconds/float64(batchBytes))+1), depotRate > 0
+	return max(minPushCount, pushGain*s.pushed.GetRate()*seconds/float64(batchBytes)+1), true
+}
+
+// hasRoomForPush reports whether a further batch that the client sends in ranges could soon start.
+// Opening it no earlier binds its first replica late, and keeps the time short until the older ones are complete.
+func (s *Scheduler) hasRoomForPush(now time.Time, batchBytes int64) bool {
+	localLimit, _ := s.computePushLimit(now, batchBytes, true)
+	remoteLimit, isMeasured := s.computePushLimit(now, batchBytes, false)
+	var usedShare float64
+	var waitingCount int
+	for _, b := range s.batches {
+		if !b.isPushing() {
+			continue
+		}
+		if len(b.hops) == 0 && s.isPushingLocally || len(b.hops) > 0 && b.hops[0].isLocal {
+			usedShare += 1 / localLimit
+		} else {
+			usedShare += 1 / remoteLimit
+		}
+		if !slices.ContainsFunc(b.hops, func(h *hop) bool { return h.writeCount > 0 }) {
+			waitingCount++
+		}
+	}
+	return usedShare < 1 || waitingCount < maxInitialBatches && s.canUseIdleStreams(isMeasured)
 }
 
 // canUseIdleStreams reports whether streams that the link layer allows should carry further batches.
@@ -117,26 +143,16 @@ func (s *Scheduler) canUseIdleStreams(isPushLimitMeasured bool) bool {
 }
 
 // hasRoomInWindow reports whether the open batches may soon leave the writer's link idle, so that one of batchBytes should follow.
-// One that the client pushes in ranges is opened only just before it can be sent, which also binds its first replica late.
-func (s *Scheduler) hasRoomInWindow(now time.Time, batchBytes int64, isPushed bool) bool {
+func (s *Scheduler) hasRoomInWindow(batchBytes int64) bool {
 	windowBytes := s.computeWindowBytes(batchBytes)
 	var openBytes, unsentBytes, unstoredBytes int64
-	var unsentCount, pushingCount, waitingCount int
+	var unsentCount int
 	for _, b := range s.batches {
 		openBytes += b.byteCount
 		unstoredBytes += b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas)
 		if b.sentBytes < b.byteCount {
 			unsentBytes, unsentCount = unsentBytes+b.byteCount-b.sentBytes, unsentCount+1
 		}
-		if isPushed && b.isPushing() {
-			if pushingCount++; !slices.ContainsFunc(b.hops, func(h *hop) bool { return h.writeCount > 0 }) {
-				waitingCount++
-			}
-		}
-	}
-	pushLimit, isMeasured := s.computePushLimit(now, batchBytes)
-	if pushingCount >= pushLimit && (waitingCount >= max(pushLimit, maxInitialBatches) || !s.canUseIdleStreams(isMeasured)) {
-		return false
 	}
 	return len(s.batches) < s.flow.GetLimit()+maxIdleBatches+int(unstoredBytes/bytesPerIdleBatch) &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
