@@ -49,7 +49,7 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
 	hop.enterLoad(transport.GetPeer(request.Context()).Site)
-	defer hop.leaveLoad()
+	defer hop.leaveLoad() // after the last progress report
 	stop := hop.transfer.reportProgress(func(progress *pb.DepotProgress) {
 		event := &pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress}
 		if hop.isInLoad.Load() {

@@ -40,7 +40,7 @@ type Request struct {
 	// WriterSite is chosen next, unless it is nearly full or much fuller than the pool, and is returned first.
 	WriterSite exnode.Site
 	// RemainingBytes is what the caller has yet to place, before replication.
-	// When that barely fits, the sites with the most free space are chosen, so
+	// When that barely fits, the sites with room for most of it are chosen, so
 	// that the free space does not end up at fewer than Count sites. That takes
 	// precedence over WriterSite.
 	RemainingBytes int64
@@ -99,9 +99,9 @@ func (p *Pool) listSites(request *Request) (required, others []*sitePool, err er
 	if isScarce {
 		slices.SortStableFunc(others, func(a, b *sitePool) int { return cmp.Compare(b.freeBytes, a.freeBytes) })
 	}
-	requireSites(func(site *sitePool) bool {
-		return isScarce || site.name == request.WriterSite && p.hasRoomForWriter(site)
-	})
+	// A site holds one replica of each extent, so only one with room for about all that remains can be left with space that is of no use.
+	requireSites(func(site *sitePool) bool { return isScarce && site.freeBytes >= request.RemainingBytes/2 })
+	requireSites(func(site *sitePool) bool { return site.name == request.WriterSite && p.hasRoomForWriter(site) })
 	if index := slices.IndexFunc(required, func(site *sitePool) bool { return site.name == request.WriterSite }); index > 0 {
 		required[0], required[index] = required[index], required[0]
 	}

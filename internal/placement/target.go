@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -22,6 +23,8 @@ const (
 	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
 	// A replica that feeds another must also be within maxRelaySlowdown on its link alone.
 	maxSlowdown, maxRelaySlowdown = 2, 1.5
+	// While disks are the limit, the factor is maxDiskSlowdown. Their rates are measured exactly, and an idle one is time lost.
+	maxDiskSlowdown = 1.15
 	// Nor may it take longer than the rest of the upload and endingSlowdown times the best, because it would be the tail.
 	endingSlowdown = 1.2
 	// A site with readers is passed over if the fastest site has over maxReaderSlowdown times its rate.
@@ -44,8 +47,10 @@ type TargetRequest struct {
 	IsReachable func(exnode.DepotID) bool
 	// PrefersLongLease is set for the last replica if no other has a long lease.
 	PrefersLongLease bool
-	// RemainingTime is how long the upload still needs its link, or zero if that is unknown.
+	// RemainingTime is how long the upload will go on placing replicas, or zero if that is unknown.
 	RemainingTime time.Duration
+	// UnavailableBytes is the part of each site's queue that waits for this upload's sources, and so says nothing of its link.
+	UnavailableBytes map[exnode.Site]int64
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
 	// replica may join, so that the user who has waited longest is admitted first.
 	RefusedTime time.Duration
@@ -103,7 +108,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		if request.Count > 1 {
 			byteCount += byteCount + loads[site].outboundBytes
 		}
-		return float64(loads[site].queuedBytes+byteCount) / p.getAssumedRate(site)
+		return float64(max(0, loads[site].queuedBytes-request.UnavailableBytes[site.name])+byteCount) / p.getAssumedRate(site)
 	}
 	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
 		return max(estimateLinkSeconds(site, byteCount), loads[site].diskSeconds)
@@ -116,7 +121,9 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		maxSeconds := max(min(factor*leastSeconds, endingSlowdown*leastSeconds+request.RemainingTime.Seconds()), QueueTime.Seconds()/2)
 		sites = keepPreferred(sites, func(site *sitePool) bool { return estimate(site, request.Length) <= maxSeconds })
 	}
-	sites = keepPreferred(sites, (*sitePool).hasReserve)
+	if slices.ContainsFunc(sites, func(site *sitePool) bool { return site.hasReserve() && estimateSeconds(site, 0) < maxQueueSeconds/2 }) {
+		sites = keepPreferred(sites, (*sitePool).hasReserve)
+	}
 	if len(sites) > request.Count {
 		sites = keepPreferred(sites, func(site *sitePool) bool { return !request.AvoidsLocalSite || site.name != request.LocalSite })
 	}
@@ -125,6 +132,9 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	})
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
 		keepQuick(estimateLinkSeconds, maxRelaySlowdown)
+	}
+	if p.getTypicalRates(now).diskSeconds > QueueTime.Seconds()/2 {
+		keepQuick(estimateSeconds, maxDiskSlowdown)
 	}
 	getWeight := func(site *sitePool) float64 {
 		weight := p.getAssumedRate(site) * site.getFreeShare()

@@ -116,6 +116,7 @@ func listHostPools() map[string]hostPool {
 		pools[name] = pool
 	}
 	addVariant("no local depots", slowHosts, func(p *hostPool) { p.hasNoLocalDepots = true })
+	addVariant("few fast sites, no local depots", fewFastSites, func(p *hostPool) { p.hasNoLocalDepots, p.writerCount = true, 1 })
 	addVariant("very slow hosts", slowHosts, func(p *hostPool) { p.depotCount, p.hostRate = 25, 15*megabit })
 	addVariant("slow local site", hardDisks, func(p *hostPool) { p.depotCount, p.hostRate, p.diskRate = 12, 200*megabit, 1e9 })
 	addVariant("uneven depots", hardDisks, func(p *hostPool) { p.unevenness = 2 })

@@ -20,7 +20,7 @@ const (
 	initialWindowShare, initialStreamBytes, maxInitialWindowBytes = 1.0 / 6, 3 << 20, 128 << 20
 	maxInitialBatches                                             = 8 // replaces a smaller maxInitialWindowBytes
 	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least minPushCount.
-	pushGain, minPushCount = 2, 2
+	pushGain, minPushCount = 3, 2
 	// While most disks have a backlog, the open batches shrink by diskWindowDecay a second. Otherwise they may grow by
 	// diskWindowGrowth and one batch, which makes the shares of several uploads converge.
 	diskWindowDecay, diskWindowGrowth = 0.1, 0.05
@@ -167,12 +167,12 @@ func (s *Scheduler) adjustDiskWindow(now time.Time) {
 	}
 	batchBytes := openBytes / float64(max(len(s.batches), 1))
 	switch {
-	case s.pool.AreDisksBehind(now, int64(batchBytes)):
-		s.diskWindowBytes = min(cmp.Or(s.diskWindowBytes, openBytes), openBytes) * (1 - diskWindowDecay*tickInterval.Seconds())
-	case s.diskWindowBytes > 0 && s.diskWindowBytes < 2*openBytes:
-		s.diskWindowBytes += (diskWindowGrowth*s.diskWindowBytes + batchBytes) * tickInterval.Seconds()
-	default:
+	case s.diskWindowBytes > 2*openBytes:
 		s.diskWindowBytes = 0
+	case s.pool.AreDisksBehind(now, int64(batchBytes)):
+		s.diskWindowBytes = cmp.Or(s.diskWindowBytes, openBytes) * (1 - diskWindowDecay*tickInterval.Seconds())
+	case s.diskWindowBytes > 0:
+		s.diskWindowBytes += (diskWindowGrowth*s.diskWindowBytes + batchBytes) * tickInterval.Seconds()
 	}
 }
 
