@@ -160,3 +160,43 @@ func TestSimulatedHosts(t *testing.T) {
 		}
 	}
 }
+
+// The times are simulated, so they do not depend on the machine.
+func TestUploadUsesTheSumOfASitesHosts(t *testing.T) {
+	for _, name := range []string{"slow hosts", "no local depots"} {
+		synctest.Test(t, func(t *testing.T) {
+			result := listHostPools()[name].saveRun(t, 1, time.Minute)
+			t.Logf("%s: %+v", name, result)
+			require.Greater(t, result.boundShare, 0.8, name)
+			require.Less(t, result.fullestShare, 2.0, name)
+			require.Less(t, result.sentShare, 1.2, name)
+		})
+	}
+}
+
+func TestSlowSiteOrDepotDoesNotSetThePace(t *testing.T) {
+	for name, startFault := range map[string]func(*fakeDepots){
+		"site": func(depots *fakeDepots) { depots.network.setRate(host{site: formatSite(1)}, 6*megabit) },
+		"host": func(depots *fakeDepots) { depots.network.setRate(getHost(depots.candidates[0].Depot), megabit) },
+		"disk": func(depots *fakeDepots) { depots.slowDownDisk(0) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := listHostPools()["slow hosts"]
+			pool.hostRate, pool.diskRate, pool.startFault = 200*megabit, 10e6, startFault
+			result := pool.saveRun(t, 1, 2*time.Minute)
+			t.Logf("%s: %+v", name, result)
+			require.Greater(t, result.boundShare, 0.75, name)
+			require.Less(t, result.sentShare, 1.2, name)
+		})
+	}
+}
+
+func TestSlowingOfTheWritersOwnLinkRepeatsLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := listHostPools()["no local depots"]
+		pool.startFault = func(depots *fakeDepots) { depots.network.setRate(host{site: formatSite(0)}, 30*megabit) }
+		result := pool.saveRun(t, 1, 30*time.Second)
+		t.Logf("%+v", result)
+		require.Less(t, result.sentShare, 1.3)
+	})
+}
