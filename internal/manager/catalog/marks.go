@@ -84,25 +84,14 @@ func (r *reader) SampleMarks(tree Tree) ([]Mark, error) {
 }
 
 // sampleUploads takes the sorted uploads that have marks at or below directory. It keeps all that have ended.
-func (r *reader) sampleUploads(ids []UploadID, directory *Directory) (sample []UploadID) {
-	if len(ids) <= maxSampledMarks {
-		return ids
-	}
+func (r *reader) sampleUploads(sortedIDs []UploadID, directory *Directory) []UploadID {
 	type class struct{ isInterrupted, isDirect bool }
-	counts, isOmitted := map[class]int{}, make([]bool, len(ids))
-	for _, upload := range slices.Concat(r.uploadRows.active, r.uploadRows.interrupted) {
-		if index, isMarked := slices.BinarySearch(ids, upload.ID); isMarked {
-			_, isDirect := slices.BinarySearch(directory.directMarks, upload.ID)
-			counts[class{upload.Interrupted, isDirect}]++
-			isOmitted[index] = counts[class{upload.Interrupted, isDirect}] > maxSampledMarks
-		}
-	}
-	for index, id := range ids {
-		if !isOmitted[index] {
-			sample = append(sample, id)
-		}
-	}
-	return sample
+	counts := map[class]int{}
+	return r.omitOpenUploads(sortedIDs, func(upload *Upload) bool {
+		_, isDirect := slices.BinarySearch(directory.directMarks, upload.ID)
+		counts[class{upload.Interrupted, isDirect}]++
+		return counts[class{upload.Interrupted, isDirect}] > maxSampledMarks
+	})
 }
 
 // ListMarksAt describes the uploads that have yet to finish a canonical path. If that is
@@ -125,7 +114,7 @@ func (a *Access) ListMarksAt(path string) ([]Mark, error) {
 	if directory.Path == path {
 		return a.reader.ListMarks(tree)
 	}
-	marks, err := a.reader.listDirectMarks(directory.Directory)
+	marks, err := a.reader.describeDirectMarks(directory.Directory, a.reader.omitOtherFileUploads(tree.directory.directMarks, path))
 	marks = slices.DeleteFunc(marks, func(mark Mark) bool {
 		if name := string(mark.record.GetFileName()); name != "" {
 			return joinPath(directory.Path, name) != path
@@ -137,6 +126,34 @@ func (a *Access) ListMarksAt(path string) ([]Mark, error) {
 	}
 	fileMarks, err := a.reader.ListFileMarks(deepest)
 	return append(marks, fileMarks...), err
+}
+
+// omitOtherFileUploads spares a caller the marks of most open uploads of one file that has another name than path's.
+func (r *reader) omitOtherFileUploads(sortedIDs []UploadID, path string) []UploadID {
+	_, name := splitPath(path)
+	return r.omitOpenUploads(sortedIDs, func(upload *Upload) bool {
+		_, fileName := splitPath(upload.Root)
+		return fileName != name && r.isIndexed(upload.ID) && upload.isFile()
+	})
+}
+
+// omitOpenUploads returns sortedIDs without the open uploads that shouldOmit selects, unless they are few. It does no I/O.
+func (r *reader) omitOpenUploads(sortedIDs []UploadID, shouldOmit func(*Upload) bool) (kept []UploadID) {
+	if len(sortedIDs) <= maxSampledMarks {
+		return sortedIDs
+	}
+	isOmitted := make([]bool, len(sortedIDs))
+	for _, upload := range slices.Concat(r.uploadRows.active, r.uploadRows.interrupted) {
+		if index, isMarked := slices.BinarySearch(sortedIDs, upload.ID); isMarked {
+			isOmitted[index] = shouldOmit(upload)
+		}
+	}
+	for index, id := range sortedIDs {
+		if !isOmitted[index] {
+			kept = append(kept, id)
+		}
+	}
+	return kept
 }
 
 func (r *reader) listDirectMarks(id DirectoryID) ([]Mark, error) {

@@ -74,3 +74,15 @@ func TestSampleOfManyMarksHasEveryState(t *testing.T) {
 		require.Equal(t, map[pb.UploadState]int{pb.UploadState_UPLOAD_STATE_ACTIVE: 8, pb.UploadState_UPLOAD_STATE_INTERRUPTED: 1}, counts)
 	}
 }
+
+func TestUploadsOfOneFileAreListedAmongManyOthers(t *testing.T) {
+	fixture := newJobFixture(t)
+	var tokens []*pb.UploadToken
+	for rank := range 20 {
+		tokens = append(tokens, openRankUpload(t, fixture, rank))
+	}
+	marks, err := fixture.GetView().NewAccess(nil).ListMarksAt("/job/17")
+	require.NoError(t, err)
+	require.Len(t, marks, 1)
+	require.EqualValues(t, tokens[17].GetId(), marks[0].Upload)
+}
