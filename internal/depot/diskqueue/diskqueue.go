@@ -9,6 +9,7 @@ package diskqueue
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +82,7 @@ type Queue struct {
 	window  *fairqueue.Queue[struct{}]
 
 	expressLimit, sampleLimit *rate.Limiter
+	prefetches                sync.Map // of *sharedPrefetch, by prefetchKey
 	express                   expressSet
 	meter                     meter
 	utilization               utilization

@@ -163,6 +163,26 @@ func TestCachedRangeTakesNoTurn(t *testing.T) {
 	})
 }
 
+func TestLoadsOfOneRangeShareATurnUnlessTheFirstIsCancelled(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.startReaders(Requester{}, 30, extentSize) // a round of these takes 2.8 s
+			synctest.Wait()
+			shared := f.newRange(extentSize)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			f.readers.Go(func() { _ = f.Prefetch(Requester{Context: ctx}, shared) })
+			time.Sleep(2 * time.Second)
+			if isCancelled {
+				time.AfterFunc(time.Millisecond, cancel)
+			}
+
+			require.Equal(t, isCancelled, f.timeRead(Requester{}, shared) > 2*time.Second)
+			require.Zero(t, f.timeRead(Requester{}, shared))
+		})
+	}
+}
+
 func TestNeighbouringRangesShareASeek(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var ranges []Range

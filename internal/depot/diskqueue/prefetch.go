@@ -1,7 +1,10 @@
 package diskqueue
 
 import (
+	"cmp"
+	"context"
 	"os"
+	"slices"
 
 	"github.com/suvela/depotfs/internal/depot/disk"
 )
@@ -14,17 +17,65 @@ func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
 		return nil
 	}
 	defer q.reportWait(requester)()
-	var missing []Range
-	for _, merged := range mergeRanges(ranges) {
-		if file := q.openIfUncached(merged); file != nil {
+	requester.Context = cmp.Or(requester.Context, context.Background())
+	missing := slices.DeleteFunc(mergeRanges(ranges), func(merged Range) bool {
+		file := q.openIfUncached(merged)
+		if file != nil {
 			_ = file.Close()
-			missing = append(missing, merged)
+		}
+		return file == nil
+	})
+	for len(missing) > 0 {
+		var err error
+		if missing, err = q.prefetchShared(requester, missing); err != nil {
+			return err
 		}
 	}
-	if len(missing) == 0 {
-		return nil
+	return nil
+}
+
+// prefetchKey identifies the prefetches that may share a turn. Another user's or class's could be far back in the queue.
+type prefetchKey struct {
+	Range
+	class Class
+	user  string
+}
+
+// sharedPrefetch is a request in progress. err is set before ended is closed.
+type sharedPrefetch struct {
+	ended chan struct{}
+	err   error
+}
+
+// prefetchShared queues only the ranges that no other request of the user has queued, so that the loads of one section are
+// charged once and end together. It returns those whose other request was cancelled.
+func (q *Queue) prefetchShared(requester Requester, ranges []Range) (cancelled []Range, err error) {
+	own, others := &sharedPrefetch{ended: make(chan struct{})}, map[Range]*sharedPrefetch{}
+	ranges = slices.DeleteFunc(ranges, func(missing Range) bool {
+		other, exists := q.prefetches.LoadOrStore(prefetchKey{missing, requester.Class, requester.User}, own)
+		if exists {
+			others[missing] = other.(*sharedPrefetch)
+		}
+		return exists
+	})
+	if len(ranges) > 0 {
+		own.err = q.runRequest(requester, false, ranges, q.startPrefetch)
 	}
-	return q.runRequest(requester, false, missing, q.startPrefetch)
+	for _, ended := range ranges {
+		q.prefetches.Delete(prefetchKey{ended, requester.Class, requester.User})
+	}
+	close(own.ended)
+	for missing, other := range others {
+		select {
+		case <-other.ended:
+			if other.err != nil {
+				cancelled = append(cancelled, missing)
+			}
+		case <-requester.Context.Done():
+			return nil, context.Cause(requester.Context)
+		}
+	}
+	return cancelled, own.err
 }
 
 // openIfUncached returns nil if the range is cached, or its file cannot be opened.
