@@ -22,6 +22,8 @@ import (
 const (
 	realDiskRate                     = 200e6
 	diskWriterCount, diskReaderCount = 8, 30
+	// probeInterval separates the small reads, and the renewals. Their seeks take 2% of the disk's time.
+	probeInterval = 3 * time.Second
 	// A paused disk works for runningTime after each pauseTime.
 	runningTime, pauseTime = time.Second, 7 * time.Second
 	pausedSpeed            = float64(runningTime) / float64(runningTime+pauseTime)
@@ -117,7 +119,7 @@ func (t *trial) measureOneDisk(work diskWork) error {
 	if err != nil {
 		return err
 	}
-	interval := time.Duration(realDiskRate / rate * float64(time.Second))
+	interval := time.Duration(realDiskRate / rate * float64(probeInterval))
 	ctx, stop := context.WithCancel(t.ctx)
 	defer stop()
 	var others errgroup.Group

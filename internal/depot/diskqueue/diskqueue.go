@@ -33,8 +33,6 @@ const (
 	fastRequestCount = 256
 	// maxHoldTime ends the admission of I/O that still runs, so that one unreadable sector does not block the others.
 	maxHoldTime = 5 * time.Second
-	// sampleRate is the number of prefetches per second on a fast disk.
-	sampleRate = 50
 	// ReportInterval is the period of Requester.OnWait.
 	ReportInterval = 200 * time.Millisecond
 )
@@ -81,12 +79,12 @@ type Queue struct {
 	classes *fairqueue.Queue[Class]
 	window  *fairqueue.Queue[struct{}]
 
-	expressLimit, sampleLimit *rate.Limiter
-	prefetches                sync.Map // of *sharedPrefetch, by prefetchKey
-	express                   expressSet
-	meter                     meter
-	utilization               utilization
-	backlogBytes              atomic.Int64
+	expressLimit *rate.Limiter
+	prefetches   sync.Map // of *sharedPrefetch, by prefetchKey
+	express      expressSet
+	meter        meter
+	utilization  utilization
+	backlogBytes atomic.Int64
 }
 
 // New returns the queue for the disk of fileSystem.
@@ -94,7 +92,7 @@ func New(fileSystem disk.FileSystem) *Queue {
 	limits := fairqueue.Limits{Capacity: 1, FlowCapacity: math.MaxInt64, WaiterCount: math.MaxInt}
 	q := &Queue{
 		fileSystem: fileSystem, classes: fairqueue.New[Class](limits), window: fairqueue.New[struct{}](limits),
-		expressLimit: rate.NewLimiter(1, expressBurst), sampleLimit: rate.NewLimiter(sampleRate, sampleRate),
+		expressLimit: rate.NewLimiter(1, expressBurst),
 	}
 	for class := range q.users {
 		q.users[class] = fairqueue.New[flowKey](limits)

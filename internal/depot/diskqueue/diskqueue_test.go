@@ -61,12 +61,8 @@ func (f *fixture) startReaders(requester Requester, count int, length int64) *at
 	requester.Context = f.ctx
 	for range count {
 		f.readers.Go(func() {
-			for f.ctx.Err() == nil {
-				if read := f.newRange(length); f.Prefetch(requester, read) == nil {
-					file, _ := f.disk.OpenFile(read.Path, os.O_RDONLY)
-					file.StartPrefetch(0, length)() // as the caller's reads would
-					byteCount.Add(length)
-				}
+			for f.ctx.Err() == nil && f.Prefetch(requester, f.newRange(length)) == nil {
+				byteCount.Add(length)
 			}
 		})
 	}

@@ -11,9 +11,9 @@ import (
 
 // Prefetch waits until the page cache has ranges, and takes no turn for those that it has already. It reorders
 // ranges, and leaves I/O errors to the caller's reads. It fails only if the requester's context ends.
-// A fast disk needs no prefetch, so only sampleRate calls a second have an effect there, which keep measuring it.
+// On a fast disk it skips a small request, for which the check of the page cache costs more than it can gain.
 func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
-	if !q.IsSlow() && !q.sampleLimit.Allow() {
+	if countBytes(ranges) <= maxSmallBytes && !q.IsSlow() {
 		return nil
 	}
 	defer q.reportWait(requester)()
