@@ -18,7 +18,7 @@ a failed HEAD as a difference. So the HEAD is the only place where a missing MD5
 | The cluster hashes every file after its commit | Not built. It re-reads all 30 TB of a run from hard disks, a third more disk traffic than the `put`, although few runs are ever read through S3. A file of 1 TB still lacks its MD5 for 25 minutes, so the gateway needs a rule anyway |
 | Depots pass an MD5 state from extent to extent | Not built. No byte would cross a link, but depots are not trusted, and a client cannot check the result. Without read-ahead across depots it has the rate of one disk |
 | A made-up MD5 in the HEAD, and none in the GET | Not built. Downloads should work, but `rclone md5sum` would print it, and a copy to another store would keep it |
-| SIMD across files in `put` | Not built. md5-simd takes 0.67 s/GB with 16 files, but hashes each at 120 MB/s, and one alone slower than scalar code. Sixteen files would have to be in flight, and the last ones would wait for their hashes |
+| SIMD across files in `put` | [Slower](source-reads.md#each-changes-own-gain). md5-simd takes 0.67 s/GB with 16 files, but hashes each at 120 MB/s, and one alone slower than scalar code. Sixteen files would have to be in flight, and the last ones would wait for their hashes |
 | A 503 until the MD5 is known | Not built. A HEAD has no body that could say why, and the AWS CLI gives up after a few attempts |
 | **The gateway computes it when a HEAD asks, and `put` when that is free** | Chosen |
 

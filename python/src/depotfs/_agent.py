@@ -12,8 +12,6 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 MAX_START_ATTEMPTS = 3
-# Lets both processes work at once on a long write. The system may grant less.
-SOCKET_BUFFER_SIZE = 2 << 20
 # ProtocolVersion of internal/frontend/agent.
 PROTOCOL_VERSION = 2
 
@@ -118,7 +116,6 @@ def open_private_socket(path: str) -> socket.socket:
     connection = socket.socket(socket.AF_UNIX)
     try:
         connection.settimeout(None)  # the agent has the timeouts
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_SIZE)
         connection.connect(path)
     except BaseException:
         connection.close()
