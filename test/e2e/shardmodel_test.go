@@ -157,7 +157,7 @@ func (m *shardModel) getPaths(directory string) (localPath, remotePath string) {
 }
 
 // putShard is interrupted once it has counted byteLimit bytes, unless that is zero.
-func (m *shardModel) putShard(shard client.Shard, byteLimit int64) (client.PutResult, error) {
+func (m *shardModel) putShard(shard client.Shard, byteLimit int64) error {
 	ctx, cancel := context.WithCancel(m.t.Context())
 	defer cancel()
 	localPath, remotePath := m.getPaths(m.directory)
@@ -170,7 +170,7 @@ func (m *shardModel) putShard(shard client.Shard, byteLimit int64) (client.PutRe
 		},
 	})
 	m.t.Logf("put of shard %v with byteLimit %d: %+v, %v", shard, byteLimit, result, err)
-	return result, err
+	return err
 }
 
 // requireRemoteVersions returns the remote tree if it reads as finished, and otherwise nil.
@@ -221,7 +221,7 @@ func TestShardedPutsFollowTheirModel(t *testing.T) {
 				var shards sync.WaitGroup
 				for _, index := range m.random.Perm(shardCount)[:1+m.random.IntN(shardCount)] {
 					byteLimit := max(0, m.random.Int64N(12<<20)-8<<20)
-					shards.Go(func() { _, _ = m.putShard(client.Shard{Index: index, Count: shardCount}, byteLimit) })
+					shards.Go(func() { _ = m.putShard(client.Shard{Index: index, Count: shardCount}, byteLimit) })
 				}
 				if m.random.IntN(3) == 0 {
 					time.Sleep(time.Duration(m.random.IntN(100)) * time.Millisecond)
@@ -230,10 +230,7 @@ func TestShardedPutsFollowTheirModel(t *testing.T) {
 				shards.Wait()
 				m.requireRemoteVersions()
 			}
-			m.runAllShards(shardCount, func(shard client.Shard) error {
-				_, err := m.putShard(shard, 0)
-				return err
-			})
+			m.runAllShards(shardCount, func(shard client.Shard) error { return m.putShard(shard, 0) })
 			require.Equal(m.t, m.getVersion(), m.requireRemoteVersions(), "all shards have succeeded")
 			uploads, err := m.client.ListUploads(m.t.Context(), filepath.Dir(m.remoteRoot))
 			require.NoError(m.t, err)
@@ -273,14 +270,19 @@ func (m *shardModel) getShard(directory string, shard client.Shard, byteLimit in
 	return err
 }
 
+func (m *shardModel) requireLocalVersions(directory string) {
+	for name := range m.getVersion() {
+		if content, err := os.ReadFile(directory + "/" + name); !os.IsNotExist(err) {
+			m.requireFileVersion(name, sha256.Sum256(content))
+		}
+	}
+}
+
 // The same for downloads. Their source changes as the model's is saved again.
 func TestShardedGetsFollowTheirModel(t *testing.T) {
 	t.Parallel()
 	runShardSeeds(t, func(m *shardModel) {
-		saveSource := func() {
-			_, err := m.putShard(client.Shard{}, 0)
-			require.NoError(m.t, err)
-		}
+		saveSource := func() { require.NoError(m.t, m.putShard(client.Shard{}, 0)) }
 		directory := m.t.TempDir() + "/run"
 		for range 2 {
 			saveSource()
@@ -299,11 +301,7 @@ func TestShardedGetsFollowTheirModel(t *testing.T) {
 					saveSource()
 				}
 				shards.Wait()
-				for name := range m.getVersion() {
-					if content, err := os.ReadFile(directory + "/" + name); !os.IsNotExist(err) {
-						m.requireFileVersion(name, sha256.Sum256(content))
-					}
-				}
+				m.requireLocalVersions(directory)
 			}
 			m.runAllShards(shardCount, func(shard client.Shard) error { return m.getShard(directory, shard, 0) })
 			if m.isSingleFile {

@@ -78,7 +78,9 @@ type Piece struct {
 func (p Piece) GetLength() int64 { return p.End - p.Start }
 
 // CountPieces returns the number of shards that have a share of a file of size bytes.
-func (s Shard) CountPieces(size int64) int { return int(max(1, min(size/minPieceSize, int64(s.Count)))) }
+func (s Shard) CountPieces(size int64) int {
+	return int(max(1, min(size/minPieceSize, int64(s.Count))))
+}
 
 // FindPiece reports false if the shard has no share of the file. Each shard has at most one piece, and all are about equally long.
 func (s Shard) FindPiece(path string, size int64) (_ Piece, found bool) {

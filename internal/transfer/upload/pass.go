@@ -248,12 +248,10 @@ func (p *pass) planTask(t task) {
 	if p.addTask(p.declarations, t, true); !t.IsDir() && p.end != runFailed && !exnode.IsStagedPath(t.remotePath) {
 		p.declarations.confirmReleasedNames(t.RelativePath)
 	}
-	if t.isUnchanged() || t.saved != nil && p.hasSucceeded() {
+	if t.isUnchanged() || t.saved != nil && p.hasSucceeded() || !t.IsDir() && !p.assignShare(&t) {
 		p.recordUnchanged(t)
-	} else if !t.IsDir() && p.assignShare(&t) {
-		p.tasks = append(p.tasks, t)
 	} else if !t.IsDir() {
-		p.recordUnchanged(t)
+		p.tasks = append(p.tasks, t)
 	}
 }
 

@@ -37,13 +37,14 @@ func (t *Tree) readContents(directoryName string, isNew bool) (directoryContents
 		var names []string
 		names, err = directory.Readdirnames(namesPerRead)
 		for _, name := range names {
-			if prefix := partialPrefixPattern.FindString(name); prefix == "" {
+			switch prefix := partialPrefixPattern.FindString(name); {
+			case prefix == "":
 				contents.names.addName(name)
-			} else if strings.HasPrefix(name, prefix+stagingSuffix) {
+			case strings.HasPrefix(name, prefix+stagingSuffix):
 				contents.stagingNames[prefix] = append(contents.stagingNames[prefix], name)
-			} else if strings.HasPrefix(name, prefix+piecesSuffix) {
+			case strings.HasPrefix(name, prefix+piecesSuffix):
 				contents.pieceNames[prefix] = append(contents.pieceNames[prefix], name)
-			} else if !strings.HasPrefix(name, prefix+temporarySuffix) {
+			case !strings.HasPrefix(name, prefix+temporarySuffix):
 				contents.partialNames[prefix] = append(contents.partialNames[prefix], name)
 			}
 		}
