@@ -1,15 +1,21 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
@@ -26,6 +32,7 @@ func TestShardedPut(t *testing.T) {
 		"last shard removes the sources":  testLastShardRemovesTheSources,
 		"second put names the first":      testSecondPutNamesTheFirst,
 		"recipe of the guide":             testShardRecipeOfTheGuide,
+		"growing logs hold up nothing":    testGrowingLogsHoldUpNoShard,
 		"other sources are never mixed":   testPiecesOfOtherSourcesAreNeverMixed,
 		"follower gets the divided files": testFollowerGetsDividedFiles,
 	})
@@ -284,6 +291,30 @@ func testShardRecipeOfTheGuide(t *testing.T, user harness.User) {
 	require.Zero(t, shell.startScript(t.Context(), srunScript+shell.readScript("## Several transfer hosts"), "SCRATCH="+scratch)())
 	require.Zero(t, shell.startScript(t.Context(), srunScript+shell.readScript("is divided in the same way"), "SCRATCH="+scratch)())
 	require.NoError(t, sampledata.Compare(source, scratch+"/copy-42"))
+}
+
+func testGrowingLogsHoldUpNoShard(t *testing.T, user harness.User) {
+	source := t.TempDir()
+	harness.WriteRandomFile(t, source+"/large.log", twoPieceSize)
+	harness.WriteRandomFile(t, source+"/slurm.out", 10)
+	ctx, stopWriter := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for wait.Sleep(ctx, 5*time.Millisecond) == nil {
+			assert.NoError(t, errors.Join(appendToFile(source+"/large.log", []byte("line")), appendToFile(source+"/slurm.out", []byte("line"))))
+		}
+	})
+	defer writer.Wait()
+	defer stopWriter()
+	runPut(user, source, "/growing", "--shard", "0/2")
+	require.False(t, runPut(user, source, "/growing", "--shard", "1/2").AwaitsShards)
+	saved, current := t.TempDir(), readFiles(t, source)
+	user.MustRun("get", "/growing", saved)
+	for name, content := range readFiles(t, saved) {
+		require.True(t, content != "" && strings.HasPrefix(current[name], content), name)
+		delete(current, name)
+	}
+	require.Empty(t, current)
 }
 
 func testPiecesOfOtherSourcesAreNeverMixed(t *testing.T, user harness.User) {

@@ -72,7 +72,7 @@ func (p *pipeline) runPasses() error {
 
 func (p *pass) runStages() (needsRepeat bool, err error) {
 	p.startRemover(p.recordKeptSource)
-	if err = p.planTree(); err == nil && p.shardStatus != nil && !p.reviewLastPlan() {
+	if err = p.planTree(); err == nil && p.awaitsShards() {
 		return false, nil
 	} else if err == nil {
 		err = p.sendPlan()
@@ -368,9 +368,11 @@ func (p *pass) recordSent(version sentVersion, o *output, err error) {
 		p.needsRepeat.Store(true)
 		return
 	}
-	if source.joinPiece != nil && p.mayRepeat && isSourceConflict(err) { // a snapshot would have each shard send the whole file
+	if source.joinPiece != nil && isSourceConflict(err) { // a snapshot would have each shard send the whole file
 		p.session.ReleaseReservation(source.getUnqueuedBytes())
-		p.needsRepeat.Store(true)
+		if p.needsRepeat.Store(true); !p.mayRepeat {
+			p.sendNotice(fmt.Sprintf("%v; left to the last shard", err))
+		}
 		if err = p.session.DiscardPendingFile(p.ctx, source.path); err == nil {
 			return
 		}
@@ -378,7 +380,7 @@ func (p *pass) recordSent(version sentVersion, o *output, err error) {
 	if p.recordFile(source, version.Saved, err); err != nil {
 		return
 	}
-	if entry.Mode().IsRegular() {
+	if p.recordLateChange(version); entry.Mode().IsRegular() {
 		p.warnOfWriter(entry)
 	}
 	if o == nil {

@@ -89,24 +89,21 @@ func (p *pipeline) reportShare() {
 	}
 }
 
-// reviewLastPlan follows planTree in the pass of the last shard, and reports whether to send the plan. Unless every shard has
-// saved its share, what is missing is left to the others. Otherwise the source has changed since, and this shard sends that.
-func (p *pass) reviewLastPlan() (isSent bool) {
-	index := slices.IndexFunc(p.tasks, lacksContent)
-	switch {
-	case index < 0:
-		return true
-	case len(p.shardStatus.GetUnsavedIndexes()) > 0:
-		return false
-	case p.watch != nil: // its logs may grow for as long as it runs, and the publish stage compares each output again
-		return true
+// awaitsShards follows planTree. Unless every shard has saved its share, the last one leaves what is missing to the others.
+func (p *pass) awaitsShards() bool {
+	return len(p.shardStatus.GetUnsavedIndexes()) > 0 && slices.ContainsFunc(p.tasks, lacksContent)
+}
+
+// recordLateChange takes a file that has been sent. If the last shard had to, only another walk can prove that the tree has one
+// version. Appends do not count, because the log of a batch job gets this very command's messages. A watch relies on its outputs.
+func (p *pass) recordLateChange(version sentVersion) {
+	switch source := version.source; {
+	case p.shardStatus == nil || p.watch != nil || source.hasContent() || source.prefix != nil:
 	case !p.mayRepeat:
-		p.recordError(fmt.Errorf("%s stays unfinished: %s: %w", p.root, p.tasks[index].Path, localsource.ErrChanged))
-		return false
+		p.recordError(fmt.Errorf("%s stays unfinished: %s: %w", p.root, version.entry.Path, localsource.ErrChanged))
+	case !p.needsRepeat.Swap(true):
+		p.sendNotice("the source has changed since the shards read it, so this one sends the changes, such as " + version.entry.Path)
 	}
-	p.sendNotice(fmt.Sprintf("the source has changed since the shards read it, so this one sends the changes, such as %s", p.tasks[index].Path))
-	p.needsRepeat.Store(true) // only a walk that finds nothing to send proves that the tree has one version
-	return true
 }
 
 // findPiece reports false if the current pass has no share of t. A shard checks all of a source that it is to remove.

@@ -1,0 +1,55 @@
+# One transfer on several hosts
+
+## The problem
+
+One host's link limits a transfer, and four hosts that ran the same `put` each sent all of it. One checkpoint can be most of a run, so dividing by file is not enough.
+The hosts cannot talk to each other, may start hours apart, and any may be killed. [Shards](../docs/shards.md) has the rules. The options below were weighed from the code;
+only the chosen ones were built.
+
+## Who has a byte
+
+| Option | Verdict |
+|---|---|
+| Cut the sorted walk into N equal ranges | Exact, and divides only N - 1 files. But one new file moves every boundary, so a repeated `put` gives all new outputs to the last shard, and a watch has no total |
+| Stripes of a fixed size, in rotation | A file is balanced only if it has many stripes for each shard |
+| One equal piece for each shard, the first owner by a hash of the path | Chosen. Pieces have at least 4 MiB, the least automatic extent, so they cost few further rows |
+
+Files below N times 4 MiB are balanced only by the hash. In a run of 430 MB with 50 plot files of up to 4 MiB, eight shares had 43 to 62 MiB.
+
+## When a `put` is complete
+
+| Option | Verdict |
+|---|---|
+| Shards are parts: each stages its own tree, and seals it with a digest of the source | The plan. But parts need a run, and a run needs a directory: two divided checkpoints in one directory would contest it, and `--atomic` has none. A plain `put` could not finish an abandoned one. A digest that differs can only fail, and the merge would have to join files |
+| All shards share one upload | An upload has one epoch, reservation and heartbeat |
+| Each has its own upload, and the last compares the whole source | Chosen. The proof is that of a plain `put` that finds nothing to send, so there is still one rule, and no digest of a tree. A difference is repaired, not reported: exit 0 of all N means complete |
+
+The catalog only decides who is last, and refuses its verdict if another shard has begun since its comparison. **Wrong guess:** that the last of N successes
+should close the transfer. A shard that is repeated after that would then wait for N - 1 others forever. So the last *running* shard compares, however many have run.
+
+A piece is a pending file at the real path. That gave resumption, renewal, quotas, aborts and followers for nothing, and the ordinary commit confirms all replicas.
+Saved hidden files, joined by `Concatenate`, would also be repaired, but need a scope that removes them, and followers could not use them.
+
+Every shard declares the whole tree, because a reader in place must not take a late shard's chunk for an absent one. With 20,000 files of 1 KiB, and the cluster and all shards
+on two cores, 1, 4 and 8 shards took 4.9 (5.3), 8.2 (8.4) and 9.4 (9.5) s; median (worst) of three.
+
+## Downloads without locks
+
+| Option | Verdict |
+|---|---|
+| A partial file with a fixed name, and markers beside it | A repeated shard can create it again just after its rename, and then publish holes under the old markers |
+| A file for each piece, joined by the last shard | One host copies everything again |
+| A directory that is renamed into place with a randomly named file, and markers with that name | Chosen. The rename elects one creator, and the file is never created twice |
+
+Several subscriptions cannot share one copy. Each moves a replaced directory aside when it reaches that change, so a slow one would move what a fast one has delivered since.
+
+## What was wrong at first
+
+- The shard that removes an output had the depots re-read only its own share, because the filter was in the comparison that all stages use. Found by reading; no model has damage.
+- The last shard repeated its pass until nothing had changed. Slurm's log, which gets that shard's own progress lines, would then fail any tree whose walk takes 10 s. Appends no longer count.
+- A piece was registered, stamped and committed in three rounds. The stamp now travels with the last registration.
+
+## Checks
+
+`TestShardedPutsFollowTheirModel` and `TestShardedGetsFollowTheirModel` run shards late, twice, interrupted and with other counts while the source changes.
+`TestWatchedRunsKeepTheirInvariants` runs its job chains with two and three shards too. No run used NFS or Lustre.
