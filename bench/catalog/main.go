@@ -3,6 +3,7 @@
 //
 //	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
 //	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election...
+//	go run ./bench/catalog -count 4400000 -repair-window 4m ingest repair
 //
 // Several scenarios run one after another on the same cluster. -seed-files first fills the catalog with files
 // on stub depots, at about a million files in 20 s. With -keep, the cluster's data stays for the next run.
@@ -42,7 +43,7 @@ type benchmark struct {
 	userSiteCount  int // of the flood scenario
 
 	seedFileCount, seedExtentCount int
-	maxLease                       time.Duration
+	maxLease, repairWindow         time.Duration
 	stubs                          *stubDepots // nil without seeded files
 }
 
@@ -61,6 +62,7 @@ var scenarios = map[string]scenario{
 	"purge":     {(*benchmark).runPurge, 500_000},
 	"restart":   {(*benchmark).runRollingRestart, 0},
 	"catch-up":  {(*benchmark).runCatchUp, 0},
+	"repair":    {(*benchmark).runRepair, 0},
 	"election":  {(*benchmark).runElection, 1},
 }
 
@@ -72,6 +74,7 @@ func main() {
 	flag.IntVar(&b.userSiteCount, "user-sites", 1, "flood only: number of sites, and so of managers, among which the users are divided")
 	flag.IntVar(&b.seedFileCount, "seed-files", 0, "files with which to fill the catalog first")
 	flag.IntVar(&b.seedExtentCount, "seed-extents", 1, "extents of each seeded file, with three replicas each")
+	flag.DurationVar(&b.repairWindow, "repair-window", 4*time.Hour, "W of a new cluster; repair starts after an eighth of it")
 	flag.DurationVar(&b.maxLease, "max-lease", 72*time.Hour, "the depots' maximum lease")
 	managerCount := flag.Int("managers", 5, "number of managers")
 	keptDirectory := flag.String("keep", "", "directory whose cluster is created or reused, and is not deleted")
@@ -128,7 +131,7 @@ func (b *benchmark) startCluster(ctx context.Context, nodesDirectory string) (er
 	}
 	options := localcluster.Options{Directory: filepath.Join(nodesDirectory, "cluster"), Binary: b.binary, StopWithCaller: true}
 	if b.cluster, err = localcluster.Open(options); errors.Is(err, os.ErrNotExist) {
-		b.cluster, err = testbed.CreateCluster(ctx, nodesDirectory, b.binary, b.topology)
+		b.cluster, err = testbed.CreateClusterWithFlags(ctx, nodesDirectory, b.binary, b.topology, "--repair-window", b.repairWindow.String())
 		return err
 	} else if err != nil {
 		return err

@@ -25,10 +25,10 @@ const repairWindowFactor = 4
 
 func getRepairWindow() time.Duration { return repairWindowFactor * *runDuration }
 
-// As at real sites, the links are the limit of the slow ones, and the disks, which read and write, nearly that of the fast ones.
+// As at a site of 25 disks and 10 Gbit/s, reading and writing at the rate of a fast link takes about half of the disks' time.
 func buildRepairNetwork() network {
-	fast := newSite(110, depotsPerSite, depotMegabits, diskRate).withClients(hostsPerSite, siteMegabits)
-	slow := newSite(22, depotsPerSite, depotMegabits, diskRate).withClients(1, siteMegabits)
+	fast := newSite(110, depotsPerSite, depotMegabits, 2*diskRate).withClients(hostsPerSite, siteMegabits)
+	slow := newSite(22, depotsPerSite/2, depotMegabits, 2*diskRate).withClients(1, siteMegabits)
 	return slices.Concat(slices.Repeat(network{fast}, 7), slices.Repeat(network{slow}, 2)).withManagers(1).withVariation()
 }
 
@@ -60,13 +60,20 @@ func (n network) computeRepairBound(extents maxflow.Demands, lostSite int) time.
 	return max(sources.ComputeBound(rates), targets.ComputeBound(rates), computeTransferTime(2*lostBytes, totalDiskRate))
 }
 
-// saveRunToLose returns a run whose repair takes about -duration if the writer's site has all of it.
+// saveRunToLose returns a run whose repair takes about -duration. It is pinned to the writer's site, so all of it is lost.
 func (t *trial) saveRunToLose() (run, error) {
 	var rate float64
 	for _, s := range t.network[writerSite+1:] {
 		rate += min(s.getLinkRate(), s.sumDepotRates()/2)
 	}
-	return t.saveUnmeasuredRun("run", hostsPerSite, rate*runDuration.Seconds())
+	r, err := t.generateRun("run", hostsPerSite, rate*runDuration.Seconds())
+	if err != nil {
+		return r, err
+	}
+	return r, t.runUnmeasured(func() error {
+		_, err := t.runClient(host{writerSite, 0}, "put", "-q", "--site", string(t.Sites()[writerSite]), t.joinPath(r.name), "/"+r.name)
+		return err
+	})
 }
 
 // loseWriterSite returns the time until every extent is at k again.
