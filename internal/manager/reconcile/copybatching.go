@@ -18,6 +18,11 @@ const (
 
 func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
 
+// getMaxCost returns about what the target receives in a second. A depot syncs a batch as a whole, so a larger one would leave its link idle.
+func (b *copyBatch) getMaxCost() int64 {
+	return min(max(int64(b.load.inbound.peakRate), initialWindowCost), maxBatchCost)
+}
+
 // targetSet is the depots among which a copy's target is chosen.
 type targetSet struct {
 	sites    []exnode.Site
@@ -115,7 +120,7 @@ func (r *round) newPlacementRequest(length int64, targets targetSet) placement.R
 func (r *round) findOpenBatch(length int64, sourceSite exnode.Site, targets targetSet, pace urgency) *copyBatch {
 	for _, batch := range r.copies {
 		site := batch.target.Site
-		if batch.trialSource == nil && batch.cost+getCopyCost(length) <= maxBatchCost && len(batch.items) < maxBatchItems &&
+		if batch.trialSource == nil && batch.cost+getCopyCost(length) <= batch.getMaxCost() && len(batch.items) < maxBatchItems &&
 			batch.items[0].sources[0].Depot.Site == sourceSite && batch.isBackground == pace.isBackground() && batch.isHedge == pace.isHedge &&
 			r.hasDepotRoom(batch.target.Depot, 1, pace) && r.pacer.admitsTarget(site, pace) &&
 			(pace.priority.isRepair() || r.pacer.hasSiteRoom(site, 1, pace)) &&

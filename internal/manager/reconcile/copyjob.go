@@ -50,6 +50,10 @@ type copyBatch struct {
 
 func (b *copyBatch) isReceiving() bool { return b.receivedBytes.Load() < b.byteCount }
 
+func (b *copyBatch) isAdvancingRepair() bool {
+	return b.isRepair && b.receivedBytes.Load() > 0 && b.remainingTime < never
+}
+
 // recordProgress takes the cost that the target has received so far.
 func (b *copyBatch) recordProgress(receivedCost int64) {
 	if receivedCost > b.receivedBytes.Load() {
@@ -64,16 +68,9 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	for _, item := range batch.items {
 		doublings = max(doublings, d.peers.get(item.sources[0].Depot.ID).asSource.doublings)
 	}
-	isRepair := batch.isRepair
-	recordProgress := func(receivedCost int64) {
-		if isRepair && receivedCost > batch.receivedBytes.Load() {
-			d.repairedAt.Store(time.Now().UnixNano())
-		}
-		batch.recordProgress(receivedCost)
-	}
 	options := depotclient.CallOptions{
 		Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings),
-		WaitsForDisk: true, OnProgress: recordProgress,
+		WaitsForDisk: true, OnProgress: batch.recordProgress,
 	}
 	if inbound := &batch.link.inbound; inbound.peakRate > 0 {
 		blockTime := scaleDuration(time.Second, float64(inbound.receivingCount*exnode.BlockSize)/inbound.peakRate)
@@ -88,7 +85,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		defer cancel()
 		transfer := d.transferBatch(jobCtx, batch, options)
 		if len(transfer.copied) == len(batch.items) {
-			recordProgress(batch.cost)
+			batch.recordProgress(batch.cost)
 		} else if jobCtx.Err() != nil { // no depot is at fault
 			transfer = copyOutcome{copied: transfer.copied, copiedBytes: transfer.copiedBytes}
 		}

@@ -22,7 +22,7 @@ type dispatcher struct {
 	events       chan func()
 	backlogBytes atomic.Int64 // of repair, as last scanned
 	jobs         sync.WaitGroup
-	// repairedAt is the Unix time in nanoseconds at which a repair last received a block.
+	// repairedAt is the Unix time in nanoseconds at which a round last had a repair that was advancing.
 	repairedAt    atomic.Int64
 	shortages     shortageTable
 	displacements displacementTable
@@ -143,6 +143,9 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	current.controlUsers()
 	d.queue.offerTasks(current.acceptTask)
 	d.queue.addTasks(current.requeued)
+	if slices.ContainsFunc(d.batches, (*copyBatch).isAdvancingRepair) {
+		d.repairedAt.Store(time.Now().UnixNano())
+	}
 	return current
 }
 

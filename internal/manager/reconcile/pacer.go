@@ -101,7 +101,9 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 	}
 	for _, batch := range batches {
 		batch.reportQueue()
-		p.remainingBytes = max(0, p.remainingBytes-float64(min(batch.creditedCost, batch.byteCount)))
+		if batch.isRepair && !batch.isHedge {
+			p.remainingBytes = max(0, p.remainingBytes-float64(min(batch.creditedCost, batch.byteCount)))
+		}
 	}
 	p.repairTime = p.estimateRepairTime((*meter).getRate)
 	p.windowTime = min(max(p.repairTime/windowTimeDivisor, averagingTime), maxWindowTime)

@@ -16,8 +16,10 @@ const (
 	initialWindowCost, minWindowCost = 4 << 20, 1 << 20
 	// A window covers this part of the rest of the repair, but from averagingTime to maxWindowTime.
 	// A long one fills paths whose copies take seconds to start, and a short one lets all sites finish together.
-	windowTimeDivisor = 8
+	windowTimeDivisor = 3
 	maxWindowTime     = 3 * averagingTime
+	// The window of a target depot is this many times longer, because its copies wait in the other queues too.
+	depotWindowFactor = 2
 	// A batch is opened only while less than openingShare of the windows is in use, so that it can be large.
 	openingShare = 0.75
 	// Beyond its window and minBatchCount, a meter needs minBatchRate for each batch. Slower ones would seem silent and time out.
@@ -55,7 +57,11 @@ func (p *pacer) hasSiteRoom(site exnode.Site, share float64, work urgency) bool 
 func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) bool {
 	inbound := &r.pacer.getDepotLoad(target).inbound
 	leastCost := max(initialWindowCost/max(1, len(r.snapshot.space.depots[target.Site])), minWindowCost)
-	return inbound.limitingCost < share*r.pacer.computeWindow(inbound, float64(leastCost), target.Site, work)
+	window := r.pacer.computeWindow(inbound, float64(leastCost), target.Site, work)
+	if work.priority.isRepair() {
+		window = max(window, depotWindowFactor*inbound.getRate()*r.pacer.windowTime.Seconds())
+	}
+	return inbound.limitingCost < share*window
 }
 
 // hasSourceRoom reports whether source and its site can send another copy.
