@@ -79,12 +79,13 @@ type Queue struct {
 	classes *fairqueue.Queue[Class]
 	window  *fairqueue.Queue[struct{}]
 
-	expressLimit *rate.Limiter
-	prefetches   sync.Map // of *sharedPrefetch, by prefetchKey
-	express      expressSet
-	meter        meter
-	utilization  utilization
-	backlogBytes atomic.Int64
+	expressLimit, sampleLimit *rate.Limiter
+	isSlow                    atomic.Bool
+	prefetches                sync.Map // of *sharedPrefetch, by prefetchKey
+	express                   expressSet
+	meter                     meter
+	utilization               utilization
+	backlogBytes              atomic.Int64
 }
 
 // New returns the queue for the disk of fileSystem.
@@ -92,7 +93,7 @@ func New(fileSystem disk.FileSystem) *Queue {
 	limits := fairqueue.Limits{Capacity: 1, FlowCapacity: math.MaxInt64, WaiterCount: math.MaxInt}
 	q := &Queue{
 		fileSystem: fileSystem, classes: fairqueue.New[Class](limits), window: fairqueue.New[struct{}](limits),
-		expressLimit: rate.NewLimiter(1, expressBurst),
+		expressLimit: rate.NewLimiter(1, expressBurst), sampleLimit: rate.NewLimiter(sampleRate, sampleTokens),
 	}
 	for class := range q.users {
 		q.users[class] = fairqueue.New[flowKey](limits)
@@ -103,7 +104,7 @@ func New(fileSystem disk.FileSystem) *Queue {
 
 func (q *Queue) updateLimits() {
 	turnCount, requestCount := int64(fastRequestCount), int64(fastRequestCount)
-	if q.IsSlow() {
+	if q.isSlow.Store(q.meter.getCostRate() < minFastRate); q.IsSlow() {
 		turnCount, requestCount = 1, slowRequestCount
 	}
 	q.expressLimit.SetLimit(rate.Limit(expressShare * q.meter.getCostRate() / seekCost))
@@ -132,7 +133,7 @@ func (q *Queue) GetLoad() Load {
 }
 
 // IsSlow reports whether the disk has the measured rate of a hard disk, so that each seek and sync matters.
-func (q *Queue) IsSlow() bool { return q.meter.getCostRate() < minFastRate }
+func (q *Queue) IsSlow() bool { return q.isSlow.Load() }
 
 // WriteBack waits until the disk has a range of file. The caller must keep an error of the disk, which a sync does not repeat.
 func (q *Queue) WriteBack(requester Requester, file disk.File, offset, length int64) error {

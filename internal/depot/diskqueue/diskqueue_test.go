@@ -61,8 +61,12 @@ func (f *fixture) startReaders(requester Requester, count int, length int64) *at
 	requester.Context = f.ctx
 	for range count {
 		f.readers.Go(func() {
-			for f.ctx.Err() == nil && f.Prefetch(requester, f.newRange(length)) == nil {
-				byteCount.Add(length)
+			for f.ctx.Err() == nil {
+				if read := f.newRange(length); f.Prefetch(requester, read) == nil {
+					file, _ := f.disk.OpenFile(read.Path, os.O_RDONLY)
+					file.StartPrefetch(0, length)() // as the caller's reads would
+					byteCount.Add(length)
+				}
 			}
 		})
 	}
@@ -194,7 +198,7 @@ func TestNeighbouringRangesShareASeek(t *testing.T) {
 
 func TestSpeedOfTheDiskIsMeasured(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.startReaders(Requester{}, 30, extentSize)
+		f.startReaders(Requester{}, 1, extentSize) // samples get only their share of a saturated disk
 		for _, speed := range []float64{5, 1, 0.02, 5} {
 			f.disk.SetSpeed(speed)
 			time.Sleep(6 * time.Second)

@@ -17,7 +17,7 @@ const (
 	// stepsPerWindow keeps the disk busy while the end of a step is noticed.
 	stepsPerWindow = 3
 	// initialRate is that of a hard disk, and minFastRate is above that of any. Both are in cost per second.
-	initialRate, minFastRate = 200e6, 500e6
+	initialRate, minFastRate = 200e6, 350e6
 	// averagingTime is the busy time after which a sample has lost 63% of its weight.
 	averagingTime = time.Second
 	// stallTimeout is how long a disk may complete no step before a wait for it stops counting as progress.

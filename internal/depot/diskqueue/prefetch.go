@@ -5,15 +5,19 @@ import (
 	"context"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
+// A fast disk has sampleRate tokens a second. A check of the page cache takes one, and a prefetch sampleTokens.
+const sampleRate, sampleTokens = 100, 25
+
 // Prefetch waits until the page cache has ranges, and takes no turn for those that it has already. It reorders
 // ranges, and leaves I/O errors to the caller's reads. It fails only if the requester's context ends.
-// On a fast disk it skips a small request, for which the check of the page cache costs more than it can gain.
+// The kernel's read-ahead serves a fast disk better, so there most calls have no effect, and the others keep measuring it.
 func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
-	if countBytes(ranges) <= maxSmallBytes && !q.IsSlow() {
+	if !q.IsSlow() && !q.sampleLimit.Allow() {
 		return nil
 	}
 	defer q.reportWait(requester)()
@@ -25,6 +29,9 @@ func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
 		}
 		return file == nil
 	})
+	if len(missing) > 0 && !q.IsSlow() {
+		q.sampleLimit.ReserveN(time.Now(), sampleTokens)
+	}
 	for len(missing) > 0 {
 		var err error
 		if missing, err = q.prefetchShared(requester, missing); err != nil {

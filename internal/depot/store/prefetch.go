@@ -42,7 +42,18 @@ func (r *Reader) Prefetch(ranges ...Range) error {
 			fileRanges = append(fileRanges, diskqueue.Range{Path: path, Offset: start + length, Length: found.getStoredSize() - length})
 		}
 	}
+	if r.skippedRanges = nil; !isSlow {
+		r.skippedRanges = fileRanges
+	}
 	return s.prefetchRanges(r.Requester, fileRanges...)
+}
+
+// prefetchSkipped makes reads that began on a fast disk join the queue once it is slow. They would otherwise keep it seeking.
+func (r *Reader) prefetchSkipped() {
+	if r.skippedRanges != nil && r.store.directory.queue.IsSlow() {
+		_ = r.store.prefetchRanges(r.Requester, r.skippedRanges...) // the caller notices the end of its context
+		r.skippedRanges = nil
+	}
 }
 
 func (s *Store) getSegmentSize(number uint32) int64 {

@@ -23,10 +23,11 @@ type Reader struct {
 	// Requester is for the turns of Prefetch and Verify.
 	Requester diskqueue.Requester
 
-	store   *Store
-	file    disk.File
-	segment uint32   // the number of file, or zero if it is not a segment
-	data    dataFile // of the open Content, so that a Content needs no heap allocation
+	store         *Store
+	file          disk.File
+	segment       uint32            // the number of file, or zero if it is not a segment
+	data          dataFile          // of the open Content, so that a Content needs no heap allocation
+	skippedRanges []diskqueue.Range // of the last Prefetch, if the disk was fast
 }
 
 // Content is an open allocation. It stays readable, even if the allocation is
@@ -108,7 +109,7 @@ func (r *Reader) openEntry(value *entry) (Content, error) {
 			r.segment = value.number
 		}
 	}
-	r.data = dataFile{entry: *value, store: r.store, file: r.file}
+	r.data = dataFile{entry: *value, reader: r, store: r.store, file: r.file}
 	return Content{Length: int64(value.length), Digest: value.digest, data: &r.data}, nil
 }
 
@@ -138,8 +139,9 @@ func (c Content) GetHashes() *io.SectionReader {
 // dataFile reads one allocation's bytes and hashes, and records failures in the index.
 type dataFile struct {
 	entry
-	store *Store
-	file  disk.File
+	reader *Reader
+	store  *Store
+	file   disk.File
 	// fill and wait are set if the allocation was being filled when it was opened.
 	fill *Fill
 	wait func(changed <-chan struct{}) error
@@ -149,6 +151,7 @@ func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.fill != nil {
 		return f.readFill(buffer, offset)
 	}
+	f.reader.prefetchSkipped()
 	finish := f.store.watchRead()
 	count, err := f.file.ReadAt(buffer, int64(f.offset)+offset)
 	finish()
