@@ -17,9 +17,9 @@ import (
 
 // ReadPool joins a proposer's estimate of the sites to what the catalog has admitted. The trash counts as free, except during the hold.
 func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
-	pool, err := r.readPoolWithoutTrash(space)
-	if isHeld, holdErr := r.isAdmissionHeld(); isHeld || holdErr != nil {
-		return pool, cmp.Or(err, holdErr)
+	pool := r.readPoolWithoutTrash(space)
+	if isHeld, err := r.isAdmissionHeld(); isHeld || err != nil {
+		return pool, err
 	}
 	// The trash has at most one replica of each byte at a site, and is purged as uploads need its space.
 	trashBytes := r.CountTrashBytes()
@@ -27,7 +27,7 @@ func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
 		purgeableBytes := min(trashBytes, site.CapacityBytes-site.FreeBytes)
 		pool.Sites[index].FreeBytes += purgeableBytes - min(site.DeficitBytes, max(0, purgeableBytes))
 	}
-	return pool, err
+	return pool, nil
 }
 
 // isAdmissionHeld reports whether the hold keeps the trash from being purged, under the rules that consider that.
@@ -43,12 +43,12 @@ func (r *reader) CountTrashBytes() int64 { return r.ledger.trash.CountBytes() }
 
 // ReadPoolWithTrash is like ReadPool, but counts the trash as stored data.
 func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, error) {
-	pool, err := r.readPoolWithoutTrash(space)
+	pool := r.readPoolWithoutTrash(space)
 	pool.Stored = admission.SumDemands(pool.Stored, r.ledger.trash)
-	return pool, err
+	return pool, nil
 }
 
-func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, error) {
+func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) admission.Pool {
 	pool, listedBytes := admission.Pool{DefaultReplicas: r.settings.DefaultReplicas, Stored: r.ledger.live}, r.SumBytesBySite()
 	depotCounts := r.depots.CountUndrainedBySite() // a concurrent drain may have taken depots since the estimate
 	for _, estimate := range space.GetSites() {
@@ -69,7 +69,7 @@ func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, e
 			pool.Reserved.AddBytes(upload.Policy, upload.RemainingBytes)
 		}
 	}
-	return pool, nil
+	return pool
 }
 
 func (u Upload) getReservedBytes() int64 {

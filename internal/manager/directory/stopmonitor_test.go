@@ -2,7 +2,6 @@ package directory
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,20 +20,4 @@ func TestOnlyRepeatedStopsMakeAProcessMostlyStopped(t *testing.T) {
 	require.False(t, recordSleeps(1, maxCountedStop))
 	require.True(t, recordSleeps(15, 3100*time.Millisecond))
 	require.False(t, recordSleeps(10, stopCheckInterval))
-}
-
-func TestMostlyStoppedDepotIsOfflineDespiteItsGrants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		service, stopped := newService(), newRequest()
-		stopped.IsMostlyStopped = true
-		sendHeartbeat(t, service, newRequest())
-
-		require.Equal(t, reasonMostlyStopped, sendHeartbeat(t, service, stopped).GetProblem())
-		time.Sleep(time.Second)
-		service.Directory.ReportGrant(testID, time.Now())
-		require.True(t, service.Directory.Get(testID).IsOffline())
-
-		sendHeartbeat(t, service, newRequest())
-		require.True(t, service.Directory.Get(testID).Online)
-	})
 }

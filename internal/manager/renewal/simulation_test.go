@@ -208,11 +208,10 @@ func (s *simulation) encodeCommand(command *pb.Command) []byte {
 	return encoded
 }
 
-func (s *simulation) applyCommand(command *pb.Command) catalog.Revision {
+func (s *simulation) applyCommand(command *pb.Command) {
 	result, err := s.replicateCommand(s.encodeCommand(command))
 	require.NoError(s.t, err)
 	require.Empty(s.t, result.Value.(*pb.CommandResult).GetErrorMessage())
-	return catalog.Revision(result.Index)
 }
 
 type peerTransport struct {

@@ -14,63 +14,95 @@ import (
 
 var testDepot = exnode.DepotID{1}
 
-// Managers with differently lagging catalogs apply, sweep, refresh and gossip in a random
-// order. The model keeps the true deadline of each replica, whose key is its revision.
+// leaseModel keeps the true deadline of each replica, whose key is its revision.
+type leaseModel struct {
+	random                     *rand.Rand
+	managers                   []*modelManager
+	deadlines, loggedDeadlines []time.Time // of the replica added by revision index+1
+}
+
+type modelManager struct {
+	*Table
+	applied exnode.Version
+	refresh *Sweep // in flight
+}
+
+func (m *leaseModel) drawDeadline() time.Time {
+	return time.Now().Add(time.Duration(1+m.random.IntN(60)) * time.Second)
+}
+
+func (m *leaseModel) drawRevision(first exnode.Version) exnode.Version {
+	return first + exnode.Version(m.random.IntN(len(m.deadlines)-int(first)+1))
+}
+
+func (m *leaseModel) saveReplicas(*modelManager) {
+	for range m.random.IntN(maxRangeCount) {
+		deadline := m.drawDeadline()
+		m.deadlines, m.loggedDeadlines = append(m.deadlines, deadline), append(m.loggedDeadlines, deadline)
+	}
+}
+
+func (m *leaseModel) applyLog(manager *modelManager) {
+	for end := m.drawRevision(manager.applied); manager.applied < end; manager.applied++ {
+		if revision := manager.applied + 1; m.random.IntN(10) == 0 {
+			manager.ObserveAddition(testDepot, revision, time.Time{}, []exnode.ManageKey{{byte(revision), byte(revision >> 8)}})
+		} else {
+			manager.ObserveAddition(testDepot, revision, m.loggedDeadlines[revision-1], nil)
+		}
+	}
+}
+
+func (m *leaseModel) sweepDepot(manager *modelManager) {
+	granted := m.drawDeadline()
+	extendDeadlines(m.deadlines[:manager.applied], granted)
+	manager.RecordSweep(testDepot, Sweep{Revision: manager.applied, StartedAt: time.Now(), Deadline: granted})
+}
+
+// pollPeer loses some observations.
+func (m *leaseModel) pollPeer(manager *modelManager) {
+	peer := m.managers[m.random.IntN(len(m.managers))]
+	for _, observation := range append(peer.ListObservations(0), peer.ListIndirectObservations()...) {
+		if m.random.IntN(4) > 0 {
+			manager.MergeObservation(observation)
+		}
+	}
+}
+
+func (m *leaseModel) loadSnapshot(manager *modelManager) {
+	if m.random.IntN(2) == 0 {
+		manager.applied = m.drawRevision(manager.applied)
+	}
+	manager.ObserveLoad(testDepot, manager.applied)
+}
+
+// advanceRefresh starts a refresh of the unknown leases, or records the one in flight.
+func (m *leaseModel) advanceRefresh(manager *modelManager) {
+	if manager.refresh != nil {
+		manager.RecordRefresh(testDepot, *manager.refresh)
+		manager.refresh = nil
+	} else if keys, revision, isComplete := manager.ListUnknownKeys(testDepot); isComplete && len(keys) > 0 {
+		manager.refresh = &Sweep{Revision: revision, Deadline: m.drawDeadline()}
+		for _, key := range keys {
+			extendDeadlines(m.deadlines[int(key[0])+int(key[1])<<8-1:][:1], manager.refresh.Deadline)
+		}
+	}
+}
+
+// Managers with differently lagging catalogs apply, sweep, refresh and gossip in a random order.
 func TestBoundsNeverOverstateALease(t *testing.T) {
 	for seed := range uint64(50) {
 		synctest.Test(t, func(t *testing.T) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			tables := []*Table{NewTable(), NewTable(), NewTable()}
-			applied := make([]int, len(tables))
-			var deadlines, loggedDeadlines []time.Time // of the replica added by revision index+1
-			drawDeadline := func() time.Time { return time.Now().Add(time.Duration(1+random.IntN(60)) * time.Second) }
-			var finishRefresh func()
+			m := &leaseModel{random: rand.New(rand.NewPCG(seed, 0))}
+			m.managers = []*modelManager{{Table: NewTable()}, {Table: NewTable()}, {Table: NewTable()}}
+			steps := []func(*modelManager){
+				m.saveReplicas, m.applyLog, m.applyLog, m.sweepDepot, m.pollPeer, m.loadSnapshot, m.advanceRefresh, m.advanceRefresh,
+			}
 			for range 200 {
-				time.Sleep(time.Duration(random.IntN(3)) * time.Second)
-				index := random.IntN(len(tables))
-				table, granted := tables[index], drawDeadline()
-				switch random.IntN(8) {
-				case 0:
-					for range random.IntN(maxRangeCount) {
-						deadlines = append(deadlines, drawDeadline())
-						loggedDeadlines = append(loggedDeadlines, deadlines[len(deadlines)-1])
-					}
-				case 1, 2:
-					for end := applied[index] + random.IntN(len(deadlines)-applied[index]+1); applied[index] < end; applied[index]++ {
-						if revision := exnode.Version(applied[index] + 1); random.IntN(10) == 0 {
-							table.ObserveAddition(testDepot, revision, time.Time{}, []exnode.ManageKey{{byte(revision), byte(revision >> 8)}})
-						} else {
-							table.ObserveAddition(testDepot, revision, loggedDeadlines[revision-1], nil)
-						}
-					}
-				case 3:
-					extendDeadlines(deadlines[:applied[index]], granted)
-					table.RecordSweep(testDepot, Sweep{Revision: exnode.Version(applied[index]), StartedAt: time.Now(), Deadline: granted})
-				case 4:
-					peer := tables[random.IntN(len(tables))]
-					for _, observation := range append(peer.ListObservations(0), peer.ListIndirectObservations()...) {
-						if random.IntN(4) > 0 {
-							table.MergeObservation(observation)
-						}
-					}
-				case 5:
-					applied[index] += random.IntN(len(deadlines)-applied[index]+1) * random.IntN(2)
-					table.ObserveLoad(testDepot, exnode.Version(applied[index]))
-				case 6:
-					if keys, revision, isComplete := table.ListUnknownKeys(testDepot); isComplete && len(keys) > 0 {
-						for _, key := range keys {
-							extendDeadlines(deadlines[int(key[0])+int(key[1])<<8-1:][:1], granted)
-						}
-						finishRefresh = func() { table.RecordRefresh(testDepot, Sweep{Revision: revision, Deadline: granted}) }
-					}
-				case 7:
-					if finishRefresh != nil {
-						finishRefresh()
-						finishRefresh = nil
-					}
-				}
-				requireLowerBounds(t, table, deadlines[:applied[index]])
-				require.LessOrEqual(t, len(table.findDepot(testDepot).additions), maxRangeCount)
+				time.Sleep(time.Duration(m.random.IntN(3)) * time.Second)
+				manager := m.managers[m.random.IntN(len(m.managers))]
+				steps[m.random.IntN(len(steps))](manager)
+				requireLowerBounds(t, manager.Table, m.deadlines[:manager.applied])
+				require.LessOrEqual(t, len(manager.findDepot(testDepot).additions), maxRangeCount)
 			}
 		})
 	}
