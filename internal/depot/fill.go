@@ -184,7 +184,7 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 			c.ranges[index] = fetch.Range{
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
 				SharesSources: !c.request.Background,
-				OnQueued: func() { c.queuedAt.Store(new(time.Now())) },
+				OnQueued:      func() { c.queuedAt.Store(new(time.Now())) },
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 					c.storingCount.Add(1)
 					defer c.storingCount.Add(-1)

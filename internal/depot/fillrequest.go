@@ -41,7 +41,8 @@ func parseFillItems(request *pb.FillRequest) (items []depotclient.FillItem, byte
 
 func parseFillDepot(message *pb.FillRequest_SourceDepot) (exnode.Depot, error) {
 	id, err := exnode.ParseBytes[exnode.DepotID](message.Id)
-	return exnode.Depot{ID: id, Site: exnode.Site(message.Site), Address: message.Address}, cmp.Or(err, wire.ValidateAddress(message.Address))
+	depot := exnode.Depot{ID: id, Site: exnode.Site(message.Site), Address: message.Address}
+	return depot, cmp.Or(err, wire.ValidateAddress(message.Address))
 }
 
 func parseFillItem(message *pb.FillRequest_Item, depots []exnode.Depot) (depotclient.FillItem, error) {

@@ -56,7 +56,8 @@ func (s *Server) getSiteLoad() *pb.DepotLoad {
 	return load
 }
 
-// setCoordinator makes coordinator the depot to exchange loads with. Unless they are recent, it returns a channel that is closed once they are.
+// setCoordinator makes coordinator the depot to exchange loads with.
+// Unless they are recent, it returns a channel that is closed once they are.
 func (s *Server) setCoordinator(coordinator exnode.Depot) (updated <-chan struct{}) {
 	s.load.mutex.Lock()
 	defer s.load.mutex.Unlock()

@@ -73,7 +73,8 @@ func (t *loadTracker) recordSent(byteCount int) {
 
 // recordFillLocked is [placement.LoadMeter.RecordFill], and has the site told when a fill starts or ends.
 func (t *loadTracker) recordFillLocked(fill placement.Fill, missingBytes, receivedBytes int64, fillCount int) {
-	if t.meter.RecordFill(time.Now(), fill, missingBytes, receivedBytes, fillCount); fillCount != 0 && fill.Size >= placement.MinMeasuredSize {
+	t.meter.RecordFill(time.Now(), fill, missingBytes, receivedBytes, fillCount)
+	if fillCount != 0 && fill.Size >= placement.MinMeasuredSize {
 		wait.Notify(t.exchange.changed)
 	}
 }

@@ -23,7 +23,8 @@ const (
 	outboundQueueFactor = 1.5
 	// A depot is saturated if it waits for its disk or its rate limit for this share of the time.
 	saturatedUtilization = 0.9
-	// A disk's rate is averaged over diskTimeConstant of its busy time. It is forgotten after diskRateRetention of idle time, so that a slow disk is tried again.
+	// A disk's rate is averaged over diskTimeConstant of its busy time.
+	// It is forgotten after diskRateRetention of idle time, so that a slow disk is tried again.
 	diskTimeConstant, diskRateRetention = 5 * time.Second, 30 * time.Second
 	// A commit counts as at least minCommitBytes, which a disk writes in the time of a sync.
 	minCommitBytes = 1 << 20

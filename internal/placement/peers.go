@@ -83,10 +83,12 @@ func (m *LoadMeter) setReceiving(now time.Time, peer *peerReport, isReceiving bo
 // expirePeers keeps only the rates and the space of the peers that have stopped reporting.
 func (m *LoadMeter) expirePeers(now time.Time) {
 	for id, peer := range m.peers {
-		age := now.Sub(peer.receivedAt)
-		if load := peer.load; age >= maxReportAge && (load.GetUnsealedBytes()+load.GetOutboundBytes() > 0 || load.GetHasReader() || load.GetHasWriter()) {
+		age, load := now.Sub(peer.receivedAt), peer.load
+		if age >= maxReportAge && (load.GetUnsealedBytes()+load.GetOutboundBytes() > 0 || load.GetHasReader() || load.GetHasWriter()) {
 			m.setReceiving(now, peer, false, 0)
-			peer.load = &pb.DepotLoad{DepotId: load.DepotId, FreeBytes: load.FreeBytes, IntakeRate: load.IntakeRate, DiskRate: load.DiskRate}
+			peer.load = &pb.DepotLoad{
+				DepotId: load.DepotId, FreeBytes: load.FreeBytes, IntakeRate: load.IntakeRate, DiskRate: load.DiskRate,
+			}
 		}
 		if age >= diskRateRetention {
 			m.setReceiving(now, peer, false, 0)
@@ -115,5 +117,6 @@ func (m *LoadMeter) Admits(now time.Time, fill Fill) bool {
 	for _, load := range append(m.ListPeers(now), m.GetLoad(now)) {
 		queuedBytes, outboundBytes = queuedBytes+load.GetQueuedBytes(), outboundBytes+load.GetOutboundBytes()
 	}
-	return queuedBytes <= *fill.MaxQueuedBytes && (!fill.IsRelay || int64(float64(outboundBytes)/outboundQueueFactor) <= *fill.MaxQueuedBytes)
+	return queuedBytes <= *fill.MaxQueuedBytes &&
+		(!fill.IsRelay || int64(float64(outboundBytes)/outboundQueueFactor) <= *fill.MaxQueuedBytes)
 }

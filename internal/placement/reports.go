@@ -140,7 +140,8 @@ func (t typicalRates) getDiskRate(depot *pooledDepot) float64 {
 type siteLoad struct {
 	queuedBytes, outboundBytes int64
 	hasWriter, hasReader       bool
-	// diskSeconds is how long its disks need for the fills in progress, if they share the work, and backlogSeconds for the bytes that have arrived.
+	// diskSeconds is how long its disks need for the fills in progress, if they share the work, and backlogSeconds for the bytes that
+	// have arrived.
 	diskSeconds, backlogSeconds float64
 }
 
@@ -161,7 +162,8 @@ func (p *Pool) sumLoads(now time.Time, site *sitePool) (sum siteLoad) {
 	return sum
 }
 
-// EstimateSendTime returns how long site would take to send its queue, which includes a replica of byteCount bytes. It is zero if that is unknown.
+// EstimateSendTime returns how long site would take to send its queue, which includes a replica of byteCount bytes.
+// It is zero if that is unknown.
 func (p *Pool) EstimateSendTime(now time.Time, site exnode.Site, byteCount int64) time.Duration {
 	rate := p.GetLinkRate(site)
 	if rate == 0 {
@@ -188,13 +190,15 @@ func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
-// AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and three replicas of byteCount bytes.
+// AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and three replicas of
+// byteCount bytes.
 func (p *Pool) AreDisksBehind(now time.Time, byteCount int64) bool {
 	typical := p.getTypicalRates(now)
 	return typical.backlogSeconds > 2*QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(3*byteCount)
 }
 
-// HasFullHostLinks reports whether each depot of site has, on average, a replica of byteCount bytes yet to receive from that site, and needs long for that.
+// HasFullHostLinks reports whether each depot of site has, on average, a replica of byteCount bytes yet to receive from that site, and
+// needs long for that.
 func (p *Pool) HasFullHostLinks(now time.Time, site exnode.Site, byteCount int64) bool {
 	var missingBytes, intakeRate int64
 	depots := cmp.Or(p.sitesByName[site], &sitePool{}).depots
@@ -203,12 +207,14 @@ func (p *Pool) HasFullHostLinks(now time.Time, site exnode.Site, byteCount int64
 		missingBytes += load.GetMissingBytes() - load.GetQueuedBytes() + depot.unreportedBytes
 		intakeRate += cmp.Or(depot.load.GetIntakeRate(), int64(p.GetIntakeRate(now)))
 	}
-	return intakeRate > 0 && missingBytes >= byteCount*int64(len(depots)) && convertSeconds(float64(missingBytes)/float64(intakeRate)) > QueueTime/4
+	return intakeRate > 0 && missingBytes >= byteCount*int64(len(depots)) &&
+		convertSeconds(float64(missingBytes)/float64(intakeRate)) > QueueTime/4
 }
 
 // HasSlowDisks reports whether the disks of site have over QueueTime of work, and more than those of most sites in use.
 func (p *Pool) HasSlowDisks(now time.Time, site exnode.Site) bool {
-	return p.sitesByName[site] != nil && p.sumLoads(now, p.sitesByName[site]).diskSeconds > max(QueueTime.Seconds(), p.getTypicalRates(now).diskSeconds)
+	return p.sitesByName[site] != nil &&
+		p.sumLoads(now, p.sitesByName[site]).diskSeconds > max(QueueTime.Seconds(), p.getTypicalRates(now).diskSeconds)
 }
 
 func convertSeconds(seconds float64) time.Duration {

@@ -15,7 +15,8 @@ import (
 // This file chooses among the depots of one site (journal/spreading.md).
 
 const (
-	// A depot is passed over once it has room for fewer than minFreeExtents. Its report of that stands for spaceRetention, which exceeds the age of a directory.
+	// A depot is passed over once it has room for fewer than minFreeExtents.
+	// Its report of that stands for spaceRetention, which exceeds the age of a directory.
 	minFreeExtents = 2
 	spaceRetention = 30 * time.Second
 	// orderPeriod is how long the order of each site's depots stays the same.
@@ -114,7 +115,8 @@ func (p *Pool) chooseDepot(now time.Time, depots []*pooledDepot, length int64) *
 	intakeRate := cmp.Or(typical.intake, defaultDepotRate)
 	estimateSeconds := func(depot *pooledDepot) float64 {
 		load, addedBytes := depot.getLoad(now, reportRetention), depot.unreportedBytes+length
-		return max(float64(load.GetMissingBytes()+addedBytes)/intakeRate, float64(load.GetUnsealedBytes()+addedBytes)/typical.getDiskRate(depot))
+		linkSeconds := float64(load.GetMissingBytes()+addedBytes) / intakeRate
+		return max(linkSeconds, float64(load.GetUnsealedBytes()+addedBytes)/typical.getDiskRate(depot))
 	}
 	leastSeconds := math.Inf(1)
 	for _, depot := range depots {

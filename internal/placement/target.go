@@ -61,7 +61,8 @@ type Target struct {
 	Candidate
 	// The limits on the queues of the site and of the depot are nil if there is no alternative, so that the depot must not refuse.
 	MaxQueuedBytes, MaxUnsealedBytes *int64
-	// Coordinator is the depot with which those of the site exchange their loads. It is zero for a replica that is too small to matter to the site's load.
+	// Coordinator is the depot with which those of the site exchange their loads.
+	// It is zero for a replica that is too small to matter to the site's load.
 	Coordinator exnode.Depot
 }
 

@@ -95,8 +95,8 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 	stream, err := c.OpenStream(ctx, StreamRequest{
 		Depot: request.Chain[0],
 		Options: wire.StoreOptions{
-			Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background, Tag: request.Tag,
-			Coordinator: request.Coordinator,
+			Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background,
+			Tag: request.Tag, Coordinator: request.Coordinator,
 		},
 		BodySize: bodySize,
 		OnEvent: func(event *pb.StoreEvent) {

@@ -183,7 +183,8 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		ExcludedSites: append(sites, s.config.Policy.ExcludedSites...), PinnedSites: s.config.Policy.PinnedSites,
 	}}
 	// In the middle of a chain, the writer's site would send the bytes a second time.
-	if b.hasData() && (len(sites) == 0 || request.Count == 1 || b.byteCount <= maxDirectBytes) && s.isWriterSiteKeepingUp(now, b.byteCount) {
+	isInMiddle := len(sites) > 0 && request.Count > 1 && b.byteCount > maxDirectBytes
+	if b.hasData() && !isInMiddle && s.isWriterSiteKeepingUp(now, b.byteCount) {
 		request.WriterSite = s.config.WriterSite
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)

@@ -103,7 +103,8 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 	f := &fakeDepots{
 		faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}, fills: map[exnode.ReadKey]*fakeFill{},
 		meters: map[exnode.DepotID]*placement.LoadMeter{}, isConnected: map[[2]host]bool{}, disks: map[exnode.DepotID]*fakeDisk{},
-		exchanges: map[exnode.DepotID]*time.Timer{}, network: fluidNetwork{rates: map[host]float64{}, budgets: map[linkDirection]*linkBudget{}},
+		exchanges: map[exnode.DepotID]*time.Timer{},
+		network:   fluidNetwork{rates: map[host]float64{}, budgets: map[linkDirection]*linkBudget{}},
 	}
 	for index := range siteCount * depotsPerSite {
 		f.candidates = append(f.candidates, placement.Candidate{

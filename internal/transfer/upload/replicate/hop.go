@@ -101,7 +101,8 @@ func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) fu
 	request.OnProgress = func(receivedBytes int64) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.recordProgress(b, h, receivedBytes); !h.isReadable { // the next tick acts on later reports, which are too many for a dispatch each
+		// The next tick acts on later reports, which are too many for a dispatch each.
+		if s.recordProgress(b, h, receivedBytes); !h.isReadable {
 			h.isReadable, b.refusedAt = true, time.Time{}
 			s.answerTime = statistics.UpdateMovingAverage(s.answerTime, time.Since(h.startedAt))
 			s.dispatch()

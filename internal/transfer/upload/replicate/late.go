@@ -102,13 +102,15 @@ func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duratio
 func (s *Scheduler) markLate(b *batch, h *hop, now time.Time) bool {
 	h.isLate = true
 	if len(b.listSites()) < s.countRequiredSites(b) {
-		if target, err := s.chooseTarget(b, now); err != nil || s.slowSites[target.Site] != nil && s.slowSites[h.target.Site] != nil && h.receivedBytes > 0 {
+		target, err := s.chooseTarget(b, now)
+		if err != nil || s.slowSites[target.Site] != nil && s.slowSites[h.target.Site] != nil && h.receivedBytes > 0 {
 			h.isLate = false
 			return false
 		}
 	}
 	// Either end of a pull may be the cause, unless one is known to be slow. A slow pull has not failed.
-	isTargetSlow := s.slowSites[h.target.Site] != nil || h.receivedBytes == b.byteCount || !h.isReadable || s.pool.IsSaturated(now, h.target.ID)
+	isTargetSlow := s.slowSites[h.target.Site] != nil || h.receivedBytes == b.byteCount || !h.isReadable ||
+		s.pool.IsSaturated(now, h.target.ID)
 	if b.lateCount++; h.method == methodPull && !isTargetSlow {
 		b.suspectSources = append(b.suspectSources, h.source.ID)
 	}

@@ -92,12 +92,14 @@ func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
 		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
-		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant}, streams: streamCounts{byDepot: map[exnode.DepotID]int{}},
+		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant},
+		streams:          streamCounts{byDepot: map[exnode.DepotID]int{}},
 		unavailableBytes: map[exnode.Site]int64{},
-		slowSites:        map[exnode.Site]*probation{}, isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
+		slowSites:        map[exnode.Site]*probation{},
+		isSurveying:      map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
-	s.isPushingLocally = slices.ContainsFunc(config.Candidates, func(candidate placement.Candidate) bool { return candidate.Site == config.WriterSite })
+	s.isPushingLocally = slices.ContainsFunc(config.Candidates, func(c placement.Candidate) bool { return c.Site == config.WriterSite })
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if len(config.Candidates) > 0 {
 		s.flow.MeasurePath(config.Candidates[rand.IntN(len(config.Candidates))].Depot)

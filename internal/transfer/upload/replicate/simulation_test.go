@@ -88,7 +88,7 @@ func (c collaboration) newDepots() *fakeDepots {
 		site := formatSite(index)
 		depots.network.links[site], depots.network.rates[host{site: site}] = link, link.rate
 		if slices.Contains(c.depotlessIndexes, index) {
-			depots.candidates = slices.DeleteFunc(depots.candidates, func(candidate placement.Candidate) bool { return candidate.Site == site })
+			depots.candidates = slices.DeleteFunc(depots.candidates, func(c placement.Candidate) bool { return c.Site == site })
 		}
 	}
 	for index := range depots.candidates {
@@ -110,7 +110,8 @@ func (f *fakeDepots) saveRun(t *testing.T, writer host, epoch uint64, byteCount 
 	})
 	scheduler := Start(t.Context(), Config{
 		Depots: fakeClient{f, writer}, Candidates: f.candidates, Network: network, Policy: exnode.Policy{MinReplicas: 3}, WriterSite: site,
-		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load, OnSent: func(sentBytes, _ int64) { f.sentBytes.Add(sentBytes) },
+		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load,
+		OnSent: func(sentBytes, _ int64) { f.sentBytes.Add(sentBytes) },
 	})
 	defer scheduler.Close()
 	var jobs sync.WaitGroup

@@ -19,13 +19,15 @@ const (
 	stragglerFactor, minStragglerTime = 8, 10 * time.Second
 	// It also needs queueFactor times as long as the queues explain.
 	queueFactor = 4
-	// The reference is a high percentile, because many hops may depend on one slow site. It includes those that ended within referenceRetention.
+	// The reference is a high percentile, because many hops may depend on one slow site.
+	// It includes those that ended within referenceRetention.
 	referencePercentile, referenceRetention = 75, 2 * time.Second
 	// A hop is judged once its source has been ahead of it for minJudgedTime and startupRoundTrips.
 	minJudgedTime, startupRoundTrips = time.Second, 8
 	// A source is ahead if it has minLeadBytes more.
 	minLeadBytes = 1 << 20
-	// A straggler is replaced after loneStragglerTime, which allows for retransmissions, or at once if most hops of its site are stragglers.
+	// A straggler is replaced after loneStragglerTime, which allows for retransmissions, or at once if most hops of its site are
+	// stragglers.
 	loneStragglerTime = 2 * time.Second
 	// A slow site gets one replica at a time, after a pause that doubles up to maxProbationPause, until one arrives in time.
 	probationPause, maxProbationPause = 4 * time.Second, time.Minute
@@ -87,7 +89,8 @@ func (s *Scheduler) replaceStragglers(now time.Time) {
 	s.findSlowSite(now, judged)
 	for _, h := range judged {
 		hasSlowSite := s.slowSites[h.target.Site] != nil || s.slowSites[h.source.Site] != nil
-		if h.isCounted() && (h.stragglingTime > loneStragglerTime || h.stragglingTime > 0 && hasSlowSite) && s.markLate(h.batch, h.hop, now) {
+		isDue := h.stragglingTime > loneStragglerTime || h.stragglingTime > 0 && hasSlowSite
+		if h.isCounted() && isDue && s.markLate(h.batch, h.hop, now) {
 			h.cancel()
 			h.batch.cancelDownstream(h.hop)
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// The link layer takes a queue at a depot's own link for a full link of the client, and then allows too few streams to use many
-// hosts. So a depot may have a few streams whatever that limit is, and the window bounds the number of depots.
+// The link layer's limit on streams can be too low to use many hosts, each of which is slower than the client's link.
+// So a depot may have a few streams whatever that limit is, and the window bounds the number of depots.
 const (
 	localStreamsPerDepot, remoteStreamsPerDepot = 2, 1
 	// A store of less than minExtraStoreBytes keeps to the limit, so that tiny extents share requests.
@@ -64,7 +64,8 @@ func (s *Scheduler) hasFreeStream() bool {
 	return s.streams.total-s.streams.local < s.flow.GetLimit() && s.mayExceedLimit()
 }
 
-// isSendingDirectly reports whether the client has lately sent bulk data to other sites. The link layer's limit is then for those streams alone.
+// isSendingDirectly reports whether the client has lately sent bulk data to other sites.
+// The link layer's limit is then for those streams alone.
 func (s *Scheduler) isSendingDirectly() bool { return time.Since(s.sentDirectlyAt) < directRetention }
 
 // hasIdleStream reports whether the link layer allows another stream of the kind that it measures.
@@ -104,5 +105,6 @@ func (s *Scheduler) mayStore(byteCount int64) bool {
 // The links of its depots are not the limit if they are on this host, or if the client has a rate limit.
 func (s *Scheduler) isWriterSiteKeepingUp(now time.Time, byteCount int64) bool {
 	site := s.config.WriterSite
-	return !s.pool.HasSlowDisks(now, site) && (s.flow.GetRoundTrip() == 0 || s.flow.IsPaced() || !s.pool.HasFullHostLinks(now, site, byteCount))
+	hasFullLinks := s.flow.GetRoundTrip() > 0 && !s.flow.IsPaced() && s.pool.HasFullHostLinks(now, site, byteCount)
+	return !hasFullLinks && !s.pool.HasSlowDisks(now, site)
 }

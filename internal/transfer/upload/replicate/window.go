@@ -19,7 +19,8 @@ const (
 	// Until the link has a rate, the window is a share of the upload, or the bytes that the client's streams move in slow start.
 	initialWindowShare, initialStreamBytes, maxInitialWindowBytes = 1.0 / 6, 3 << 20, 128 << 20
 	maxInitialBatches                                             = 8 // replaces a smaller maxInitialWindowBytes
-	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least minPushCount.
+	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least
+	// minPushCount.
 	pushGain, minPushCount = 3, 2
 	// While most disks have a backlog, the open batches shrink by diskWindowDecay a second. Otherwise they may grow by
 	// diskWindowGrowth and one batch, which makes the shares of several uploads converge.
@@ -93,7 +94,8 @@ func (s *Scheduler) computeWindowBytes(batchBytes int64) int64 {
 	return max(int64(rate*seconds), minWindowBytes)
 }
 
-// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once, if all go to its own site or all to others.
+// computePushLimit returns how many batches of batchBytes the client should hash, offer or send at once, if all go to its own site or
+// all to others.
 func (s *Scheduler) computePushLimit(now time.Time, batchBytes int64, isLocal bool) (count float64, isMeasured bool) {
 	depotRate := s.pool.GetIntakeRateAt(now, func(site exnode.Site) bool { return site == s.config.WriterSite == isLocal })
 	if depotRate == 0 {
@@ -154,9 +156,10 @@ func (s *Scheduler) hasRoomInWindow(batchBytes int64) bool {
 			unsentBytes, unsentCount = unsentBytes+b.byteCount-b.sentBytes, unsentCount+1
 		}
 	}
+	isWithinLag := unstoredBytes < maxLagFactor*windowBytes && (s.diskWindowBytes == 0 || float64(openBytes) < s.diskWindowBytes)
 	return len(s.batches) < s.flow.GetLimit()+maxIdleBatches+int(unstoredBytes/bytesPerIdleBatch) &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
-		(unstoredBytes < maxLagFactor*windowBytes && (s.diskWindowBytes == 0 || float64(openBytes) < s.diskWindowBytes) || len(s.batches) < maxLagFactor*minWindowBatches)
+		(isWithinLag || len(s.batches) < maxLagFactor*minWindowBatches)
 }
 
 // adjustDiskWindow must be called at each tick. A depot receives faster than it stores, so the other limits do not show slow disks.
