@@ -84,8 +84,12 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 func (s *Scheduler) computeWindowBytes(batchBytes int64) int64 {
 	rate := s.getLinkRate()
 	if rate == 0 {
-		initialBytes := max(initialWindowShare*float64(s.config.GetRemainingBytes()), float64(s.flow.GetLimit())*initialStreamBytes)
-		return max(min(int64(initialBytes), max(maxInitialWindowBytes, maxInitialBatches*batchBytes)), minWindowBytes)
+		remainingBytes := s.config.GetRemainingBytes()
+		initialBytes := int64(initialWindowShare * float64(remainingBytes))
+		if !s.isPushingLocally || remainingBytes <= maxInitialWindowBytes { // otherwise a slow site link would delay all first extents
+			initialBytes = max(initialBytes, int64(s.flow.GetLimit())*initialStreamBytes)
+		}
+		return max(min(initialBytes, max(maxInitialWindowBytes, maxInitialBatches*batchBytes)), minWindowBytes)
 	}
 	seconds := windowTime.Seconds()
 	if depotRate := s.pool.GetIntakeRate(time.Now()); depotRate > 0 {
