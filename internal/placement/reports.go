@@ -190,11 +190,11 @@ func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
-// AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and three replicas of
+// AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and five replicas of
 // byteCount bytes.
 func (p *Pool) AreDisksBehind(now time.Time, byteCount int64) bool {
 	typical := p.getTypicalRates(now)
-	return typical.backlogSeconds > 2*QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(3*byteCount)
+	return typical.backlogSeconds > 2*QueueTime.Seconds() && typical.backlogSeconds*typical.disk > float64(5*byteCount)
 }
 
 // HasFullHostLinks reports whether each depot of site has, on average, a replica of byteCount bytes yet to receive from that site, and

@@ -112,7 +112,8 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		return float64(max(0, loads[site].queuedBytes-request.UnavailableBytes[site.name])+byteCount) / p.getAssumedRate(site)
 	}
 	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
-		return max(estimateLinkSeconds(site, byteCount), loads[site].diskSeconds)
+		// Fills that share a link end together, and only then wait for the disks. So a queue there costs more.
+		return max(estimateLinkSeconds(site, byteCount), loads[site].diskSeconds/2)
 	}
 	keepQuick := func(estimate func(*sitePool, int64) float64, factor float64) {
 		leastSeconds := math.Inf(1)
