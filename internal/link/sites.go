@@ -97,6 +97,8 @@ func (f *Flow) IsLocalDepotSlow(depot exnode.Depot) bool {
 	switch {
 	case host.streamCount < minStreams || !f.isMeasured(host): // these keep its rate current
 		return false
+	case time.Since(f.queuedAt) < rateRetention && host.totalActiveSeconds < f.getMaxQueueTime().Seconds(): // its disk may be reading
+		return false
 	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
 		return false
 	case time.Since(f.remote.updatedAt) < rateRetention:

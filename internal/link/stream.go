@@ -126,7 +126,12 @@ func (s *Stream) RecordQueued() {
 func (s *Stream) AssessQueueTime() Delay {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	return Delay{Lateness: s.queueTime.Seconds() / (queueLateFactor * cmp.Or(s.flow.queueTime, BaseStallTimeout).Seconds())}
+	return Delay{Lateness: s.queueTime.Seconds() / s.flow.getMaxQueueTime().Seconds()}
+}
+
+// getMaxQueueTime requires f.mutex.
+func (f *Flow) getMaxQueueTime() time.Duration {
+	return queueLateFactor * cmp.Or(f.queueTime, BaseStallTimeout)
 }
 
 // Finish ends the stream. hasSucceeded means that all its bytes were delivered.
@@ -193,12 +198,12 @@ func (s *Stream) AssessDelay() Delay {
 	if age < 2*startupTime {
 		return Delay{}
 	}
-	remainingBytes, assumedRate := float64(s.size-s.deliveredBytes), float64(initialRate)
+	remainingBytes, newRate := float64(s.size-s.deliveredBytes), cmp.Or(peers.completedRate, initialRate)
 	remainingSeconds := max(silence.Seconds(), age.Seconds()*min(remainingBytes/float64(s.deliveredBytes+1), maxExtrapolation))
 	if f.paths.getQueueDelay() > queueThreshold {
-		assumedRate = min(assumedRate, 1+peers.getStreamRate()) // on a full link, a new stream gets no more than the others
+		newRate = min(newRate, 1+peers.getStreamRate()) // on a full link, a new stream gets no more than the others
 	}
-	newSeconds := s.estimateReplacementSeconds(startupTime, cmp.Or(peers.completedRate, assumedRate))
+	newSeconds := s.estimateReplacementSeconds(startupTime, newRate)
 	factor := float64(busyLateFactor)
 	if len(f.streams) <= (f.limit.Get()+1)/2 {
 		factor = idleLateFactor

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -13,6 +14,8 @@ const (
 	maxDiskUtilization = 0.15
 	// sharingRetention is how long one shared block makes a cache with a busy disk load for every reader.
 	sharingRetention = 30 * time.Second
+	// After that long without bulk reads, it does so for trialTime, in which readers that start together meet.
+	trialTime = 5 * time.Second
 	// declinedRangeCount is a few seconds of requests at any rate.
 	declinedRangeCount = 1 << 12
 )
@@ -22,17 +25,38 @@ func (c *Cache) isDiskBusy() bool {
 	return load.IsSlow && load.Utilization > maxDiskUtilization
 }
 
-func (c *Cache) recordSharing() { c.sharedAt.Store(new(time.Now())) }
+// sharing decides until when bulk ranges are presumed to be shared. It is safe for concurrent use.
+type sharing struct {
+	mutex                      sync.Mutex
+	requestedAt, presumedUntil time.Time
+}
+
+func (s *sharing) recordHit() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.presumedUntil = time.Now().Add(sharingRetention)
+}
+
+func (s *sharing) recordRequest() (isPresumed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(s.requestedAt) > sharingRetention {
+		s.presumedUntil = now.Add(trialTime)
+	}
+	s.requestedAt = now
+	return now.Before(s.presumedUntil)
+}
 
 // shouldDecline reports whether the reader should load a bulk item itself. Bytes that nobody shares and that the disk
 // cannot keep would only take this depot's link from its replicas. A second request for a declined range shows sharing.
 func (c *Cache) shouldDecline(ctx context.Context, item wire.CachedLoadItem, depot exnode.Depot) bool {
-	if sharedAt := c.sharedAt.Load(); !item.UsesPeers || sharedAt != nil && time.Since(*sharedAt) < sharingRetention || !c.isDiskBusy() {
+	if !item.UsesPeers || c.sharing.recordRequest() || !c.isDiskBusy() {
 		return false
 	}
 	first := blockKey{extentKey{item.Key, item.Digest, item.AllocationLength}, int(item.Offset / exnode.BlockSize)}
 	if wasDeclined, _ := c.declined.ContainsOrAdd(first, struct{}{}); wasDeclined {
-		c.recordSharing()
+		c.sharing.recordHit()
 		return false
 	}
 	return !c.config.IsWidelyRead(ctx, newRange(item, depot))

@@ -54,8 +54,7 @@ type Cache struct {
 	config              Config
 	wakeWriter          chan struct{}
 	hitBytes, missBytes atomic.Int64
-	// sharedAt is when a reader of this site last asked for a block that another had asked for.
-	sharedAt atomic.Pointer[time.Time]
+	sharing             sharing
 	// declined has the first block of each range that was recently left to its reader.
 	declined *lru.Cache[blockKey, struct{}]
 	// evictionMutex is held until evicted files are deleted, so that Evict also waits for those. It is taken before mutex.

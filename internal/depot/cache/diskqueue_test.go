@@ -57,6 +57,10 @@ func TestCacheWithABusyDiskLoadsBulkRangesOnlyWhileTheyAreShared(t *testing.T) {
 			item.UsesPeers = true
 			return !bytes.Equal([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_NO_SPACE)}, f.serveItems(item).Bytes())
 		}
+		f.diskQueue.isBusy.Store(true)
+		require.True(t, isServed(7), "other readers may be starting")
+		time.Sleep(trialTime + maxBacklogAge)
+		f.diskQueue.isBusy.Store(false)
 		require.True(t, isServed(0), "the disk is idle")
 		f.diskQueue.isBusy.Store(true)
 		require.False(t, isServed(1))

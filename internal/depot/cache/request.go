@@ -147,7 +147,7 @@ func (r *request) writeItem(itemIndex int) error {
 			if parts[index].claimed == nil {
 				r.cache.hitBytes.Add(int64(len(data)))
 				if r.Items[itemIndex].UsesPeers { // the request of another site's cache never does
-					r.cache.recordSharing()
+					r.cache.sharing.recordHit()
 				}
 			}
 		}
