@@ -16,7 +16,7 @@ const sharedReaderCount = 8
 
 func init() {
 	scenarios["shared-get"] = scenario{
-		"eight hosts of a site with a slow link get one run, while their site's hard disks serve its local replicas", buildSharedNetwork, measureSharedGet,
+		"eight hosts of a site with a slow link and busy hard disks get one run", buildSharedNetwork, measureSharedGet,
 	}
 }
 

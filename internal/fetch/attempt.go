@@ -28,7 +28,7 @@ type attempt struct {
 	isInOnBlock bool
 	onBlockTime time.Duration
 
-	startedAt, lastBlockAt       time.Time // both exclude the wait in a queue
+	startedAt, lastBlockAt       time.Time
 	queuedAt                     time.Time // of the last report that it waits in a queue
 	expectedBytes, receivedBytes int64
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.

@@ -16,7 +16,8 @@ import (
 // minSharedLength is the least length of an extent for which caches look for each other.
 const minSharedLength = 1 << 20
 
-// isBulk reports whether the task is part of a read of a whole large extent, or of a long part of one. Only those have AnnouncedCache.
+// isBulk reports whether the task is part of a read of a whole large extent, or of a long part of one.
+// A cache sets AnnouncedCache if that was true for its reader.
 func (t *task) isBulk() bool {
 	return t.AnnouncedCache != exnode.Depot{} || t.origin.getLength() >= max(minSharedLength, min(t.Extent.Length, MaxRequestBytes))
 }

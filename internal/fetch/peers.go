@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// An extent is widely read if minWidePeerCount other caches read it, which with one more are twice its replicas away from the writer.
+	// With minWidePeerCount earlier caches, each of the two replicas outside the writer's site would send an extent at least twice.
 	minWidePeerCount = 3
 	// wideReadRetention is how long one such extent speaks for the others.
 	wideReadRetention = 30 * time.Second

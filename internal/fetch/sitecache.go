@@ -114,7 +114,8 @@ func (c *SiteCache) setDeclining(id exnode.DepotID, isDeclining bool) {
 	c.isDeclining[id] = isDeclining
 }
 
-// isWorthAsking limits the bulk requests to a depot that declines them. All readers ask for the same few ranges, so it still finds those that they share.
+// isWorthAsking limits the bulk requests to a depot that declines them.
+// All readers ask for the same few ranges, so it still finds those that they share.
 func (c *SiteCache) isWorthAsking(id exnode.DepotID, t *task) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

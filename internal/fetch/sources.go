@@ -142,7 +142,8 @@ func (t *task) getSection() sectionKey {
 func (f *Fetcher) listBestSources(t *task, sources []source) []source {
 	if id, exists := f.sectionDepots.Peek(t.getSection()); exists && t.isBulk() && f.flow.HasDiskWaits() {
 		index := slices.IndexFunc(sources, func(candidate source) bool { return candidate.Depot.ID == id })
-		if index >= 0 && f.health.GetCondition(sources[index].Depot) == link.Healthy && f.rankSource(sources[index], t.AvoidedSites) <= rankSlow {
+		if index >= 0 && f.health.GetCondition(sources[index].Depot) == link.Healthy &&
+			f.rankSource(sources[index], t.AvoidedSites) <= rankSlow {
 			return sources[index : index+1]
 		}
 	}

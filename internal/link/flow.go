@@ -61,7 +61,8 @@ type Flow struct {
 func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
 	return &Flow{
 		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
-		pacer: newPacer(config.MaxRate), raised: make(chan struct{}), sites: map[exnode.Site]*siteMeter{}, siteBytes: map[exnode.Site]int64{},
+		pacer: newPacer(config.MaxRate), raised: make(chan struct{}),
+		sites: map[exnode.Site]*siteMeter{}, siteBytes: map[exnode.Site]int64{},
 	}
 }
 

@@ -58,7 +58,8 @@ func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 		flow := newWideAreaFlow(t)
 		usedShares, longest := runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "medium": 10e6, "slow": 5e6}, func() exnode.Site {
 			return slices.MinFunc([]exnode.Site{"fast", "medium", "slow"}, func(a, b exnode.Site) int {
-				return cmp.Compare(flow.EstimateCost(exnode.Depot{Site: a}, 1<<20, false), flow.EstimateCost(exnode.Depot{Site: b}, 1<<20, false))
+				return cmp.Compare(flow.EstimateCost(exnode.Depot{Site: a}, 1<<20, false),
+					flow.EstimateCost(exnode.Depot{Site: b}, 1<<20, false))
 			})
 		})
 		for site, share := range usedShares {

@@ -195,7 +195,8 @@ func (r *request) readPart(next *part, item wire.CachedLoadItem) ([]byte, error)
 	}
 }
 
-// prefetchRecords waits for the disk to read first and the records of item that follow it in file. A bulk read takes the rest of its section too.
+// prefetchRecords waits for the disk to read first and the records of item that follow it in file.
+// A bulk read takes the rest of its section too.
 func (r *request) prefetchRecords(file *extentFile, first blockKey, item wire.CachedLoadItem) error {
 	if item.UsesPeers {
 		item.LoadItem = item.ExtendToSectionEnd()

@@ -135,7 +135,8 @@ func (b *batcher) collectBatch(first *section) (batch []*piece, size int64) {
 		return batch, batch[0].length
 	}
 	next, timer := first, time.NewTimer(batchDelay)
-	for next != nil && len(next.unstarted) == 1 && size+next.unstarted[0].length <= fetch.MaxRequestBytes && len(batch) < fetch.MaxRequestRanges {
+	for next != nil && len(next.unstarted) == 1 && size+next.unstarted[0].length <= fetch.MaxRequestBytes &&
+		len(batch) < fetch.MaxRequestRanges {
 		batch, size = append(batch, next.unstarted[0]), size+next.unstarted[0].length
 		select {
 		case next = <-b.sections:
