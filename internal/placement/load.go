@@ -12,8 +12,10 @@ import (
 const (
 	// measurementWindow is the time over which a rate or a utilisation is averaged.
 	measurementWindow = time.Second
-	// A rate needs minMeasuredBytes, of fills that are too large to take only round trips.
-	minMeasuredBytes, MinMeasuredSize = 1 << 20, 256 << 10
+	// MinMeasuredSize is the least size of a fill that takes more than round trips.
+	MinMeasuredSize = 256 << 10
+	// A rate needs minMeasuredBytes, of such fills.
+	minMeasuredBytes = 1 << 20
 	// linkRateTimeConstant is the time with transfers in progress over which a depot forgets its peak rate.
 	linkRateTimeConstant = 10 * time.Minute
 	// linkRateRetention is how long an idle depot reports its rate, which nothing corrects if the link changes.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -33,9 +34,7 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 	}
 	for _, b := range s.batches {
 		sendTime := computeDuration(unsentBytes+b.byteCount, cmp.Or(s.goodput.GetRate(), minAssumedGoodput))
-		if depotRate := s.pool.GetIntakeRate(now); depotRate > 0 {
-			sendTime = max(sendTime, computeDuration(b.byteCount, depotRate))
-		}
+		sendTime = max(sendTime, computeDuration(b.byteCount, cmp.Or(s.pool.GetIntakeRate(now), math.Inf(1))))
 		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
 		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime+diskTime, minHopTime), b.lateCount, maxLateTime)
 		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
