@@ -49,8 +49,6 @@ type TargetRequest struct {
 	PrefersLongLease bool
 	// RemainingTime is how long the upload will go on placing replicas, or zero if that is unknown.
 	RemainingTime time.Duration
-	// UnavailableBytes is the part of each site's queue that waits for this upload's sources, and so says nothing of its link.
-	UnavailableBytes map[exnode.Site]int64
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
 	// replica may join, so that the user who has waited longest is admitted first.
 	RefusedTime time.Duration
@@ -109,7 +107,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		if request.Count > 1 {
 			byteCount += byteCount + loads[site].outboundBytes
 		}
-		return float64(max(0, loads[site].queuedBytes-request.UnavailableBytes[site.name])+byteCount) / p.getAssumedRate(site)
+		return float64(loads[site].queuedBytes+byteCount) / p.getAssumedRate(site)
 	}
 	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
 		// Fills that share a link end together, and only then wait for the disks. So a queue there costs more.

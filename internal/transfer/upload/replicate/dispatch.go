@@ -190,7 +190,6 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
 	request.LocalSite, request.AvoidsLocalSite = s.config.WriterSite, b.hasData()
 	request.IsReachable, request.RemainingTime = s.isReachable, max(0, s.estimateRemainingTime()-windowTime)
-	request.UnavailableBytes = s.unavailableBytes
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {
@@ -227,18 +226,6 @@ func (s *Scheduler) chooseDespiteExclusions(b *batch, now time.Time, request pla
 		return allowed, nil
 	}
 	return target, err
-}
-
-// updateUnavailableBytes must be called at each tick. It leaves a quarter of the bytes in the queues, because they will arrive.
-func (s *Scheduler) updateUnavailableBytes() {
-	clear(s.unavailableBytes)
-	for _, b := range s.batches {
-		for _, h := range b.hops {
-			if h.isReadable && h.upstream != nil {
-				s.unavailableBytes[h.target.Site] += (b.byteCount - h.upstream.receivedBytes) * 3 / 4
-			}
-		}
-	}
 }
 
 func (s *Scheduler) hasLongLease(b *batch) bool {

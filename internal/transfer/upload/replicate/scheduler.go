@@ -70,9 +70,7 @@ type Scheduler struct {
 	isSurveying    map[exnode.DepotID]bool
 	lacksFillUntil map[exnode.DepotID]time.Time
 	slowSites      map[exnode.Site]*probation
-	// unavailableBytes is as in [placement.TargetRequest].
-	unavailableBytes map[exnode.Site]int64
-	endedRates       []endedRate
+	endedRates     []endedRate
 	// goodput measures the bytes that leave the writer's site, and pushed those that the client sends.
 	goodput, pushed placement.RateMeter
 	// diskWindowBytes bounds the size of the open batches. It is zero while the disks are no limit.
@@ -93,10 +91,9 @@ func Start(ctx context.Context, config Config) *Scheduler {
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
 		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
 		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant},
-		streams:          streamCounts{byDepot: map[exnode.DepotID]int{}},
-		unavailableBytes: map[exnode.Site]int64{},
-		slowSites:        map[exnode.Site]*probation{},
-		isSurveying:      map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
+		streams:     streamCounts{byDepot: map[exnode.DepotID]int{}},
+		slowSites:   map[exnode.Site]*probation{},
+		isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
 	s.isPushingLocally = slices.ContainsFunc(config.Candidates, func(c placement.Candidate) bool { return c.Site == config.WriterSite })
@@ -252,7 +249,6 @@ func (s *Scheduler) runTicker() {
 				}
 				s.checkIdleBatches(now)
 				s.adjustDiskWindow(now)
-				s.updateUnavailableBytes()
 				tickedAt = now
 			})
 		}
