@@ -21,8 +21,8 @@ const (
 	// a measured rate is only a lower bound, and a shorter queue at a seemingly slow site would keep its rate from rising.
 	maxQueueSeconds = 4
 	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
-	// A replica that feeds another must also be within maxRelaySlowdown on its link alone.
-	maxSlowdown, maxRelaySlowdown = 2, 1.5
+	// For a replica that feeds another, that also applies to its link alone.
+	maxSlowdown = 2
 	// While disks are the limit, the factor is maxDiskSlowdown. Their rates are measured exactly, and an idle one is time lost.
 	maxDiskSlowdown = 1.15
 	// Nor may it take longer than the rest of the upload and endingSlowdown times the best, because it would be the tail.
@@ -131,7 +131,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		return !loads[site].hasReader || maxReaderSlowdown*p.getAssumedRate(site) >= p.maxLinkRate
 	})
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
-		keepQuick(estimateLinkSeconds, maxRelaySlowdown)
+		keepQuick(estimateLinkSeconds, maxSlowdown)
 	}
 	if p.getTypicalRates(now).diskSeconds > QueueTime.Seconds()/2 {
 		keepQuick(estimateSeconds, maxDiskSlowdown)
