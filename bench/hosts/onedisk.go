@@ -148,8 +148,9 @@ func (t *trial) measureOneDisk(work diskWork) error {
 		}), writers.Wait())
 	})
 	stop()
-	if err := errors.Join(err, others.Wait()); err != nil {
-		return err
+	probeErr := others.Wait()
+	if err != nil {
+		return errors.Join(err, probeErr)
 	}
 	t.addTime("all commands", step.elapsed, computeTransferTime(written.size+read.size, rate))
 	t.addFigure("seeks per GB", float64(step.sumDisks().SeekCount)/float64(written.size+read.size)*1e9)
@@ -161,7 +162,7 @@ func (t *trial) measureOneDisk(work diskWork) error {
 		err = errors.Join(err, t.runUnmeasured(func() error { return t.getFromDisk(written.name, "copies") }),
 			sampledata.CompareContents(t.joinPath(written.name), t.joinPath("copies")))
 	}
-	return err
+	return errors.Join(err, probeErr)
 }
 
 // repeatCommand runs a command up to maxCount times, with a mean pause of interval, until ctx ends. It records their durations.
