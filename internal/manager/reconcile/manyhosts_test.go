@@ -8,12 +8,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 var drawnExtentCount = flag.Int("drawn-extents", 256, "extents of 1 MiB that a drawn pool loses")
@@ -108,6 +110,29 @@ func (c *shapedCluster) repairDrawnPool(pool *drawnPool) float64 {
 func TestRepairFillsTheLinksAndDisksOfSitesOfManyHosts(t *testing.T) {
 	runShapedCluster(t, 10*time.Minute, func(c *shapedCluster) {
 		require.Greater(t, c.repairDrawnPool(c.drawPool(1)), 0.7)
+	})
+}
+
+func TestSiteAndDepotsThatAreMostlyPausedDoNotSetThePaceOfRepair(t *testing.T) {
+	const period, runningShare = 20 * time.Second, 0.1
+	runShapedCluster(t, 10*time.Minute, func(c *shapedCluster) {
+		pool := c.drawPool(3)
+		paused := slices.Clone(pool.sites[0].depots)
+		pool.sites[0].linkRate *= runningShare
+		for _, site := range pool.sites[1:3] {
+			added := c.addDepots(site.depots[0].Site, 1, 0)[0]
+			added.host.Disk.SetRate(1e6)
+			paused = append(paused, added)
+		}
+		c.workers.Go(func() {
+			for wait.Sleep(c.ctx, period) == nil {
+				for _, next := range paused {
+					next.host.Disk.Pause(scaleDuration(period, 1-runningShare))
+				}
+			}
+		})
+
+		require.Greater(t, c.repairDrawnPool(pool), 0.4)
 	})
 }
 

@@ -16,7 +16,8 @@ type sourceChoice struct {
 }
 
 // selectSources chooses among the replicas at indexes. A copy reads the one that should deliver first: a second disk would have to seek
-// and read too, and on a slow link the target would ask both for the same blocks. After a failure of one, the target chooses among all.
+// and read too, and on a slow link the target would ask both for the same blocks. After a failure
+// or a useless hedge, the target chooses among all.
 //
 // A copy waits for a source without a penalty if there is one: a source that is cut off always has an idle link, and each attempt costs a timeout.
 func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) sourceChoice {
@@ -34,12 +35,17 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 		return !r.peers.get(depot.ID).asSource.isReady(r.pacer.now) || !r.pacer.admitsSource(depot.Site, pace) ||
 			!pace.isOverdue && !r.pacer.hasSourceRoom(depot, pace)
 	})
-	if hasFailure || len(ready) == 0 {
+	rivals := r.batchesByExtent[extent.ExtentID]
+	if hasFailure || len(ready) == 0 || slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.hedgePause > 0 }) {
 		return sourceChoice{indexes: ready[:min(len(ready), wire.MaxChainLength)]} // a depot refuses more sources
 	}
 	estimateRate := func(index int) float64 {
 		source := extent.resolved[index].Depot
-		return r.pacer.getLink(source.Site).outbound.estimateBatchRate() / float64(1+r.pacer.getDepotLoad(source).outbound.receivingCount)
+		outbound := &r.pacer.getDepotLoad(source).outbound
+		if slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.charges[outbound] > 0 }) {
+			return 0 // it may be why they are slow
+		}
+		return r.pacer.getLink(source.Site).outbound.estimateBatchRate() / float64(1+outbound.receivingCount)
 	}
 	best := slices.MaxFunc(ready, func(a, b int) int { return cmp.Compare(estimateRate(a), estimateRate(b)) })
 	return sourceChoice{indexes: []int{best}, hasOthers: len(indexes) > 1}

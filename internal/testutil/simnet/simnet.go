@@ -38,6 +38,13 @@ func (l *Link) SetRate(bytesPerSecond float64) {
 	l.bytesPerSecond = bytesPerSecond
 }
 
+// Pause stops all but short messages on a limited link for duration.
+func (l *Link) Pause(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.idleAt = time.Now().Add(duration + max(0, time.Until(l.idleAt)))
+}
+
 // reserve queues byteCount bytes, and returns how long they take to pass.
 func (l *Link) reserve(byteCount int) time.Duration {
 	l.mutex.Lock()
