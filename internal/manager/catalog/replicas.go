@@ -68,7 +68,8 @@ func newReplicaEditor[T any](t *transaction, items []T, getExtent func(T) *pb.Ex
 	keys := make([][]byte, 0, 3*len(items))
 	for _, item := range items {
 		id := decodeExtentReference(getExtent(item))
-		keys = append(keys, newKey(tableContent).withContent(id.Content), newKey(tableExtent).withExtent(id), newKey(tableUnsettled).withExtent(id))
+		keys = append(keys, newKey(tableContent).withContent(id.Content),
+			newKey(tableExtent).withExtent(id), newKey(tableUnsettled).withExtent(id))
 	}
 	return &replicaEditor{t: t}, t.rows.Prefetch(keys)
 }

@@ -39,7 +39,8 @@ func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedF
 	}
 	if paths := request.GetSummedPaths(); len(paths) > 0 {
 		sums, err := sumDamage(ctx, view, survey.Ranking, paths)
-		return &pb.ListDamagedFilesResponse{Files: sums, TotalFiles: survey.FileCount, IsPartial: survey.IsPartial || survey.IsTruncated()}, err
+		isPartial := survey.IsPartial || survey.IsTruncated()
+		return &pb.ListDamagedFilesResponse{Files: sums, TotalFiles: survey.FileCount, IsPartial: isPartial}, err
 	}
 	if after := decodeRank(request.GetAfter()); request.GetAfter() != nil && endsBefore(survey, after) {
 		if survey, err = s.surveyLaterRanks(ctx, view, after); err != nil {

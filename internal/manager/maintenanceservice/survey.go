@@ -38,7 +38,8 @@ type surveyCache struct {
 // surveyDamage counts limited damage at once. For more, it returns the last background survey and its age, or else lower bounds.
 func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey reconcile.Survey, age time.Duration, err error) {
 	isDirectoryKnown := s.config.Resolver.CheckDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
-	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, reconcile.SurveyLimits{MaxExtents: s.maxRequestExtents, MaxFiles: s.maxRankedFiles})
+	limits := reconcile.SurveyLimits{MaxExtents: s.maxRequestExtents, MaxFiles: s.maxRankedFiles}
+	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, limits)
 	if err != nil || !survey.IsPartial || !isDirectoryKnown {
 		survey.IsPartial = !isDirectoryKnown
 		return survey, 0, err

@@ -18,7 +18,8 @@ const (
 
 func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
 
-// getMaxCost returns about what the target receives in a second. A depot syncs a batch as a whole, so a larger one would leave its link idle.
+// getMaxCost returns about what the target receives in a second.
+// A depot syncs a batch as a whole, so a larger one would leave its link idle.
 func (b *copyBatch) getMaxCost() int64 {
 	return min(max(int64(b.load.inbound.peakRate), initialWindowCost), maxBatchCost)
 }
@@ -121,7 +122,8 @@ func (r *round) findOpenBatch(length int64, sourceSite exnode.Site, targets targ
 	for _, batch := range r.copies {
 		site := batch.target.Site
 		if batch.trialSource == nil && batch.cost+getCopyCost(length) <= batch.getMaxCost() && len(batch.items) < maxBatchItems &&
-			batch.items[0].sources[0].Depot.Site == sourceSite && batch.isBackground == pace.isBackground() && batch.isHedge == pace.isHedge &&
+			batch.items[0].sources[0].Depot.Site == sourceSite &&
+			batch.isBackground == pace.isBackground() && batch.isHedge == pace.isHedge &&
 			r.hasDepotRoom(batch.target.Depot, 1, pace) && r.pacer.admitsTarget(site, pace) &&
 			(pace.priority.isRepair() || r.pacer.hasSiteRoom(site, 1, pace)) &&
 			slices.Contains(targets.sites, site) && r.pool.HasSpace(batch.target.ID, length) && targets.isUsable(batch.target.Depot) {
@@ -140,10 +142,12 @@ type depotClass struct {
 
 func (r *round) admitsBatch(target exnode.Depot, class depotClass, pace urgency) bool {
 	load := r.pacer.getDepotLoad(target)
-	return load.batchCount < maxDepotBatches && r.hasDepotRoom(target, openingShare, pace) && (!class.mustBeIdle || load.inbound.queuedCost == 0)
+	return load.batchCount < maxDepotBatches && r.hasDepotRoom(target, openingShare, pace) &&
+		(!class.mustBeIdle || load.inbound.queuedCost == 0)
 }
 
-// isClassFull reports whether no depot of class admits a new batch. That lasts for the round, so its deferred tasks do not visit every depot.
+// isClassFull reports whether no depot of class admits a new batch.
+// That lasts for the round, so its deferred tasks do not visit every depot.
 func (r *round) isClassFull(class depotClass, pace urgency) bool {
 	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.space.depots[class.site], func(space *depotSpace) bool {
 		depot, _ := r.snapshot.view.Depots().Get(space.number)

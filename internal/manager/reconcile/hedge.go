@@ -23,6 +23,8 @@ const (
 	minSpeedup = 2
 	// A copy that shares its site with others is overdue only if their queue needs this many times the time that is left.
 	overdueQueueFactor = 1.25
+	// Copies on one full link differ this much in their rates, because they have different numbers of streams.
+	maxShareRatio = 4
 	// Cancelled hedges may receive this part of a batch's bytes. From then on, each is followed by a pause.
 	wasteDivisor = 4
 	// A batch is compared with the catalog this many times in each observation time.
@@ -252,7 +254,12 @@ func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace ur
 	isFaster := func(depot exnode.Depot, limit time.Duration) bool {
 		copyTime, isKnown := estimate(depot)
 		if !pace.isOverdue { // the links may be the cause
-			copyTime = max(copyTime, sourceWait, r.pacer.getLink(depot.Site).inbound.estimateWait(extent.Length))
+			link := r.pacer.getLink(depot.Site)
+			copyTime = max(copyTime, sourceWait, link.inbound.estimateWait(extent.Length))
+			if minSpeedup*link.inbound.getRate() > link.inbound.peakRate &&
+				slices.ContainsFunc(r.batchesByExtent[extent.ExtentID], func(rival *copyBatch) bool { return rival.link == link }) {
+				copyTime = scaleDuration(copyTime, maxShareRatio)
+			}
 		}
 		return isKnown && copyTime <= min(limit, rivalTime/minSpeedup)
 	}

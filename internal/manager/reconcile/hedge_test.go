@@ -115,6 +115,24 @@ func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
 	require.Empty(t, listTrashAfterPass())
 }
 
+func TestHungCopyDoesNotKeepItsSourceAndItsSiteFromOtherRepairs(t *testing.T) {
+	f := newTwoTargetFixture(t)
+	f.StopDepot(2)
+	d := newDispatcher(f.reconciler)
+	hung, _ := fillWindow(d, f.Depots[5].Depot)
+	hung.chargeMeter(&d.pacer.getLink(f.Depots[1].Site).outbound, float64(hung.cost))
+	d.pacer.getLink("elsewhere").inbound.bestBatchRate, d.pacer.now = 1e9, time.Now()
+	require.Empty(t, f.planRound(d).copies)
+
+	for charged := range hung.charges {
+		charged.lastChargedAt = time.Now().Add(-2 * probeInterval)
+	}
+
+	copies := f.planRound(d).copies
+	require.Len(t, copies, 1)
+	require.Equal(t, f.Depots[4].ID, copies[0].target.ID)
+}
+
 func TestSlowDepotTakesNoRepairFromAnotherAtItsSite(t *testing.T) {
 	f := newTwoTargetFixture(t)
 	d, slow := newDispatcher(f.reconciler), f.Depots[5].Depot // the emptier one

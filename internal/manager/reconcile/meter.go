@@ -20,7 +20,8 @@ type meter struct {
 	queuedCost     float64
 	receivingCount int
 	// limitingCost is queuedCost, less the part of the batches that something else slows; see reportQueue.
-	limitingCost float64
+	limitingCost  float64
+	lastChargedAt time.Time
 	// freshCount of those have received nothing. bestBatchRate, which decays, is what the fastest of the others gets.
 	freshCount    int
 	bestBatchRate float64
@@ -108,7 +109,7 @@ func (b *copyBatch) chargeMeter(charged *meter, cost float64) {
 	} else if b.charges[charged] == 0 {
 		charged.receivingCount, charged.freshCount = charged.receivingCount+1, charged.freshCount+1
 	}
-	b.charges[charged] += cost
+	b.charges[charged], charged.lastChargedAt = b.charges[charged]+cost, b.startedAt
 	charged.queuedCost, charged.limitingCost = charged.queuedCost+cost, charged.limitingCost+cost
 }
 

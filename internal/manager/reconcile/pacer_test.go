@@ -48,8 +48,9 @@ func TestWindowFillsALinkWhoseConnectionsAreSlow(t *testing.T) {
 			const duration = time.Minute
 			for range duration / pollInterval {
 				for p.hasSiteRoom("a", openingShare, work) {
-					batches = append(batches, &copyBatch{link: link, cost: maxBatchCost, charges: map[*meter]float64{}, startedAt: time.Now()})
-					batches[len(batches)-1].chargeMeter(&link.inbound, maxBatchCost)
+					batch := &copyBatch{link: link, cost: maxBatchCost, charges: map[*meter]float64{}, startedAt: time.Now()}
+					batch.chargeMeter(&link.inbound, maxBatchCost)
+					batches = append(batches, batch)
 				}
 				time.Sleep(pollInterval)
 				// A stream is half done on average.

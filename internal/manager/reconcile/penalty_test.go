@@ -15,7 +15,8 @@ func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
 	f := newFixture(t, 2)
 	d, source, target, now := newDispatcher(f.reconciler), f.Depots[1].ID, f.Depots[2].Depot, time.Now()
 	record := func(sourceErr, targetErr error, copiedCount int) {
-		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, false, now)
+		sourceErrs := map[exnode.DepotID]error{source: sourceErr}
+		d.recordPenalties(target, copyOutcome{sourceErrs: sourceErrs, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, false, now)
 	}
 	getSourcePenalty := func(now time.Time) time.Duration {
 		penalties, _ := d.peers.listPenalties(now)

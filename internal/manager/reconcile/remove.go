@@ -60,8 +60,9 @@ func (b *removalBatch) isFull() bool {
 // postponesRemoval reports whether work only delists replicas on failed depots while repairs make progress. That
 // frees no space, and its re-reads of the survivors would more than double the repair's work on the disks.
 func (d *dispatcher) postponesRemoval(extent *extentState, work plan) bool {
+	isReachable := func(index int) bool { return extent.conditions[extent.Replicas[index].Depot] != conditionFailed }
 	return time.Since(time.Unix(0, d.repairedAt.Load())) < averagingTime && d.backlogBytes.Load() > 0 && !extent.isDisplaced() &&
-		!slices.ContainsFunc(work.surplus, func(index int) bool { return extent.conditions[extent.Replicas[index].Depot] != conditionFailed })
+		!slices.ContainsFunc(work.surplus, isReachable)
 }
 
 // rereadSurvivors returns, for each item, the survivors as their depots report them.

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -128,7 +129,8 @@ func (s *snapshot) listAffectedScans() (scans []catalog.Scan[catalog.ExtentID]) 
 	return scans
 }
 
-// mergeScans returns the union of ordered scans. In that order the catalog's tables are read in one pass, and a file's extents are adjacent.
+// mergeScans returns the union of ordered scans.
+// In that order the catalog's tables are read in one pass, and a file's extents are adjacent.
 func mergeScans(scans []catalog.Scan[catalog.ExtentID]) catalog.Scan[catalog.ExtentID] {
 	return func(yield func(catalog.ExtentID, error) bool) {
 		type head struct {
@@ -137,7 +139,7 @@ func mergeScans(scans []catalog.Scan[catalog.ExtentID]) catalog.Scan[catalog.Ext
 		}
 		heads := make([]head, 0, len(scans)) // in descending order
 		for _, scan := range scans {
-			getNext, stop := iter.Pull2(iter.Seq2[catalog.ExtentID, error](scan))
+			getNext, stop := iter.Pull2(scan)
 			defer stop()
 			heads = append(heads, head{getNext: getNext})
 		}
@@ -151,7 +153,7 @@ func mergeScans(scans []catalog.Scan[catalog.ExtentID]) catalog.Scan[catalog.Ext
 				yield(id, err)
 				return
 			} else if exists {
-				index, _ := slices.BinarySearchFunc(heads, id, func(other head, id catalog.ExtentID) int { return compareExtentIDs(id, other.id) })
+				index := sort.Search(len(heads), func(index int) bool { return compareExtentIDs(heads[index].id, id) <= 0 })
 				heads = slices.Insert(heads, index, head{id, least.getNext})
 			}
 		}

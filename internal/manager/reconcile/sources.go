@@ -19,7 +19,8 @@ type sourceChoice struct {
 // and read too, and on a slow link the target would ask both for the same blocks. After a failure
 // or a useless hedge, the target chooses among all.
 //
-// A copy waits for a source without a penalty if there is one: a source that is cut off always has an idle link, and each attempt costs a timeout.
+// A copy waits for a source without a penalty if there is one:
+// a source that is cut off always has an idle link, and each attempt costs a timeout.
 func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) sourceChoice {
 	omit := func(isOmitted func(exnode.Depot) bool) []int {
 		return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return isOmitted(extent.resolved[index].Depot) })

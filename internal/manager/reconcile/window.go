@@ -18,6 +18,7 @@ const (
 	// A long one fills paths whose copies take seconds to start, and a short one lets all sites finish together.
 	windowTimeDivisor = 3
 	maxWindowTime     = 3 * averagingTime
+	probeInterval     = 3 * maxWindowTime // see needsProbe
 	// The window of a target depot is this many times longer, because its copies wait in the other queues too.
 	depotWindowFactor = 2
 	// A batch is opened only while less than openingShare of the windows is in use, so that it can be large.
@@ -50,7 +51,7 @@ func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Si
 // hasSiteRoom reports whether less than share of the inbound window of site is in use.
 func (p *pacer) hasSiteRoom(site exnode.Site, share float64, work urgency) bool {
 	inbound := &p.getLink(site).inbound
-	return inbound.limitingCost < share*p.computeWindow(inbound, initialWindowCost, site, work)
+	return inbound.limitingCost < share*p.computeWindow(inbound, initialWindowCost, site, work) || p.needsProbe(inbound, work)
 }
 
 // hasDepotRoom reports whether less than share of the inbound window of target is in use.
@@ -68,9 +69,14 @@ func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) b
 func (p *pacer) hasSourceRoom(source exnode.Depot, work urgency) bool {
 	hasRoom := func(outbound *meter) bool {
 		return outbound.limitingCost < p.computeWindow(outbound, initialWindowCost, source.Site, work) ||
-			outbound.hasRateForBatch() && minSpeedup*outbound.bestBatchRate >= p.bestBatchRate
+			p.needsProbe(outbound, work) || outbound.hasRateForBatch() && minSpeedup*outbound.bestBatchRate >= p.bestBatchRate
 	}
 	return hasRoom(&p.getDepotLoad(source).outbound) && hasRoom(&p.getLink(source.Site).outbound)
+}
+
+// needsProbe reports whether a repair may exceed a window that has long admitted none. One hung depot at the other end may have filled it.
+func (p *pacer) needsProbe(measured *meter, work urgency) bool {
+	return work.priority.isRepair() && p.now.Sub(measured.lastChargedAt) > probeInterval && measured.hasRateForBatch()
 }
 
 func (m *meter) hasRateForBatch() bool {
