@@ -73,7 +73,7 @@ func (t *transfer) newDiskRequester() diskqueue.Requester {
 	}
 	if t.getBandwidthClass() == classUrgent {
 		requester.Class = diskqueue.ClassUrgent
-	} else if t.isBackground {
+	} else if t.isBackground && t.bandwidthClass != classSample {
 		requester.Class = diskqueue.ClassBackground
 	}
 	return requester

@@ -135,6 +135,7 @@ func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
 		}
 		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, timeout, depotclient.ErrStalled)
 		defer stop()
+		ctx = depotclient.WithQueueHandler(ctx, reportProgress)
 		results, err := a.config.Depots.LoadInBackground(ctx, depot, items, func(int, int64, []byte) error {
 			reportProgress()
 			return nil
