@@ -217,7 +217,8 @@ func (m *runModel) recordDue(layout outputLayout, version *modelVersion) {
 }
 
 func (m *runModel) startWatch(host int) *harness.Command {
-	arguments := []string{"put", m.disks[host%len(m.disks)], m.remotePath, "--watch", "--until-file", m.untilFile, "--min-age", modelMinAge.String()}
+	disk := m.disks[host%len(m.disks)]
+	arguments := []string{"put", disk, m.remotePath, "--watch", "--until-file", m.untilFile, "--min-age", modelMinAge.String()}
 	if len(m.disks) > 1 {
 		arguments = append(arguments, "--part", fmt.Sprintf("%d/%d", host, len(m.disks)))
 	} else if m.shardCount > 0 {

@@ -234,7 +234,8 @@ func (t *treeDownload) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 		if err != nil {
 			return
 		}
-		if piece, hasShare := t.options.Shard.FindPiece(node.Path, node.Size); hasShare && node.Type == exnode.TypeFile && t.isSelected(node.File) {
+		piece, hasShare := t.options.Shard.FindPiece(node.Path, node.Size)
+		if hasShare && node.Type == exnode.TypeFile && t.isSelected(node.File) {
 			fileCount++
 			byteCount += piece.GetLength()
 		}

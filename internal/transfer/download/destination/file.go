@@ -63,7 +63,9 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 }
 
 // KeepIfExtentsMatch is KeepIfIdentical for some of the extents of node.
-func (t *Tree) KeepIfExtentsMatch(ctx context.Context, name string, node exnode.File, extents extentSeq, onMatch func(int64)) (bool, error) {
+func (t *Tree) KeepIfExtentsMatch(
+	ctx context.Context, name string, node exnode.File, extents extentSeq, onMatch func(int64),
+) (bool, error) {
 	if _, err := t.claimName(name); err != nil {
 		return false, err
 	}
