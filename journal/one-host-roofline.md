@@ -16,6 +16,17 @@ This was 89b251f7 and its parent, before uploads spread over a site's depots. Th
 | Delivery with a follower, one file; 32 files; one run each | 1,395; 1,377 MB/s | MinIO, `put` and then `get`: 922; 1,689 |
 | 10,000 files of 64 KiB, median (worst) of three: `put`; `get` | 9,161 (8,257); 17,294 (15,856) files/s | SeaweedFS: 3,100; 5,504 |
 
+On five cores of a busy EPYC with AVX-512, 549b3355 alternated with the release, baed4339, on 1.5 GiB. Cells are the median (worst) of three. The five cores limit every rate but the first.
+
+| `put` | MB/s | Client, s/GB | Depots, s/GB |
+|---|---|---|---|
+| One file, release | 277 (275) | 3.52 (3.55) | 7.33 (7.42) |
+| One file | 467 (457) | 1.95 (2.02) | 7.56 (7.60) |
+| 32 files, release | 388 (381) | 3.60 (3.64) | 7.43 (7.49) |
+| 32 files | 459 (386) | 2.03 (2.27) | 7.35 (8.70) |
+
+The depots' CPU is unchanged, so their figure for H3 depends on the machine and its load.
+
 ## Why delivery misses H2
 
 Twice MinIO's rate for one file is 1,840 MB/s, and 1.2 times for 32 files is 2,030. The delivery took 18.3 CPU s/GB, so it kept 25.5 of the 32 vCPUs busy, and all of them would give 1,750 MB/s.
