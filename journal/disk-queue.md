@@ -21,7 +21,7 @@
 ## Each change's gain
 
 `go run ./bench/hosts -duration 15s SCENARIO`, five at once on an idle machine of 32 cores; median (worst) of three, in percent of 200 MB/s. These runs had a small read and a renewal
-every second, whose seeks take about 6% of the disk, and 5% of each run is the clients' start. The first run of each row was disturbed by the host, and is the worst.
+every second, whose seeks take about 6% of the disk, and 5% of each run is the clients' start. The host disturbed some runs, which gave the worst figures.
 
 | Variant | Scenario | Rate | Seeks per GB | Slowest small read, s |
 |---|---|---|---|---|
@@ -31,6 +31,11 @@ every second, whose seeks take about 6% of the disk, and 5% of each run is the c
 | Each commit syncs alone | `disk-writers` | 57 (56) | 285 | 0.30 (0.63) |
 | No `fallocate` | `disk-writers` | 75 (63) | 133 | 0.60 (0.68) |
 | Complete | `disk-readers` | 83 (77) | 89 | 0.12 (1.17) |
+
+So `disk` misses 80%: 64 of its seeks per GB are the extents' own, about 35 the probes', and the rest syncs and metadata. The probes now come every 3 s, and that was not
+measured on an idle machine. On two cores of the shared one, at load averages above 200, `-scale 0.25 -duration 60s disk` gave 69 (64), with the slowest small read at 1.0 to 1.4 s,
+of a disk four times as slow. No command failed in `disk-paused`, which reached 73 (59) of the time for which the disk ran. `disk-slow` reached 25 twice, with files of 1.3 MB and
+seeks of 500 ms, and a third run was interrupted after 75 s.
 
 Single runs on the shared machine, where the seeks are reliable and the rates are not:
 
@@ -56,3 +61,6 @@ Single runs on the shared machine, where the seeks are reliable and the rates ar
 - No real hard disk was measured. One with a write cache may be taken for a fast disk until that cache is full.
 - Depots that share a disk each schedule their own part. Opens, stats and unlinks take no turn.
 - Small files are saved in batches of up to 4 MiB, each allocated by itself, so they reach about 43% either way. A segment that is allocated whole would help the reads.
+  At `-scale 0.25`, one run each, reading 200 MB of 64 KiB files reached 38% against baed4339's 4%, and writing 700 MB 54% against 45%. Writing only 200 MB reached **37% against 51%**, also
+  with the slow mode switched off. The cause is unknown; a trace shows that each growth of an empty depot's journal costs four seeks.
+- `fallocate` gains writers one point. It is kept because files written without it had three fragments. Its effect on reads was not measured by itself.
