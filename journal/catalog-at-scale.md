@@ -22,7 +22,7 @@ Rows marked * are from four shared cores with three managers, one run each, at a
 
 | Change | Figure | Before | After |
 |---|---|---|---|
-| No sweeps caused by uploads | | | See the journal of renewal. All figures below include it |
+| No sweeps caused by uploads | | | Measured with [renewal](lease-evidence.md). All figures below include it |
 | A table's last lookup is kept, and lookups in key order use one iterator with `SeekGEWithLimit` * | Applying a purged file | 70 µs | 55 µs |
 | The same * | `BenchmarkApplyRepair`, replicas/s | 20,600 | 26,000 |
 | `SeekPrefixGE` instead, since a limit disables Pebble's shortcut for nearby keys * | Applying a purged file | 55 µs | 41 µs |

@@ -5,7 +5,7 @@ began again after any failure (M6).
 
 ## Restart
 
-`manager list` already waited for the verification. It did not wait for the commands that had been committed meanwhile, and a client stayed with such a manager until a probe timed out.
+The release's `manager list` did not wait for the verification, and at 2cd9c29b it still did not wait for the commands that had been committed meanwhile, and a client stayed with such a manager until a probe timed out.
 
 | Option | Verdict |
 |---|---|

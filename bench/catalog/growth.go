@@ -45,7 +45,7 @@ func waitUntil(ctx context.Context, isDone func() (bool, error)) error {
 func (b *benchmark) waitForManagers(ctx context.Context) error {
 	return waitUntil(ctx, func() (bool, error) {
 		group, err := b.client.GetManagerGroup(ctx)
-		hasStandby := slices.ContainsFunc(group.Managers, func(manager client.ManagerStatus) bool { return manager.Role == client.RoleStandby })
+		hasStandby := slices.ContainsFunc(group.Managers, func(status client.ManagerStatus) bool { return status.Role == client.RoleStandby })
 		return err == nil && !hasStandby && group.CountReady() == len(b.cluster.Managers()), nil
 	})
 }
@@ -150,7 +150,8 @@ func (b *benchmark) runIngest(ctx context.Context) error {
 		return err
 	}
 	destination := source + "-copy"
-	return cmp.Or(b.newCommand(ctx, "get", "-q", fmt.Sprint(root, "/", runCount-1), destination).Run(), sampledata.Compare(source, destination))
+	err = b.newCommand(ctx, "get", "-q", fmt.Sprint(root, "/", runCount-1), destination).Run()
+	return cmp.Or(err, sampledata.Compare(source, destination))
 }
 
 // runPurge purges the last b.count seeded files, and waits until their allocations are freed.
@@ -201,8 +202,8 @@ func (b *benchmark) reportSlowestRequest(ctx context.Context, name string, work 
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	description, err := b.describeManagers()
-	fmt.Printf("%s: %.1f s; slowest put %.0f ms, read %.0f ms, stat or ls %.0f ms; %s\n",
-		name, elapsed.Seconds(), users.GetPercentile(100, "put"), users.GetPercentile(100, "read"), users.GetPercentile(100, "stat", "ls"), description)
+	fmt.Printf("%s: %.1f s; slowest put %.0f ms, read %.0f ms, stat or ls %.0f ms; %s\n", name, elapsed.Seconds(),
+		users.GetPercentile(100, "put"), users.GetPercentile(100, "read"), users.GetPercentile(100, "stat", "ls"), description)
 	return err
 }
 
@@ -255,11 +256,13 @@ func (b *benchmark) runElection(ctx context.Context) error {
 	time.Sleep(time.Until(startedAt.Add(b.maxLease)))
 	sampledCount, longestGap := b.stubs.summarizeSample()
 	description, err := b.describeManagers()
+	renewalRate := float64(b.stubs.renewedCount.Load()-renewedBefore) / time.Since(startedAt).Seconds()
 	fmt.Printf("election: %.0f renewals/s; least lease %.2f L; %s\n",
-		float64(b.stubs.renewedCount.Load()-renewedBefore)/time.Since(startedAt).Seconds(), 1-longestGap.Seconds()/b.maxLease.Seconds(), description)
+		renewalRate, 1-longestGap.Seconds()/b.maxLease.Seconds(), description)
 	// The sample is a 256th of the keys, and one stub depot holds a hundredth of them.
-	if expectedCount := b.seedFileCount * b.seedExtentCount * replicaCount / 256; longestGap >= b.maxLease || sampledCount < expectedCount*99/100 {
-		return fmt.Errorf("%d of about %d sampled replicas were renewed, and one went %v without renewal", sampledCount, expectedCount, longestGap)
+	expectedCount := b.seedFileCount * b.seedExtentCount * replicaCount / 256
+	if longestGap >= b.maxLease || sampledCount < expectedCount*99/100 {
+		return fmt.Errorf("%d of about %d sampled replicas were renewed, with gaps of up to %v", sampledCount, expectedCount, longestGap)
 	}
 	return err
 }

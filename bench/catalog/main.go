@@ -80,7 +80,7 @@ func main() {
 	keptDirectory := flag.String("keep", "", "directory whose cluster is created or reused, and is not deleted")
 	siteCount := flag.Int("sites", localcluster.DefaultSites, "number of sites")
 	depotsPerSite := flag.Int("depots", localcluster.DefaultDepotsPerSite, "depots at each site")
-	count := flag.Int("count", 0, "extents of the file, files to save or purge, concurrent users, or elections (default: that of the scenario)")
+	count := flag.Int("count", 0, "extents of the file, files to save or purge, concurrent users, or elections (default: the scenario's)")
 	nodes := flag.String("nodes", os.TempDir(), "directory for the cluster's data")
 	scratch := flag.String("scratch", os.TempDir(), "directory for local files")
 	wan := flag.Bool("wan", false, "give each site an address on the emulated network of bench/wan, which must run this command")

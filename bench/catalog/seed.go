@@ -87,7 +87,8 @@ type quietLogger struct{ pebble.Logger }
 func (quietLogger) Infof(string, ...any) {}
 
 func withRaftLog(manager localcluster.Node, use func(*raftlog.Log) error) error {
-	raftLog, err := raftlog.Open(filepath.Join(manager.DataDirectory(), "raft", "log"), 0, raftlog.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	directory := filepath.Join(manager.DataDirectory(), "raft", "log")
+	raftLog, err := raftlog.Open(directory, 0, raftlog.Options{Logger: quietLogger{pebble.DefaultLogger}})
 	if err != nil {
 		return err
 	}
@@ -205,7 +206,8 @@ func (w *runWriter) saveRun(root string) error {
 		}
 	}
 	if err == nil {
-		_, err = w.applyCommand(&pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: token, Completed: true}}})
+		closing := &pb.CloseUploadRequest{Token: token, Completed: true}
+		_, err = w.applyCommand(&pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: closing}})
 	}
 	return err
 }
@@ -225,7 +227,8 @@ func (w *runWriter) generateFiles(directory string) (files []*pb.FileUpdate) {
 			extent := &pb.StoredExtent{Offset: offset, Length: exnode.MinExtentSize, Digest: generateBytes(exnode.HashSize)}
 			for _, site := range sites {
 				number := w.depotNumbers[site*stubDepotsPerSite+rand.N(stubDepotsPerSite)]
-				extent.Replicas = append(extent.Replicas, &pb.StoredReplica{DepotNumber: number, KeySeed: generateBytes(len(exnode.KeySeed{}))})
+				replica := &pb.StoredReplica{DepotNumber: number, KeySeed: generateBytes(len(exnode.KeySeed{}))}
+				extent.Replicas = append(extent.Replicas, replica)
 			}
 			file.Extents = append(file.Extents, extent)
 		}

@@ -23,7 +23,8 @@ func (l *eventLoop) updateCatchUp() {
 	}
 	var targetIndex uint64
 	for _, peer := range l.peers {
-		if index := peer.status.GetApplied().GetIndex(); !peer.isSilent(l.tick) && getEpoch(index) <= getEpoch(l.newestMembership.GetIndex()) {
+		index := peer.status.GetApplied().GetIndex()
+		if !peer.isSilent(l.tick) && getEpoch(index) <= getEpoch(l.newestMembership.GetIndex()) {
 			targetIndex = max(targetIndex, index)
 		}
 	}

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -137,5 +139,17 @@ func TestSnapshotTransferRestartsIfTheReceiverLosesParts(t *testing.T) {
 		require.NoError(t, os.RemoveAll(receiver.config.Directory))
 		receiver.startProcess()
 		receiver.requireCommands(commands...)
+	})
+}
+
+func TestMemberWithAStorageFaultFreesTheSpaceOfItsParts(t *testing.T) {
+	runGroup(t, 1, 1, func(t *testing.T, group *testGroup) {
+		member := group.members[0]
+		member.cutPower()
+		path := filepath.Join(member.config.getPartsDirectory(), "part")
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+		member.config.StorageFault = "the disk is full"
+		member.startProcess()
+		require.NoFileExists(t, path)
 	})
 }

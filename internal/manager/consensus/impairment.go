@@ -16,7 +16,8 @@ func (l *eventLoop) resignIfImpaired() {
 		return
 	}
 	if successor := l.chooseSuccessor(); successor != nil && !successor.status.GetIsImpaired() {
-		l.config.Logger.Warn("transferring leadership because a local read is stalled, the local catalog is behind, or no quorum can forward proposals", "successor", successor.member.Name)
+		l.config.Logger.Warn("transferring leadership because a local read is stalled, the catalog is behind, or no quorum can forward proposals",
+			"successor", successor.member.Name)
 		l.startTransfer(successor)
 	}
 }

@@ -13,7 +13,9 @@ func (n *Node) registerMetrics() {
 	indicator := map[bool]float64{true: 1}
 	addGauge("has_leader", "1 if this manager knows a leader.", func(s Status) float64 { return indicator[s.Leader != ""] })
 	addGauge("is_leader", "1 if this manager is the leader.", func(Status) float64 { return indicator[n.IsLeader()] })
-	addGauge("recovering", "1 until this manager has caught up after its start.", func(s Status) float64 { return indicator[s.Recovering || s.IsCatchingUp] })
+	addGauge("recovering", "1 until this manager has caught up after its start.", func(s Status) float64 {
+		return indicator[s.Recovering || s.IsCatchingUp]
+	})
 	addGauge("term", "Current Raft term.", func(s Status) float64 { return float64(s.Term) })
 	addGauge("commit_index", "Highest log index known to be committed.", func(s Status) float64 { return float64(s.CommitIndex) })
 	addGauge("applied_index", "Highest log index applied to the catalog.", func(s Status) float64 { return float64(s.AppliedIndex) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,6 +86,7 @@ func Open(config Config) (*Node, error) {
 	node.loop, err = newEventLoop(node, applied)
 	spoolErr := removeEntries(config.getSpoolDirectory(), partsDirectory)
 	if config.describeInactivity() != "" {
+		_ = os.RemoveAll(config.getPartsDirectory()) // they may be what has filled the disk, which may also be read-only
 		spoolErr = nil
 		node.leadership.store(leadership{isUnavailable: true})
 	}

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -66,6 +67,9 @@ func (n *Node) receiveSnapshot(source io.Reader) error {
 		err := n.spoolPart(header, reader)
 		if err != nil {
 			n.config.Logger.Warn("snapshot reception failed", "part", header.GetPartIndex(), "error", err)
+		}
+		if failstop.IsDiskError(err) { // the parts must not keep the disk full
+			return errors.Join(err, os.RemoveAll(n.config.getPartsDirectory()))
 		}
 		return err
 	}
@@ -167,7 +171,8 @@ func (n *Node) installSnapshot(ctx context.Context, snapshot *spooledSnapshot) e
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	position := snapshot.checkpoint.GetPosition()
-	if err := n.log.InstallCheckpoint(snapshot.checkpoint, func() error { return n.config.StateMachine.Install(snapshot.partPaths) }); err != nil {
+	install := func() error { return n.config.StateMachine.Install(snapshot.partPaths) }
+	if err := n.log.InstallCheckpoint(snapshot.checkpoint, install); err != nil {
 		return fmt.Errorf("install snapshot at index %d: %w", position.GetIndex(), err)
 	}
 	n.abandonProposals()
