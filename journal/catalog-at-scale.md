@@ -56,3 +56,14 @@ batch's index 6%. Inserting into the memtable beside the next command, and deriv
 
 The limit of 1,088 MiB served to bound the garbage, since most of the heap is the block cache. It also overrode a lower limit of the control group. Now the garbage is bounded directly,
 to 384 MiB or a quarter of the live heap, and the limit is 5/8 of the host's memory. With an empty catalog the peak is unchanged (560 to 577 MiB; before, 557 to 597).
+
+## 200 million allocations
+
+`bench/catalog -managers 3 -seed-files 2025000 -seed-extents 33 -max-lease 10m -count 3 election`, one run on four shared cores. The leader is killed three times, for 150 s each.
+The stub depots time the renewals of a 256th of the keys.
+
+| Allocations | Renewals/s | Least lease | Peak memory, MiB | Tables | All three start together |
+|---|---|---|---|---|---|
+| 200 million | 1,190,000 | 0.61 L | 1,142 | 12.1 GB | 77 s |
+
+The peak is that of the processes that ran at the end. The limit of 64 MiB on extents stays, since memory does not grow with the allocations. There were 100 depots, and none was stalled.
