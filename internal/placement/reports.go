@@ -15,6 +15,7 @@ const (
 	directReportTime = 250 * time.Millisecond
 	// typicalRatesInterval is the period after which the typical rates are computed again.
 	typicalRatesInterval = 100 * time.Millisecond
+	maxEstimate          = 24 * time.Hour
 	// defaultDepotRate, in bytes per second, stands in for the rates of depots until one has reported its own.
 	defaultDepotRate = 125e6
 )
@@ -190,6 +191,15 @@ func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
+// EstimateBacklogTime returns how long depot needs to store the fills that it has received, or zero if that is unknown.
+func (p *Pool) EstimateBacklogTime(now time.Time, depot exnode.DepotID) time.Duration {
+	load := p.states[depot].getLoad(now, reportRetention)
+	if load.GetDiskRate() <= 0 {
+		return 0
+	}
+	return convertSeconds(float64(load.GetUnsealedBytes()-load.GetMissingBytes()) / float64(load.GetDiskRate()))
+}
+
 // AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and five replicas of
 // byteCount bytes.
 func (p *Pool) AreDisksBehind(now time.Time, byteCount int64) bool {
@@ -218,5 +228,5 @@ func (p *Pool) HasSlowDisks(now time.Time, site exnode.Site) bool {
 }
 
 func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second))
+	return time.Duration(min(seconds, maxEstimate.Seconds()) * float64(time.Second))
 }

@@ -17,7 +17,9 @@ const (
 	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
 	minAssumedGoodput = 256 << 10
 	minHopTime        = 1500 * time.Millisecond // allows for handshakes and slow start
-	maxLateTime       = time.Hour
+	// A wait for a disk is expected to last at most maxWaitExtrapolation times as long again, since the backlog includes later fills.
+	maxWaitExtrapolation = 4
+	maxLateTime          = time.Hour
 )
 
 // The methods in this file require s.mutex.
@@ -43,8 +45,8 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 				h.progressedAt = now
 			}
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
-			isSlow := h.estimateRemainingTime(b.byteCount, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout
-			if h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
+			isSlow := s.estimateHopTime(b, h, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout
+			if diskTime == 0 && h.receivedBytes == b.byteCount || h.receivedBytes < b.byteCount && s.pool.IsSaturated(now, h.target.ID) {
 				isSlow = isSlow && now.Sub(h.startedAt) > factor*s.hopTime // the other depots' disks may be as slow
 			}
 			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now)) && s.markLate(b, h, now) {
@@ -78,19 +80,21 @@ func (s *Scheduler) countUnsentBytes() (unsentBytes int64) {
 	return unsentBytes
 }
 
-// estimateRemainingTime extrapolates the rate of the last one to two placement.QueueTime, but not beyond the age of the hop, which
+// estimateHopTime returns the remaining time of h. It extrapolates the rate of the last one to two placement.QueueTime, but not beyond the age of the hop, which
 // may still be in slow start. It returns zero for a hop that only waits for the client or for its upstream. It must be called at each tick.
-func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duration {
+func (s *Scheduler) estimateHopTime(b *batch, h *hop, now time.Time) time.Duration {
+	byteCount := b.byteCount
 	if now.Sub(h.samples[1].takenAt) >= placement.QueueTime {
 		h.samples = [2]progressSample{h.samples[1], {now, h.receivedBytes}}
 	}
 	silence, recentBytes := now.Sub(h.progressedAt), h.receivedBytes-h.samples[0].receivedBytes
 	switch {
 	case h.receivedBytes == byteCount:
-		return now.Sub(h.completedAt)
+		waitedTime := now.Sub(h.completedAt)
+		return max(waitedTime, min(s.pool.EstimateBacklogTime(now, h.target.ID), maxWaitExtrapolation*waitedTime))
 	case h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
 		return 0
-	case recentBytes == 0 || len(h.unsent) > 0 || h.samples[0].takenAt.IsZero():
+	case recentBytes == 0 || len(h.unsent) > 0 && !s.hasIdleStream() || h.samples[0].takenAt.IsZero():
 		return silence
 	default:
 		return min(now.Sub(h.startedAt), now.Sub(h.samples[0].takenAt)*time.Duration(byteCount-h.receivedBytes)/time.Duration(recentBytes))

@@ -29,6 +29,8 @@ const (
 	// A straggler is replaced after loneStragglerTime, which allows for retransmissions, or at once if most hops of its site are
 	// stragglers.
 	loneStragglerTime = 2 * time.Second
+	// Its depot is then avoided for stragglerAvoidance, which doubles if that recurs.
+	stragglerAvoidance = 8 * time.Second
 	// A slow site gets one replica at a time, after a pause that doubles up to maxProbationPause, until one arrives in time.
 	probationPause, maxProbationPause = 4 * time.Second, time.Minute
 )
@@ -92,7 +94,9 @@ func (s *Scheduler) replaceStragglers(now time.Time) {
 		isDue := h.stragglingTime > loneStragglerTime || h.stragglingTime > 0 && hasSlowSite
 		if h.isCounted() && isDue && s.markLate(h.batch, h.hop, now) {
 			h.cancel()
-			h.batch.cancelDownstream(h.hop)
+			if h.batch.cancelDownstream(h.hop); !hasSlowSite {
+				s.health.Avoid(h.target.ID, stragglerAvoidance)
+			}
 		}
 	}
 }
@@ -158,6 +162,7 @@ func (s *Scheduler) findSlowSite(now time.Time, judged []judgedHop) {
 	}
 	if slowest != "" {
 		s.slowSites[slowest] = &probation{beganAt: now, retryAt: now.Add(probationPause)}
+		s.probeSite(slowest) // if it is lost, managers then need not wait for it
 	}
 }
 
