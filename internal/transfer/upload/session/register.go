@@ -48,7 +48,7 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 
 		// The list may be truncated, so progress is either fewer extents or later ones.
 		if len(deficient) < leastDeficientCount || deficient[0].Offset > furthestOffset {
-			stall = stallClock{}
+			stall, attempt = stallClock{}, 0 // only attempts without progress make the manager wait longer for silent depots
 			leastDeficientCount, furthestOffset = min(leastDeficientCount, len(deficient)), max(furthestOffset, deficient[0].Offset)
 		} else if stall.elapsed > s.cluster.Timeout {
 			return saveReply{}, f.newDeficiencyError(deficient[0])
