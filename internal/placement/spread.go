@@ -79,6 +79,9 @@ func (s *sitePool) findCoordinator(isUsable func(exnode.DepotID) bool) (coordina
 	return coordinator
 }
 
+// CountSites returns the number of sites that have a candidate.
+func (p *Pool) CountSites() int { return len(p.sites) }
+
 // RecordPlaced takes the replicas of an upload that depot is about to get or, with negative counts, has not kept.
 func (p *Pool) RecordPlaced(depot exnode.DepotID, extentCount int, byteCount int64) {
 	p.states[depot].placedWeight += byteCount + int64(extentCount)*minExtentWeight

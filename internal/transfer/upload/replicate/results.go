@@ -102,7 +102,7 @@ func (s *Scheduler) applySourceErrors(extent *Extent, result *outcome) {
 func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 	s.recordProgress(b, h, b.byteCount)
 	s.health.RecordSuccess(h.target.ID, !h.isLate)
-	if s.endProbation(h); !h.isLocal {
+	if s.endProbation(h); !h.isLocal && s.slowSites[h.target.Site] == nil {
 		s.hopTime = statistics.UpdateMovingAverage(s.hopTime, time.Since(h.startedAt))
 	}
 	for index, extent := range h.extents {

@@ -36,9 +36,7 @@ const (
 )
 
 // hopKind is a class of hops with comparable rates.
-type hopKind struct{ isPull, isLocal bool }
-
-func (h *hop) getKind() hopKind { return hopKind{h.method == methodPull, h.isLocal} }
+type hopKind struct{ isPull, isLocal, sharesUplink bool }
 
 // endedRate is the last rate of a hop that has received all its bytes.
 type endedRate struct {
@@ -73,6 +71,10 @@ func (h *hop) isWaitingForSource(now time.Time) bool {
 
 // The methods below require s.mutex.
 
+func (s *Scheduler) getKind(h *hop) hopKind {
+	return hopKind{isPull: h.method == methodPull, isLocal: h.isLocal, sharesUplink: h.source.Site == s.config.WriterSite}
+}
+
 // replaceStragglers must be called at each tick.
 func (s *Scheduler) replaceStragglers(now time.Time) {
 	judged, rates := s.listJudgedHops(now)
@@ -83,7 +85,7 @@ func (s *Scheduler) replaceStragglers(now time.Time) {
 	for _, h := range judged {
 		maxSeconds := wait.ComputeBackoff(minStragglerTime, h.batch.lateCount, maxLateTime).Seconds()
 		remainingSeconds := float64(h.batch.byteCount-h.receivedBytes) / h.recentRate / float64(max(h.writeCount, 1))
-		isSlow := stragglerFactor*h.recentRate < references[h.getKind()] && remainingSeconds > maxSeconds
+		isSlow := stragglerFactor*h.recentRate < references[s.getKind(h.hop)] && remainingSeconds > maxSeconds
 		if h.stragglingTime += tickInterval; !isSlow || remainingSeconds < queueFactor*s.estimateQueueTime(now, h.hop).Seconds() {
 			h.stragglingTime = 0
 		}
@@ -125,7 +127,7 @@ func (s *Scheduler) listJudgedHops(now time.Time) (judged []judgedHop, rates map
 				judged = append(judged, judgedHop{h, b})
 			}
 			if h.receivedBytes >= minLeadBytes {
-				rates[h.getKind()] = append(rates[h.getKind()], h.recentRate)
+				rates[s.getKind(h)] = append(rates[s.getKind(h)], h.recentRate)
 			}
 		}
 	}
@@ -135,11 +137,11 @@ func (s *Scheduler) listJudgedHops(now time.Time) (judged []judgedHop, rates map
 // recordCompletion takes a hop that has just received all its bytes.
 func (s *Scheduler) recordCompletion(h *hop) {
 	if h.completedAt = h.answeredAt; h.recentRate > 0 {
-		s.endedRates = append(s.endedRates, endedRate{h.getKind(), h.recentRate, h.completedAt})
+		s.endedRates = append(s.endedRates, endedRate{s.getKind(h), h.recentRate, h.completedAt})
 	}
 }
 
-// findSlowSite puts on probation the site with the most stragglers from or to it, if those are most of its hops.
+// findSlowSite puts on probation the site with the most stragglers from or to it, if those are most of its hops and k others remain.
 func (s *Scheduler) findSlowSite(now time.Time, judged []judgedHop) {
 	stragglerCounts, otherCounts := map[exnode.Site]int{}, map[exnode.Site]int{}
 	for _, h := range judged {
@@ -160,7 +162,7 @@ func (s *Scheduler) findSlowSite(now time.Time, judged []judgedHop) {
 			slowest, mostCount = site, count
 		}
 	}
-	if slowest != "" {
+	if slowest != "" && s.pool.CountSites()-len(s.slowSites) > s.config.Policy.MinReplicas {
 		s.slowSites[slowest] = &probation{beganAt: now, retryAt: now.Add(probationPause)}
 		s.probeSite(slowest) // if it is lost, managers then need not wait for it
 	}
