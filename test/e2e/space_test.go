@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -287,8 +288,10 @@ func TestReplicasLeaveADepotThatIsRenewedButCannotReachAManager(t *testing.T) {
 	f.preparePut("/run", 20).Run().RequireExitCode(0)
 	depot := f.NodesAt("site-01")[0]
 	f.Stop(depot)
-	peers := fmt.Appendf(nil, `{"version": 1, "managers": [%q]}`, harness.NewAddressAllocator(t)())
-	require.NoError(t, os.WriteFile(filepath.Join(string(depot.Directory), "peers.json"), peers, 0o600))
+	config, err := depot.Directory.LoadConfig()
+	require.NoError(t, err)
+	config.SourceAddress = netip.IPv6Loopback() // the managers have IPv4 addresses, so every dial fails, even after they announce them
+	require.NoError(t, depot.Directory.SaveConfig(config))
 
 	f.Start(depot)
 
