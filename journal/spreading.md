@@ -33,20 +33,23 @@ wide-area round trip for each replica, or it must relay every progress report, a
 
 ## What each later change gained
 
-Real figures are single runs of 20 s, which vary by about three points.
+Real figures are single runs of 20 s, which vary by about three points. Builds were measured in sequence, so a row can include smaller changes beside the one that it names.
 
 | Change | Measured on | Before | After |
 |---|---|---|---|
 | The writer's site counts as full by all its writers' bytes, not by this client's streams | Simulated, four hosts that exceed their site's depots | 44, 47 | 67, 81 |
 | Stragglers, judged against concurrent hops | Simulated, a site at 2% and one lost | Did not end | 68, 91 |
 | Pulls that share the writer's uplink are a kind of their own | The same with six sites, worst of 250 and of 400 runs | 80 | 92 |
-| A slow disk is judged by its depot's backlog, and a write by its rate while streams are idle | Simulated, two slow disks and two slow hosts, 60 s | 66, 76 | 87, 91 |
-| Local and direct sends each count by their own rate | `spread` | 70 | 82 |
+| A slow disk is judged by its depot's backlog, and a write by its rate while streams are idle | Simulated, two slow disks and two slow hosts, two runs of 60 s | 66 and 76 | 87 and 91 |
+| The exchange, and local and direct sends that each count by their own rate | `spread` | 70 | 82 |
 | The writer's site is never the middle of a chain, and the client sends to fewer depots at once | `disks` | 56 | 63 to 65 |
 | A backlog of five extents for each disk instead of three, and half the queue at slow sites | `disks` | 62 to 65 | 69 |
 | Scarce space requires only the sites with room for half of the rest, and the reserve yields to load | `full-pool`, rate when full over that of the first put | 67 | 85 |
-| A slow site with readers gets no replicas | `unequal`, `get` at a slow site; the read path changed too | 57 | 83 |
-| A manager waits longer for silent depots only without progress, with the two rules for slow disks and writes | `put-slow-depot`, share of the healthy rate | 72 | 86 |
+| A slow site with readers gets no replicas | `unequal`, `get` at a slow site; the read path and the declared capacities changed too | 57 | 83 |
+| The same two rules for slow disks and writes | `put-slow-depot`, share of the healthy rate | 72 | 86 |
+
+After a site was lost, a file took up to three rounds of replacements, and each waited twice as long for the dead depots as the one before: 20 s in all. The wait now grows only without progress,
+and a site whose hops all stop is probed at once. That was not measured by itself.
 
 ## What failed
 
@@ -57,7 +60,7 @@ Real figures are single runs of 20 s, which vary by about three points.
 - **Requiring the writer's depots to be near their peak rate** before sending directly. With unequal hosts, over 200 direct streams fill the client's link, and 8% of the bytes are sent twice.
   But the rule cost a writer whose site is really too slow twelve points in the simulation, and was not committed.
 - **No cap on a depot's share** gained nothing with unequal depots (81% against 82%), so the cap is not what limits them.
-- **Stragglers by rate alone** put five of nine sites on probation in a busy pool. A hop must also need four times as long as the known queues explain.
+- **Stragglers by rate alone** put five of nine sites on probation in a pool that a second fault had overloaded. A hop must also need four times as long as the known queues explain.
 - **Wrong guess:** that `unequal` avoided the writer's site because of a bug. Its depots declared more space than their shared file system had, so the site looked fuller than the pool.
 
 ## Results

@@ -45,10 +45,8 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 				h.progressedAt = now
 			}
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
-			isSlow := s.estimateHopTime(b, h, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout
-			if diskTime == 0 && h.receivedBytes == b.byteCount || h.receivedBytes < b.byteCount && s.pool.IsSaturated(now, h.target.ID) {
-				isSlow = isSlow && now.Sub(h.startedAt) > factor*s.hopTime // the other depots' disks may be as slow
-			}
+			isSlow := s.estimateHopTime(b, h, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout &&
+				(now.Sub(h.startedAt) > factor*s.hopTime || !s.mayOtherDisksBeAsSlow(b, h, now, diskTime))
 			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now)) && s.markLate(b, h, now) {
 				if unsentBytes += b.byteCount; isSilent {
 					s.probeSite(h.target.Site)
@@ -56,6 +54,14 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			}
 		}
 	}
+}
+
+// mayOtherDisksBeAsSlow reports whether h waits for its depot's disk in a way that the typical diskTime does not allow for.
+func (s *Scheduler) mayOtherDisksBeAsSlow(b *batch, h *hop, now time.Time, diskTime time.Duration) bool {
+	if h.receivedBytes == b.byteCount {
+		return diskTime == 0
+	}
+	return s.pool.IsSaturated(now, h.target.ID)
 }
 
 func computeDuration(byteCount int64, rate float64) time.Duration {
@@ -80,8 +86,9 @@ func (s *Scheduler) countUnsentBytes() (unsentBytes int64) {
 	return unsentBytes
 }
 
-// estimateHopTime returns the remaining time of h. It extrapolates the rate of the last one to two placement.QueueTime, but not beyond the age of the hop, which
-// may still be in slow start. It returns zero for a hop that only waits for the client or for its upstream. It must be called at each tick.
+// estimateHopTime returns the remaining time of h. It extrapolates the rate of the last one to two placement.QueueTime,
+// but not beyond the age of the hop, which may still be in slow start. It returns zero for a hop that only waits for the
+// client or for its upstream. It must be called at each tick.
 func (s *Scheduler) estimateHopTime(b *batch, h *hop, now time.Time) time.Duration {
 	byteCount := b.byteCount
 	if now.Sub(h.samples[1].takenAt) >= placement.QueueTime {
