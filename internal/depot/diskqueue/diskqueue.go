@@ -7,6 +7,7 @@
 package diskqueue
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -60,7 +61,7 @@ type Requester struct {
 	Class   Class
 	// User shares the class equally with the other users. Its reads and its writes count separately.
 	User string
-	// OnWait, if set, is called on another goroutine in each ReportInterval of a request, while the disk is advancing.
+	// OnWait, if set, is called on another goroutine in each ReportInterval of a request, unless the disk or one of its steps is blocked.
 	OnWait func(elapsed time.Duration)
 	// OnStep, if set, is called at the start of each step, and its result at the end.
 	OnStep func() (finish func())
@@ -137,21 +138,36 @@ func (q *Queue) IsSlow() bool { return q.isSlow.Load() }
 
 // WriteBack waits until the disk has a range of file. The caller must keep an error of the disk, which a sync does not repeat.
 func (q *Queue) WriteBack(requester Requester, file disk.File, offset, length int64) error {
-	defer q.reportWait(requester)()
-	return q.runRequest(requester, true, []Range{{Offset: offset, Length: length}}, func(step Range) func() error {
+	w := newWaiter(requester)
+	defer q.reportWait(w)()
+	return q.runRequest(w, true, []Range{{Offset: offset, Length: length}}, func(step Range) func() error {
 		file.StartWriteback(step.Offset, step.Length)
 		return func() error { return file.WriteBack(step.Offset, step.Length) }
 	})
 }
 
-func (q *Queue) reportWait(requester Requester) (stop func()) {
-	if requester.OnWait == nil {
+// waiter is one call of Prefetch or WriteBack.
+type waiter struct {
+	Requester
+	// awaitedSteps measures the steps of the request that the call waits for. One of them can block while the disk serves others.
+	awaitedSteps atomic.Pointer[meter]
+}
+
+func newWaiter(requester Requester) *waiter {
+	w := &waiter{Requester: requester}
+	w.Context = cmp.Or(w.Context, context.Background())
+	w.awaitedSteps.Store(&meter{})
+	return w
+}
+
+func (q *Queue) reportWait(w *waiter) (stop func()) {
+	if w.OnWait == nil {
 		return func() {}
 	}
 	startedAt := time.Now()
 	return wait.RunPeriodically(ReportInterval, func() {
-		if q.meter.isAdvancing() {
-			requester.OnWait(time.Since(startedAt))
+		if q.meter.isAdvancing() && !w.awaitedSteps.Load().isOvertaken(q.meter.getNewestEndedStart()) {
+			w.OnWait(time.Since(startedAt))
 		}
 	})
 }

@@ -280,3 +280,50 @@ func TestBlockedRequestDelaysOthersOnlyOnce(t *testing.T) {
 		require.Greater(t, computeShare(byteCount, 10*time.Second), 0.8)
 	})
 }
+
+// blockingFileSystem has one file, blockedPath, whose reads and writes do not end before ctx.
+type blockingFileSystem struct {
+	disk.FileSystem
+	ctx context.Context
+}
+
+const blockedPath = "blocked"
+
+func (s blockingFileSystem) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := s.FileSystem.OpenFile(path, flags)
+	if path == blockedPath {
+		file = blockedFile{file, s.ctx}
+	}
+	return file, err
+}
+
+func (f blockedFile) StartPrefetch(_, _ int64) func() { return func() { <-f.ctx.Done() } }
+
+// Callers count a report as progress, so they would never time out.
+func TestBlockedRequestIsNotReportedWhileTheDiskServesOthers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Queue = New(blockingFileSystem{f.disk, f.ctx})
+		var reportCounts [3]atomic.Int64
+		newRequester := func(index int) Requester {
+			return Requester{OnWait: func(time.Duration) { reportCounts[index].Add(1) }}
+		}
+		f.readers.Go(func() { assert.Error(t, f.WriteBack(newRequester(0), blockedFile{ctx: f.ctx}, 0, extentSize)) })
+		for _, index := range []int{1, 2} { // one of them shares the other's prefetch
+			f.readers.Go(func() {
+				assert.NoError(t, f.Prefetch(newRequester(index), Range{Path: blockedPath, Length: extentSize}))
+			})
+		}
+		f.startReaders(Requester{}, 1, extentSize)
+		time.Sleep(3 * stallTimeout)
+		for index := range reportCounts {
+			require.Positive(t, reportCounts[index].Swap(0))
+		}
+
+		time.Sleep(stallTimeout)
+
+		require.True(t, f.GetLoad().IsAdvancing)
+		for index := range reportCounts {
+			assert.Zero(t, reportCounts[index].Load(), "request %d", index)
+		}
+	})
+}

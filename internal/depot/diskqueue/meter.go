@@ -30,7 +30,9 @@ type meter struct {
 	runningCount int
 	// sampleStartedAt is when the last step ended, or the disk became busy.
 	sampleStartedAt time.Time
-	cost, bytes     decayingRate
+	// newestEndedStart is the latest start of a step that the disk has completed.
+	newestEndedStart time.Time
+	cost, bytes      decayingRate
 }
 
 // decayingRate is the quotient of two sums whose terms decay exponentially.
@@ -53,11 +55,14 @@ func (m *meter) recordStart() {
 	}
 }
 
-func (m *meter) recordEnd(byteCount, cost int64) {
+func (m *meter) recordEnd(startedAt time.Time, byteCount, cost int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.runningCount--; cost == 0 {
 		return
+	}
+	if startedAt.After(m.newestEndedStart) {
+		m.newestEndedStart = startedAt
 	}
 	duration := time.Since(m.sampleStartedAt)
 	m.sampleStartedAt = time.Now()
@@ -90,4 +95,18 @@ func (m *meter) isAdvancing() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.runningCount == 0 || time.Since(m.sampleStartedAt) < stallTimeout
+}
+
+func (m *meter) getNewestEndedStart() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.newestEndedStart
+}
+
+// isOvertaken reports whether the running steps had been without progress for stallTimeout when a step that has
+// since ended started, at endedStart. A disk that is only slow completes its steps roughly in order.
+func (m *meter) isOvertaken(endedStart time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.runningCount > 0 && endedStart.Sub(m.sampleStartedAt) > stallTimeout
 }

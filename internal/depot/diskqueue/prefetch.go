@@ -1,7 +1,6 @@
 package diskqueue
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -20,8 +19,8 @@ func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
 	if !q.IsSlow() && !q.sampleLimit.Allow() {
 		return nil
 	}
-	defer q.reportWait(requester)()
-	requester.Context = cmp.Or(requester.Context, context.Background())
+	w := newWaiter(requester)
+	defer q.reportWait(w)()
 	missing := slices.DeleteFunc(mergeRanges(ranges), func(merged Range) bool {
 		file := q.openIfUncached(merged)
 		if file != nil {
@@ -34,7 +33,7 @@ func (q *Queue) Prefetch(requester Requester, ranges ...Range) error {
 	}
 	for len(missing) > 0 {
 		var err error
-		if missing, err = q.prefetchShared(requester, missing); err != nil {
+		if missing, err = q.prefetchShared(w, missing); err != nil {
 			return err
 		}
 	}
@@ -52,34 +51,37 @@ type prefetchKey struct {
 type sharedPrefetch struct {
 	ended chan struct{}
 	err   error
+	steps meter
 }
 
 // prefetchShared queues only the ranges that no other request of the user has queued, so that the loads of one section are
 // charged once and end together. It returns those whose other request was cancelled.
-func (q *Queue) prefetchShared(requester Requester, ranges []Range) (cancelled []Range, err error) {
+func (q *Queue) prefetchShared(w *waiter, ranges []Range) (cancelled []Range, err error) {
 	own, others := &sharedPrefetch{ended: make(chan struct{})}, map[Range]*sharedPrefetch{}
 	ranges = slices.DeleteFunc(ranges, func(missing Range) bool {
-		other, exists := q.prefetches.LoadOrStore(prefetchKey{missing, requester.Class, requester.User}, own)
+		other, exists := q.prefetches.LoadOrStore(prefetchKey{missing, w.Class, w.User}, own)
 		if exists {
 			others[missing] = other.(*sharedPrefetch)
 		}
 		return exists
 	})
 	if len(ranges) > 0 {
-		own.err = q.runRequest(requester, false, ranges, q.startPrefetch)
+		w.awaitedSteps.Store(&own.steps)
+		own.err = q.runRequest(w, false, ranges, q.startPrefetch)
 	}
 	for _, ended := range ranges {
-		q.prefetches.Delete(prefetchKey{ended, requester.Class, requester.User})
+		q.prefetches.Delete(prefetchKey{ended, w.Class, w.User})
 	}
 	close(own.ended)
 	for missing, other := range others {
+		w.awaitedSteps.Store(&other.steps)
 		select {
 		case <-other.ended:
 			if other.err != nil {
 				cancelled = append(cancelled, missing)
 			}
-		case <-requester.Context.Done():
-			return nil, context.Cause(requester.Context)
+		case <-w.Context.Done():
+			return nil, context.Cause(w.Context)
 		}
 	}
 	return cancelled, own.err

@@ -2,7 +2,6 @@ package diskqueue
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,21 +13,21 @@ import (
 // startFunc submits a step to the disk, and returns a function that waits for it, or nil if the step does not need the disk.
 type startFunc func(step Range) (waitForEnd func() error)
 
-// request is one call of Prefetch or WriteBack.
+// request is the ranges that a waiter has queued itself.
 type request struct {
 	Requester
 	queue *Queue
 	start startFunc
 	turns [][]Range // what has not been submitted
 	steps errgroup.Group
+	meter *meter // of only its own steps
 	// hasOverdueStep makes the request queue again, once its steps have ended. Further ones would block the others again.
 	hasOverdueStep atomic.Bool
 }
 
 // runRequest returns the first error of a step, or else that of the requester's context.
-func (q *Queue) runRequest(requester Requester, isWrite bool, ranges []Range, start startFunc) (err error) {
-	r := &request{Requester: requester, queue: q, start: start}
-	r.Context = cmp.Or(r.Context, context.Background())
+func (q *Queue) runRequest(w *waiter, isWrite bool, ranges []Range, start startFunc) (err error) {
+	r := &request{Requester: w.Requester, queue: q, start: start, meter: w.awaitedSteps.Load()}
 	if r.Class != ClassIdle {
 		q.utilization.addRequests(1)
 		defer q.utilization.addRequests(-1)
@@ -114,19 +113,21 @@ func (r *request) submitTurn(releaseUser func()) error {
 
 // startStep follows meter.recordStart, and returns without waiting for the disk.
 func (r *request) startStep(step Range, cost int64, onEnd func()) {
-	q, finish := r.queue, func() {}
+	q, startedAt, finish := r.queue, time.Now(), func() {}
 	if r.OnStep != nil {
 		finish = r.OnStep()
 	}
+	r.meter.recordStart()
 	waitForEnd := r.start(step)
 	r.steps.Go(func() (err error) {
 		if waitForEnd == nil {
-			q.meter.recordEnd(0, 0)
+			q.meter.recordEnd(startedAt, 0, 0)
 		} else {
 			err = waitForEnd()
-			q.meter.recordEnd(step.Length, cost)
+			q.meter.recordEnd(startedAt, step.Length, cost)
 			q.updateLimits()
 		}
+		r.meter.recordEnd(startedAt, step.Length, cost)
 		q.backlogBytes.Add(-step.Length)
 		finish()
 		onEnd()
