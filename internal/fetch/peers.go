@@ -61,7 +61,7 @@ func (j *job) announceTasks(ctx context.Context) {
 
 func (j *job) startAnnouncement(ctx context.Context, t *task) *announcement {
 	trackers := j.listUntriedReplicas(t, time.Now())
-	trackers = slices.DeleteFunc(trackers, func(candidate source) bool { return j.rankSource(candidate, t.AvoidedSites) >= rankAvoided })
+	trackers = slices.DeleteFunc(trackers, func(candidate source) bool { return j.rankSource(candidate, t) >= rankAvoided })
 	if len(trackers) == 0 {
 		return nil
 	}

@@ -44,7 +44,7 @@ func (a *attempt) leaveQueue() {
 
 func (a *attempt) lacksIdleSource(request *sourceRequest) bool {
 	return !slices.ContainsFunc(a.job.listUntriedReplicas(request.task, a.queuedAt), func(other source) bool {
-		return a.job.rankSource(other, request.task.AvoidedSites) < rankSlow
+		return a.job.rankSource(other, request.task) < rankSlow
 	})
 }
 

@@ -89,7 +89,7 @@ const (
 	rankBad                     // the catalog lists it as absent or corrupt
 )
 
-func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site) rank {
+func (f *Fetcher) rankSource(candidate source, t *task) rank {
 	// A cache was healthy when it was chosen. If it has failed since, the next cache should replace it, not a replica.
 	condition := link.Healthy
 	if candidate.kind == kindReplica {
@@ -100,9 +100,9 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site) rank 
 		return rankBad
 	case candidate.State == exnode.StateUnreachable || condition == link.Unreachable:
 		return rankUnreachable
-	case site != f.config.Site && slices.Contains(avoidedSites, site):
+	case site != f.config.Site && slices.Contains(t.AvoidedSites, site):
 		return rankAvoided
-	case condition == link.Avoided || site == f.config.Site && f.flow.IsLocalDepotSlow(candidate.Depot):
+	case condition == link.Avoided || site == f.config.Site && t.isBulk() && f.flow.IsLocalDepotSlow(candidate.Depot):
 		return rankSlow
 	case candidate.kind != kindReplica:
 		return rankCache
@@ -114,10 +114,10 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site) rank 
 }
 
 // listBestRanked returns the sources that share the best rank.
-func (f *Fetcher) listBestRanked(sources []source, avoidedSites []exnode.Site) (best []source) {
+func (f *Fetcher) listBestRanked(sources []source, t *task) (best []source) {
 	bestRank := rankBad
 	for _, candidate := range sources {
-		switch rank := f.rankSource(candidate, avoidedSites); {
+		switch rank := f.rankSource(candidate, t); {
 		case rank < bestRank:
 			best, bestRank = append(best[:0], candidate), rank
 		case rank == bestRank:
@@ -143,11 +143,11 @@ func (f *Fetcher) listBestSources(t *task, sources []source) []source {
 	if id, exists := f.sectionDepots.Peek(t.getSection()); exists && t.isBulk() && f.flow.HasDiskWaits() {
 		index := slices.IndexFunc(sources, func(candidate source) bool { return candidate.Depot.ID == id })
 		if index >= 0 && f.health.GetCondition(sources[index].Depot) == link.Healthy &&
-			f.rankSource(sources[index], t.AvoidedSites) <= rankSlow {
+			f.rankSource(sources[index], t) <= rankSlow {
 			return sources[index : index+1]
 		}
 	}
-	return f.listBestRanked(sources, t.AvoidedSites)
+	return f.listBestRanked(sources, t)
 }
 
 // chooseCheapest returns the source that is expected to deliver byteCount bytes of a task first.

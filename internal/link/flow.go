@@ -24,6 +24,8 @@ const (
 	minWideAreaRoundTrip = 2 * time.Millisecond
 	// coldIntervals are ignored if no stream completes in them.
 	coldIntervals = 4
+	// minRemoteProbes are enough for a percentile.
+	minRemoteProbes = 4
 )
 
 // Flow measures the streams of one direction, and decides their number and size. It is safe for concurrent use.
@@ -49,11 +51,14 @@ type Flow struct {
 	queuedAt  time.Time // of the last such report
 	// hasClearPaths means that the probes of the last interval met no queue.
 	hasClearPaths bool
+	// hasRemoteRoom means that a quarter of the last probes of other sites have met none.
+	hasRemoteRoom bool
 
 	intervalStart  meter // f.all at the start of the interval
 	queueDelays    []time.Duration
-	unstartedBytes int64 // as of the last unit
-	hasMeasured    bool  // MeasurePath has sent its probes
+	remoteDelays   []time.Duration // of the probes of other sites, since hasRemoteRoom was set
+	unstartedBytes int64           // as of the last unit
+	hasMeasured    bool            // MeasurePath has sent its probes
 	isProbing      bool
 	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
@@ -142,6 +147,9 @@ func (f *Flow) updateLimit(change func()) {
 			measured.QueueDelay = statistics.Percentile(f.queueDelays, 25)
 		}
 		f.hasClearPaths = len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 75) <= queueThreshold
+		if len(f.remoteDelays) >= minRemoteProbes {
+			f.hasRemoteRoom, f.remoteDelays = statistics.Percentile(f.remoteDelays, 25) <= queueThreshold, f.remoteDelays[:0]
+		}
 		// At first, goodput shows mostly handshakes.
 		if f.remote.completedRate+f.local.completedRate > 0 || f.all.totalActiveSeconds > coldIntervals*seconds {
 			f.limit.Update(measured)

@@ -109,6 +109,9 @@ func (f *Flow) probePath(depot exnode.Depot) {
 		if isKnown {
 			f.queueDelays = append(f.queueDelays, queueDelay)
 		}
+		if isKnown && depot.Site != f.config.Site {
+			f.remoteDelays = append(f.remoteDelays, queueDelay)
+		}
 		if isKnown && max(queueDelay, f.paths.getQueueDelay()) < idleThreshold || f.paths.isAsRemembered(depot.Site, roundTrip) {
 			f.limit.RecordIdlePath()
 		}

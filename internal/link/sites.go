@@ -13,6 +13,8 @@ import (
 const (
 	// rateRetention is how long the measured rate of an unused site or depot stands, before it is tried again.
 	rateRetention = 15 * time.Second
+	// directTrialInterval is how often a reader beside busy local depots tries a stream to another site.
+	directTrialInterval = 2 * meterTimeConstant
 	// continuationGain is how many times faster another site must be to take over a part of an extent that one has begun to send.
 	continuationGain = 2
 )
@@ -86,7 +88,7 @@ func (f *Flow) HasDiskWaits() bool {
 	return time.Since(f.queuedAt) < rateRetention
 }
 
-// IsLocalDepotSlow reports whether the next stream should go to another site although a local depot could serve it:
+// IsLocalDepotSlow reports whether the next stream of a bulk read should go to another site although a local depot could serve it:
 // that depot's streams are much slower than the remote ones. If none of those has run lately while the site's link has room, one
 // is started to find out. On a full link both kinds are equally slow, so readers stay with their site's cache.
 func (f *Flow) IsLocalDepotSlow(depot exnode.Depot) bool {
@@ -99,12 +101,10 @@ func (f *Flow) IsLocalDepotSlow(depot exnode.Depot) bool {
 		return false
 	case time.Since(f.queuedAt) < rateRetention && host.totalActiveSeconds < f.getMaxQueueTime().Seconds(): // its disk may be reading
 		return false
-	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
-		return false
-	case time.Since(f.remote.updatedAt) < rateRetention:
+	case time.Since(f.remote.updatedAt) < directTrialInterval:
 		return idleLateFactor*host.predictStreamRate() < f.remote.getCurrentStreamRate()
 	default:
-		return f.hasClearPaths && host.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
+		return (f.hasClearPaths || f.hasRemoteRoom) && host.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
 	}
 }
 

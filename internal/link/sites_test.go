@@ -55,3 +55,21 @@ func TestLimitReachesEveryDiskOfALANAndAnyRateOfALongPath(t *testing.T) {
 		require.InEpsilon(t, path.targetRate, peakRate, 0.01, name)
 	}
 }
+
+func TestSlowLocalDepotIsBypassedAlthoughItsLinkHasAQueueAndEveryRequestHasStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, startedAt := exnode.Depot{Site: "near", Address: "local"}, time.Now()
+		flow := NewNetwork(t.Context(), Config{Site: "near", MeasureRoundTrip: func(_ context.Context, address string) (time.Duration, error) {
+			if address == local.Address && time.Since(startedAt) > time.Second {
+				return 2 * testRoundTrip, nil
+			}
+			return testRoundTrip, nil
+		}}).Receive
+		for _, origin := range []exnode.Depot{local, {Site: "far"}} {
+			defer flow.StartRelayedStream(local, origin, 1<<20).Finish(false)
+		}
+		flow.ChooseUnit(0)
+		time.Sleep(10 * time.Second)
+		require.True(t, flow.IsLocalDepotSlow(local))
+	})
+}
