@@ -49,6 +49,22 @@ Several subscriptions cannot share one copy. Each moves a replaced directory asi
 - The last shard repeated its pass until nothing had changed. Slurm's log, which gets that shard's own progress lines, would then fail any tree whose walk takes 10 s. Appends no longer count.
 - A piece was registered, stamped and committed in three rounds. The stamp now travels with the last registration.
 
+## Figures
+
+`go run ./bench/hosts -scale 5 -duration 16s shard-tree shard-file`, both at once on an idle machine with 32 cores: hosts of 150 Mbit/s, 80 ms, sources on tmpfs, and 290 MB for each host.
+The rate over that of one host, which reaches 83 to 95% of its link; median (worst) of three. The target (H5) is 3.6 and 7.
+
+| Source, command | da82e7c4, 4 hosts | 8 hosts | 66118b65, 4 hosts | 8 hosts |
+|---|---|---|---|---|
+| Tree, `put` | 3.56 (3.54) | 7.06 (6.55) | 3.48 (3.26) | 6.00 (6.00) |
+| One file, `put` | 3.77 (3.73) | 7.38 (6.85) | 3.58 (3.52) | 6.14 (4.32) |
+| Tree, `get` | 3.88 (3.70) | 7.48 (7.22) | 3.77 (3.62) | 7.27 (6.59) |
+| One file, `get` | 4.07 (3.96) | 7.93 (7.62) | 3.96 (3.81) | 7.81 (7.68) |
+
+At da82e7c4, what `put` lacks is the uneven shares of small files, and the last shard's rounds with the managers and its second read of tmpfs. The later loss is not explained.
+The second series shared its machine with runs of `bench/links` that printed nothing, but one run of each commit on two cores, at a fifth of the rate, also fell from 6.9 to 5.5.
+There, the writers' site received data from other sites. So the clients seem to pass over idle local depots, which they have been able to do since uploads spread over a site.
+
 ## Checks
 
 `TestShardedPutsFollowTheirModel` and `TestShardedGetsFollowTheirModel` run shards late, twice, interrupted and with other counts while the source changes.
