@@ -59,11 +59,12 @@ to 384 MiB or a quarter of the live heap, and the limit is 5/8 of the host's mem
 
 ## 200 million allocations
 
-`bench/catalog -managers 3 -seed-files 2025000 -seed-extents 33 -max-lease 10m -count 3 election`, one run on four shared cores. The leader is killed three times, for 150 s each.
+`bench/catalog -managers 3 -seed-files 2025000 -seed-extents 33 -max-lease 10m -count 3 election`, and a tenth of that, one run each on four shared cores. The leader is killed three times, for 150 s each.
 The stub depots time the renewals of a 256th of the keys.
 
 | Allocations | Renewals/s | Least lease | Peak memory, MiB | Tables | All three start together |
 |---|---|---|---|---|---|
+| 20 million | 94,900 | 0.61 L | 1,025 | 1.2 GB | 9 s |
 | 200 million | 1,190,000 | 0.61 L | 1,142 | 12.1 GB | 77 s |
 
 The peak is that of the processes that ran at the end. The limit of 64 MiB on extents stays, since memory does not grow with the allocations. There were 100 depots, and none was stalled.

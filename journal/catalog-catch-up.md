@@ -43,6 +43,8 @@ Each file is a request of its own, so resuming needs no protocol: the leader rep
 | 3 million | 14 s | 820 MB | 876 MB | 165 ms |
 | 30 million | 93 s | 8,108 MB | 8,429 MB | 608 ms |
 
+A receiver that was killed after 654 MB of a catalog of 1,218 MB, and started again 5 s later, received 523 MB more.
+
 The release took 66 s for 10 million files without load, and its stream had 4,444 MB for 2,694 MB of tables.
 
 **Wrong guess.** At first the leader kept its log only from the snapshot's index. Raft knows just a lower bound of that index, and after a compaction beyond the bound would have sent a second
