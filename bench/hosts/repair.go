@@ -143,7 +143,7 @@ func measureRepairBesideUsers(t *trial) error {
 		}
 	}
 	time.Sleep(*runDuration / 2)
-	healthyRate := float64(readBytes.Swap(0)) / (*runDuration / 2).Seconds()
+	readBytes.Store(0)
 	var elapsed time.Duration
 	_, err = t.measureStep(func() (err error) {
 		elapsed, err = t.loseWriterSite()
@@ -151,7 +151,7 @@ func measureRepairBesideUsers(t *trial) error {
 	})
 	stopUsers()
 	t.addFigure("repair, % of W", 100*elapsed.Seconds()/getRepairWindow().Seconds())
-	t.addFigure("users, % of their healthy rate", 100*float64(readBytes.Load())/elapsed.Seconds()/healthyRate)
+	t.addFigure("users read, MB/s", float64(readBytes.Load())/elapsed.Seconds()/1e6)
 	return errors.Join(err, users.Wait(), t.checkRepairedRun(r))
 }
 
