@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -32,6 +33,9 @@ const maxCallCount = 224
 // It waits up to queueTimeFactor timeouts longer for one that is still ready.
 const queueTimeFactor = 10
 
+// A verification yields to users on the depots' disks, so its duration depends on their load. The manager ends it if a depot stalls.
+const maxVerificationTime = 24 * time.Hour
+
 // call is one RPC. It has one attempt in flight at a time.
 type call struct {
 	client  *Client
@@ -46,6 +50,9 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 	maxTime := timeout + serverTime
 	if len(c.body) >= minLargeRequestBytes {
 		maxTime += queueTimeFactor * min(timeout, time.Hour)
+	}
+	if c.request.URL.Path == pbconnect.MaintenanceServiceVerifyFilesProcedure {
+		maxTime = max(maxTime, maxVerificationTime)
 	}
 	c.periods, c.dueAt = c.newValidity(parent, timeout, maxTime), time.Now().Add(serverTime)
 	attemptCtx, _, stop := wait.WithStallTimeout(parent, maxTime, context.DeadlineExceeded)

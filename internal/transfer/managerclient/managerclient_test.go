@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/rpc/validity"
 )
@@ -126,6 +127,20 @@ func TestLongPollOutlastsTheTimeoutOnlyAtAReadyManager(t *testing.T) {
 			require.NoError(t, err)
 			start := time.Now()
 			_, err = newTestClient(t, &fakeManager{status: http.StatusOK, probeDelay: probeDelay, callDelay: 90 * time.Second}).Do(request) //nolint:bodyclose // it is in memory
+			require.Equal(t, probeDelay == 0, err == nil)
+			require.Equal(t, expectedElapsed, time.Since(start))
+		})
+	}
+}
+
+func TestVerificationOnBusyDisksLastsAsLongAsItsManagerIsReady(t *testing.T) {
+	const callDelay, url = 20 * time.Minute, "https://manager.invalid" + pbconnect.MaintenanceServiceVerifyFilesProcedure
+	for probeDelay, expectedElapsed := range map[time.Duration]time.Duration{0: callDelay, time.Hour: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			request, err := http.NewRequestWithContext(WithServerTime(t.Context(), time.Minute), http.MethodPost, url, nil)
+			require.NoError(t, err)
+			client, start := newTestClient(t, &fakeManager{status: http.StatusOK, probeDelay: probeDelay, callDelay: callDelay}), time.Now()
+			_, err = client.Do(request) //nolint:bodyclose // it is in memory
 			require.Equal(t, probeDelay == 0, err == nil)
 			require.Equal(t, expectedElapsed, time.Since(start))
 		})
