@@ -17,8 +17,9 @@ const (
 	// maxRecordSize is that of a whole block. A record is a block or a hash list, followed by its CRC-32C.
 	maxRecordSize = exnode.BlockSize + crc32.Size
 	// Beyond maxBacklogBytes, the oldest blocks that wait for the disk are dropped, so a slow disk delays no reader.
-	// While the disk is busy, readers share a fill only if they are within this distance of each other.
-	maxBacklogBytes = 256 << 20
+	maxBacklogBytes = 64 << 20
+	// While the disk is not written, readers share a fill only if they are within maxBlockedBacklogBytes of each other.
+	maxBlockedBacklogBytes = 256 << 20
 	// blockOverhead is about the memory that a block takes apart from its data.
 	blockOverhead = 256
 )
@@ -110,7 +111,7 @@ func (c *Cache) addBlock(key blockKey, data []byte, replicas []exnode.Replica) {
 	added.referenceCount.Add(1)
 	c.endPendingLocked(added)
 	c.backlog, c.backlogBytes = append(c.backlog, added), c.backlogBytes+key.getLength()+blockOverhead
-	for c.backlogBytes > maxBacklogBytes {
+	for c.backlogBytes > maxBlockedBacklogBytes || c.backlogBytes > maxBacklogBytes && !c.isBlocked {
 		c.popBacklogLocked()
 	}
 	wait.Notify(c.wakeWriter)

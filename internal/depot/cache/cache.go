@@ -66,6 +66,7 @@ type Cache struct {
 	blocks                     map[blockKey]*block
 	backlog                    []*block // loaded and not yet written, oldest first
 	pendingBytes, backlogBytes int64
+	isBlocked                  bool // the writer's last pass could not write
 	// files is in the order of creation, since lookups use Peek.
 	files          *simplelru.LRU[extentKey, *extentFile]
 	sizeBytes      int64 // of files

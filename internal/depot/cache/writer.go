@@ -178,6 +178,7 @@ func (c *Cache) trimToLimit(limitBytes int64, isBlocked bool) (isEmpty bool) {
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isBlocked = isBlocked
 	for len(c.backlog) > 0 && now.Sub(c.backlog[0].loadedAt) >= maxAge {
 		c.popBacklogLocked()
 	}
