@@ -44,6 +44,9 @@ Its disks have a 40th of the real rate and its extents 4 MiB, so one turn of a d
 - **Writing the cache in gaps of 2 s.** A disk that is half busy has such gaps, and each write then delayed the next read by a whole turn.
 - **Comparing a cache's request with the site's other caches.** In a broadcast, requests wait for peers for very different times. The simulated lag rose from 3.0 s to between 3.4 and 21.6 s.
   The comparison now applies only while the link has room, and the lag is 2.9 to 3.7 s, as before.
+- **Leaving a slow local depot only with a backlog of unstarted bytes.** The smaller window leaves none, so `slow-cache` took 23 and 82 s, against 17 and 20 s without depots.
+  Without that condition it took 15.9 s against 14.5. Followers keep it, because their simulated lag rose to 8 or 9 s without.
+- **A backlog of 256 MiB in every cache.** Depots took 2.9 CPU s/GB for a `get` on loopback instead of 2.3, so the larger size applies only while the disk is not written.
 - **Declining at once.** The first of eight readers went direct, and the second made the cache load the same extent. All early extents crossed the link twice.
 - **Bypassing a local depot only at eight times its rate while the link is full.** It changed nothing (1.94 against 1.76), because the cause was the one above. Removed.
 - **Wrong guess:** that the caches' cost was their disk writes. Without writes they still took the depots' links, which carry each relayed byte twice.
@@ -56,6 +59,7 @@ first 128 MiB cross its link side by side. Followers with the writer's rate neve
 
 ## Open
 
+- A follower beside depots that are slow but have idle disks may stay with them, by the condition above.
 - Local reads raise the goodput from which the window and the stream limit follow. Eight readers on a slow link had most of a run in flight, and a request of 1 MiB took 15 s.
 - On a long path each section starts on a cold connection. About 30 round trips pass until a `get` has its full rate, and the last request takes 12 more.
 - An extent whose replicas are all on slow or lost disks waits for a whole section, even if the reader lacks only a part.

@@ -95,6 +95,7 @@ func (f *Fetcher) rankSource(candidate source, t *task) rank {
 	if candidate.kind == kindReplica {
 		condition = f.health.GetCondition(candidate.Depot)
 	}
+	mayWaitForPeers := candidate.kind == kindSiteCache && len(t.AvoidedSites) > 0 // only followers avoid sites
 	switch site := candidate.Depot.Site; {
 	case candidate.State == exnode.StateAbsent || candidate.State == exnode.StateCorrupt:
 		return rankBad
@@ -102,7 +103,7 @@ func (f *Fetcher) rankSource(candidate source, t *task) rank {
 		return rankUnreachable
 	case site != f.config.Site && slices.Contains(t.AvoidedSites, site):
 		return rankAvoided
-	case condition == link.Avoided || site == f.config.Site && t.isBulk() && f.flow.IsLocalDepotSlow(candidate.Depot):
+	case condition == link.Avoided || site == f.config.Site && t.isBulk() && f.flow.IsLocalDepotSlow(candidate.Depot, mayWaitForPeers):
 		return rankSlow
 	case candidate.kind != kindReplica:
 		return rankCache

@@ -74,7 +74,7 @@ func TestLocalSiteIsLeftOnlyIfItIsSlowerThanTheLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			flow := newWideAreaFlow(t)
 			usedShares, _ := runStreams(flow, map[exnode.Site]int64{"": localRate, "far": 50e6}, func() exnode.Site {
-				return map[bool]exnode.Site{true: "far"}[flow.IsLocalDepotSlow(exnode.Depot{})]
+				return map[bool]exnode.Site{true: "far"}[flow.IsLocalDepotSlow(exnode.Depot{}, true)]
 			})
 			require.InDelta(t, map[bool]float64{true: 0.85}[isSlow], usedShares["far"], map[bool]float64{true: 0.2}[isSlow])
 		})

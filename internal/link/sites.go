@@ -91,20 +91,23 @@ func (f *Flow) HasDiskWaits() bool {
 // IsLocalDepotSlow reports whether the next stream of a bulk read should go to another site although a local depot could serve it:
 // that depot's streams are much slower than the remote ones. If none of those has run lately while the site's link has room, one
 // is started to find out. On a full link both kinds are equally slow, so readers stay with their site's cache.
-func (f *Flow) IsLocalDepotSlow(depot exnode.Depot) bool {
+// A cache that mayWaitForPeers often looks slow without being so, and needs stronger evidence.
+func (f *Flow) IsLocalDepotSlow(depot exnode.Depot, mayWaitForPeers bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	_, host := f.getMeters(depot)
 	f.remote.advanceTime(time.Now())
-	switch {
+	switch sinceDirect := time.Since(f.remote.updatedAt); {
 	case host.streamCount < minStreams || !f.isMeasured(host): // these keep its rate current
 		return false
 	case time.Since(f.queuedAt) < rateRetention && host.totalActiveSeconds < f.getMaxQueueTime().Seconds(): // its disk may be reading
 		return false
-	case time.Since(f.remote.updatedAt) < directTrialInterval:
+	case mayWaitForPeers && f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
+		return false
+	case sinceDirect < directTrialInterval, mayWaitForPeers && sinceDirect < rateRetention:
 		return idleLateFactor*host.predictStreamRate() < f.remote.getCurrentStreamRate()
 	default:
-		return (f.hasClearPaths || f.hasRemoteRoom) && host.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
+		return (f.hasClearPaths || f.hasRemoteRoom && !mayWaitForPeers) && host.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
 	}
 }
 

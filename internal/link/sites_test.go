@@ -70,6 +70,7 @@ func TestSlowLocalDepotIsBypassedAlthoughItsLinkHasAQueueAndEveryRequestHasStart
 		}
 		flow.ChooseUnit(0)
 		time.Sleep(10 * time.Second)
-		require.True(t, flow.IsLocalDepotSlow(local))
+		require.True(t, flow.IsLocalDepotSlow(local, false))
+		require.False(t, flow.IsLocalDepotSlow(local, true))
 	})
 }
