@@ -11,8 +11,7 @@ acknowledged file showed no lease for the replica at that site, because that dep
 | Count it from when the follower appended the entry | The entry may have been in transit for any time |
 | **State the deadline on the proposer's monotonic clock.** Each lease poll returns a reading of that clock, taken after the poll was sent | A true lower bound, for about 20 bytes in each command |
 
-The bound is only reported. Sweeps are still scheduled from polled confirmations, so renewal is unchanged. Using it there would also remove the
-sweep that a late confirmation triggers; that needs the renewal storm as a gate, and was not tried.
+The bound was at first only reported, and sweeps were scheduled from polled confirmations. It is [now used there](leases-from-the-log.md).
 
 The first run of the reproduction with this fix then failed otherwise: a `put` whose reply the stopped leader never sent got the stored result, which
 proved no lease. It then tried for a minute to confirm the replica at the stopped site, and exited 7. The stored result now has the clock reading too.
