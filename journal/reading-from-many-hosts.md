@@ -47,6 +47,7 @@ Its disks have a 40th of the real rate and its extents 4 MiB, so one turn of a d
 - **Leaving a slow local depot only with a backlog of unstarted bytes.** The smaller window leaves none, so `slow-cache` took 23 and 82 s, against 17 and 20 s without depots.
   Without that condition it took 15.9 s against 14.5. Followers keep it, because their simulated lag rose to 8 or 9 s without.
 - **A backlog of 256 MiB in every cache.** Depots took 2.9 CPU s/GB for a `get` on loopback instead of 2.3, so the larger size applies only while the disk is not written.
+  They then took 2.8 against 2.9. The reference moved as much as the difference, so the gain is uncertain.
 - **Declining at once.** The first of eight readers went direct, and the second made the cache load the same extent. All early extents crossed the link twice.
 - **Bypassing a local depot only at eight times its rate while the link is full.** It changed nothing (1.94 against 1.76), because the cause was the one above. Removed.
 - **Wrong guess:** that the caches' cost was their disk writes. Without writes they still took the depots' links, which carry each relayed byte twice.
