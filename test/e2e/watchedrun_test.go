@@ -81,7 +81,9 @@ func (r watchedRun) writeStatus(status string) {
 
 func (r watchedRun) endWatch(watch *harness.Command) client.PutResult {
 	r.t.Helper()
-	r.writeStatus("0")
+	if status, _ := os.ReadFile(r.untilFile); string(status) != "0\n" { // another watch would fail if it saw the file truncated
+		r.writeStatus("0")
+	}
 	return harness.DecodeLastLine[client.PutResult](watch.Wait().RequireExitCode(0))
 }
 
