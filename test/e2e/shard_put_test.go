@@ -34,6 +34,8 @@ func TestShardedPut(t *testing.T) {
 		"recipe of the guide":             testShardRecipeOfTheGuide,
 		"growing logs hold up nothing":    testGrowingLogsHoldUpNoShard,
 		"other sources are never mixed":   testPiecesOfOtherSourcesAreNeverMixed,
+		"deleted source fails the last":   testShardsFailIfADeclaredSourceIsGone,
+		"saved share awaits the removal":  testSavedShareIsNotRepeatedBeforeARemoval,
 		"follower gets the divided files": testFollowerGetsDividedFiles,
 	})
 }
@@ -192,12 +194,7 @@ func TestShardChecksAllOfAnOutputBeforeItsRemoval(t *testing.T) {
 	watches := []*harness.Command{run.startShard("0/2", flags...), run.startShard("1/2", flags...)}
 	files := run.renameIntoPlace("plt1", name, string(sampledata.GenerateBytes("plot", 1<<20)))
 	run.waitUntilPublished("plt1", files)
-	cluster.Kill(cluster.Depots()...)
-	for _, path := range listAllocationFiles(t, cluster) {
-		require.NoError(t, os.WriteFile(path, make([]byte, 2<<20), 0o600))
-	}
-	cluster.Start(cluster.Depots()...)
-	cluster.WaitUntilReady()
+	overwriteAllocations(t, cluster)
 
 	run.renameIntoPlace("plt2", "a", "newer")
 	harness.WaitUntil(t, "the damage is found", func() bool {
@@ -335,4 +332,58 @@ func testFollowerGetsDividedFiles(t *testing.T, user harness.User) {
 	}
 	require.Equal(t, byteCount, harness.DecodeLastLine[client.GetResult](follower.Wait().RequireExitCode(0)).Bytes)
 	require.NoError(t, sampledata.Compare(source, copyPath))
+}
+
+func testShardsFailIfADeclaredSourceIsGone(t *testing.T, user harness.User) {
+	source, _ := writeShardedTree(t)
+	runPut(user, source, "/deleted", "--shard", "0/2")
+	require.NoError(t, os.Remove(source+"/larger"))
+	require.Contains(t, user.Run("put", source, "/deleted", "--shard", "1/2").RequireExitCode(6).Stderr, `"/deleted/larger"`)
+	user.MustRun("uploads", "abort", "/deleted")
+	requireRemoteTree(t, user, "/deleted", source)
+}
+
+func TestLastShardSavesDamagedFilesAgainBeforeTheirRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
+	source, name := t.TempDir(), "a"
+	for !(client.Shard{Count: 2}).Owns("/run/" + name) {
+		name += "a"
+	}
+	content := harness.WriteRandomFile(t, source+"/"+name, 1<<20)
+	runPut(cluster.User, source, "/run", "--shard", "0/2", "--remove-source")
+	overwriteAllocations(t, cluster)
+
+	require.NotContains(t, cluster.MustRun("put", source, "/run", "--shard", "1/2", "--remove-source").Stderr, "has changed")
+	require.NoFileExists(t, source+"/"+name)
+	requireRemoteContent(t, cluster.User, "/run/"+name, content)
+}
+
+// overwriteAllocations damages every replica that has a file of its own.
+func overwriteAllocations(t *testing.T, cluster *harness.Cluster) {
+	cluster.Kill(cluster.Depots()...)
+	for _, path := range listAllocationFiles(t, cluster) {
+		require.NoError(t, os.WriteFile(path, make([]byte, 2<<20), 0o600))
+	}
+	cluster.Start(cluster.Depots()...)
+	cluster.WaitUntilReady()
+}
+
+// The last shard may be removing the sources while the job's script is submitted again.
+func testSavedShareIsNotRepeatedBeforeARemoval(t *testing.T, user harness.User) {
+	source, _ := writeShardedTree(t)
+	expected := readFiles(t, source+"/a")
+	runShard := func(shard string) client.PutResult {
+		return runPut(user, source, "/resubmitted", "--remove-source", "--include", "a", "--shard", shard)
+	}
+	runShard("0/2")
+	harness.WriteRandomFile(t, source+"/a/vanishing", twoPieceSize)
+	require.True(t, runShard("0/2").AwaitsShards)
+	require.NoError(t, os.Remove(source+"/a/vanishing"))
+
+	require.False(t, runShard("1/2").AwaitsShards)
+	saved := t.TempDir()
+	user.MustRun("get", "/resubmitted", saved)
+	require.Equal(t, expected, readFiles(t, saved+"/a"))
+	require.Empty(t, readFiles(t, source+"/a"))
 }

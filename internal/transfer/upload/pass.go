@@ -38,6 +38,8 @@ type pass struct {
 	needsRepeat atomic.Bool
 	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
 	hasLostCopy atomic.Bool
+	// followsLostCopy is hasLostCopy of the previous pass.
+	followsLostCopy bool
 
 	entryMutex sync.Mutex // guards vanished and savedSources
 	// savedSources are in no output, and wait for the end of the pass, which shows whether they may be removed.
@@ -54,18 +56,19 @@ func (p *pipeline) saveTree() error {
 
 func (p *pipeline) runPasses() error {
 	p.passCount = 0
-	for needsRepeat := true; needsRepeat; {
+	for needsRepeat, hasLostCopy := true, false; needsRepeat; {
 		p.passCount++
 		p.resetResults(p.removals.getTotals())
 		current := &pass{pipeline: p, mayRepeat: p.passCount < maxPassCount, declarations: newDeclarations(p.marked)}
 		current.end, _ = p.readEnd()
-		current.found.bySource = map[string]*candidate{}
+		current.found.bySource, current.followsLostCopy = map[string]*candidate{}, hasLostCopy
 		var err error
 		if needsRepeat, err = current.runStages(); err != nil {
 			return err
 		} else if _, err := p.readEnd(); err != nil && !p.hasFinishedRun && !p.isSharded() {
 			p.recordError(err)
 		}
+		hasLostCopy = current.hasLostCopy.Load()
 	}
 	return nil
 }
@@ -235,9 +238,9 @@ func (p *pass) planTree() error {
 	return p.tree.CheckMatches()
 }
 
-// chooseReplicaCheck leaves it to each shard to have the replicas of its share re-read.
+// chooseReplicaCheck leaves it to each shard to have the replicas of its share re-read, until a removal has found damage.
 func (p *pass) chooseReplicaCheck() replicaCheck {
-	if p.shardStatus != nil {
+	if p.shardStatus != nil && !p.followsLostCopy {
 		return skipReplicas
 	}
 	return rereadReplicas

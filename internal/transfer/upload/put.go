@@ -81,6 +81,7 @@ type pipeline struct {
 	share       shard.Shard
 	shardStatus *pb.ShardStatus // nil until the share is saved
 	sentPieces  sync.Map        // of sentPiece, by remote path
+	skipsShare  bool            // see listSavedShares
 }
 
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
@@ -98,7 +99,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		if p.session != nil { // a symbolic link in the destination may change before the next session
 			destination, state.hasHadSession = Destination{Path: p.root}, true
 		}
-		if err == nil {
+		if err == nil && !p.skipsShare {
 			err = state.tree.CheckMatches()
 		}
 		result.TransferredBytes += earlier.TransferredBytes
@@ -283,8 +284,15 @@ func (p *pipeline) openRoot(e *Engine, destination Destination) error {
 		return err
 	} else if err := p.checkEarlierSessions(); err != nil {
 		return err
+	}
+	savedShares, err := p.listSavedShares()
+	if err != nil {
+		return err
 	} else if err := p.openSession(upload); err != nil {
 		return err
+	}
+	if p.skipsShare = slices.Contains(savedShares, p.session.GetUploadID()); p.skipsShare {
+		p.remainders = nil
 	}
 	if !p.hasHadSession {
 		p.reportTakeover(root)

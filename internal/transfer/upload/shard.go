@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -34,9 +35,26 @@ func (o Options) validateShard() error {
 // isSharded reports whether the Put has other shards. p.share says whether the current pass leaves anything to them.
 func (p *pipeline) isSharded() bool { return p.options.Shard.IsDivided() }
 
+// listSavedShares returns the uploads at the root that have saved their shares, if the last shard is to remove the sources.
+// It may be doing so now, so such a shard does not walk again: it would declare names whose sources are about to vanish.
+func (p *pipeline) listSavedShares() (ids []exnode.UploadID, _ error) {
+	if !p.isSharded() || !p.options.RemoveSource || p.watch != nil {
+		return nil, nil
+	}
+	listed, err := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)})
+	for _, upload := range listed.GetUploads() {
+		if upload.GetShard().GetHasSavedShare() {
+			ids = append(ids, exnode.UploadID(upload.GetId()))
+		}
+	}
+	return ids, err
+}
+
 // saveShare is saveTree for a shard.
-func (p *pipeline) saveShare() error {
-	err := p.runPasses()
+func (p *pipeline) saveShare() (err error) {
+	if !p.skipsShare {
+		err = p.runPasses()
+	}
 	totals := p.totals
 	p.share, p.wasUnfinished = shard.Shard{}, p.tree.IsDirectory()
 	for err == nil && p.getOutcome() == session.Completed && !p.hasEndedShard() {
@@ -98,7 +116,7 @@ func (p *pass) awaitsShards() bool {
 // version. Appends do not count, because the log of a batch job gets this very command's messages. A watch relies on its outputs.
 func (p *pass) recordLateChange(version sentVersion) {
 	switch source := version.source; {
-	case p.shardStatus == nil || p.watch != nil || source.hasContent() || source.prefix != nil:
+	case p.shardStatus == nil || p.watch != nil || p.followsLostCopy || source.hasContent() || source.prefix != nil:
 	case !p.mayRepeat:
 		p.recordError(fmt.Errorf("%s stays unfinished: %s: %w", p.root, version.entry.Path, localsource.ErrChanged))
 	case !p.needsRepeat.Swap(true):

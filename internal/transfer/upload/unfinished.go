@@ -17,13 +17,14 @@ func (o *operation) isOtherActiveUpload(upload *pb.UploadInfo) bool {
 	return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && exnode.UploadID(upload.GetId()) != o.session.GetUploadID()
 }
 
-// reportUnfinished follows the completion of the upload. A watch answers for its whole run, and so fails if that is still unfinished.
+// reportUnfinished follows the completion of the upload. A watch answers for its whole run, and the last shard for the
+// whole tree, so they fail if that is still unfinished.
 func (o *operation) reportUnfinished() error {
 	if status := o.session.GetRunStatus(); status.GetState() == pb.RunState_RUN_STATE_OPEN {
 		o.sendNotice(fmt.Sprintf("this part is saved, and %s stays unfinished until %d more have succeeded", o.root,
 			status.GetUnfinishedPartCount()))
 		return nil
-	} else if o.options.Watch != nil {
+	} else if o.mustFinishRoot() {
 		return o.checkFinished()
 	} else if !o.wasUnfinished || o.ctx.Value(batchKey{}) != nil {
 		return nil
@@ -32,6 +33,10 @@ func (o *operation) reportUnfinished() error {
 		o.sendNotice(errors.Unwrap(err).Error())
 	}
 	return nil
+}
+
+func (o *operation) mustFinishRoot() bool {
+	return o.options.Watch != nil || o.options.Shard.IsDivided()
 }
 
 // checkFinished fails with errStillUnfinished if the root has marks, although the operation has saved all that it had.
@@ -43,7 +48,7 @@ func (o *operation) checkFinished() error {
 	listed, err := o.cluster.Uploads.ListUploads(o.ctx, &pb.ListUploadsRequest{Path: []byte(o.root), IncludeMissing: true})
 	if err != nil {
 		return err
-	} else if index := slices.IndexFunc(listed.GetUploads(), o.isOtherActiveUpload); index >= 0 && o.options.Watch != nil {
+	} else if index := slices.IndexFunc(listed.GetUploads(), o.isOtherActiveUpload); index >= 0 && o.mustFinishRoot() {
 		o.sendNotice(fmt.Sprintf("%s %v: upload %d by %s is running", o.root, errStillUnfinished, listed.GetUploads()[index].GetId(), listed.GetUploads()[index].GetOwner()))
 		return nil
 	}
