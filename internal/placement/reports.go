@@ -77,8 +77,9 @@ func (p *Pool) IsSaturated(now time.Time, depot exnode.DepotID) bool {
 // typicalRates are bytes per second of one depot, or zero if no depot has reported them.
 type typicalRates struct {
 	// intake is the median at the site where that is highest. At the others, the sources may have been the limit.
-	intake float64
-	disk   float64 // the median of the pool
+	intake        float64
+	disk          float64 // the median of the medians of diskSiteCount sites
+	diskSiteCount int
 	// diskSeconds and backlogSeconds are the medians of the sites' loads.
 	diskSeconds, backlogSeconds float64
 	computedAt                  time.Time
@@ -89,16 +90,17 @@ func (p *Pool) getTypicalRates(now time.Time) typicalRates {
 		return p.typical
 	}
 	p.typical = typicalRates{computedAt: now}
-	var diskRates, intakeRates []int64
+	var diskRates, intakeRates, siteDiskRates []int64
 	for _, site := range p.sites {
-		intakeRates = intakeRates[:0]
+		intakeRates, diskRates = intakeRates[:0], diskRates[:0]
 		for _, depot := range site.depots {
 			diskRates, intakeRates = append(diskRates, depot.load.GetDiskRate()), append(intakeRates, depot.load.GetIntakeRate())
 		}
-		site.intakeRate = findMedianRate(intakeRates)
+		site.intakeRate, siteDiskRates = findMedianRate(intakeRates), append(siteDiskRates, int64(findMedianRate(diskRates)))
 		p.typical.intake = max(p.typical.intake, site.intakeRate)
 	}
-	p.typical.disk = findMedianRate(diskRates)
+	siteDiskRates = slices.DeleteFunc(siteDiskRates, func(rate int64) bool { return rate == 0 })
+	p.typical.disk, p.typical.diskSiteCount = findMedianRate(siteDiskRates), len(siteDiskRates)
 	diskSeconds, backlogSeconds := []float64{0}, []float64{0}
 	for _, site := range p.sites {
 		if load := p.sumLoads(now, site); load.diskSeconds > 0 {
@@ -185,7 +187,7 @@ func (p *Pool) EstimateReceiveTime(now time.Time, site exnode.Site) time.Duratio
 // EstimateDiskTime returns how long a new replica of byteCount bytes would wait for a typical disk, or zero if that is unknown.
 func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	typical := p.getTypicalRates(now)
-	if typical.disk == 0 {
+	if typical.diskSiteCount < 2 { // the one may be the slow one
 		return 0
 	}
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)

@@ -65,6 +65,7 @@ type HopProgress struct {
 	Hop           int
 	ReceivedBytes int64 // so far, including framing
 	Activity      Activity
+	IsDiskQueue   bool // with ActivityQueued: it waits for the depot's disk, and not for a link
 }
 
 // StoreResult is the result of one item.
@@ -100,10 +101,9 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 		},
 		BodySize: bodySize,
 		OnEvent: func(event *pb.StoreEvent) {
-			if event.GetProgress().GetActivity() == ActivityQueued {
+			if call.recordEvent(event); event.GetProgress().GetActivity() == ActivityQueued {
 				ReportQueued(ctx)
 			}
-			call.recordEvent(event)
 		},
 	})
 	if err == nil {
@@ -203,7 +203,9 @@ func (c *storeCall) recordEvent(event *pb.StoreEvent) {
 		c.request.OnLoad(event.Load)
 	}
 	if event.Progress != nil && c.request.OnProgress != nil {
-		c.request.OnProgress(HopProgress{Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity})
+		c.request.OnProgress(HopProgress{
+			Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity, IsDiskQueue: event.Progress.IsDiskQueue,
+		})
 	}
 	// Surplus outcomes are ignored: an error here would charge them to the first hop.
 	for _, outcome := range event.Outcomes[:min(len(event.Outcomes), len(c.results)-c.resultCounts[hop])] {

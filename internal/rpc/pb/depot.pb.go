@@ -264,6 +264,7 @@ type DepotProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ProcessedBytes int64                  `protobuf:"varint,1,opt,name=processed_bytes,json=processedBytes,proto3" json:"processed_bytes,omitempty"`
 	Activity       DepotActivity          `protobuf:"varint,2,opt,name=activity,proto3,enum=depotfs.v1.DepotActivity" json:"activity,omitempty"`
+	IsDiskQueue    bool                   `protobuf:"varint,210,opt,name=is_disk_queue,json=isDiskQueue,proto3" json:"is_disk_queue,omitempty"` // with DEPOT_ACTIVITY_QUEUED: the queue is that of this depot's disk, and not that of a link
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -310,6 +311,13 @@ func (x *DepotProgress) GetActivity() DepotActivity {
 		return x.Activity
 	}
 	return DepotActivity_DEPOT_ACTIVITY_UNSPECIFIED
+}
+
+func (x *DepotProgress) GetIsDiskQueue() bool {
+	if x != nil {
+		return x.IsDiskQueue
+	}
+	return false
 }
 
 // DepotFailure says why a depot gave up on the depot that it was sending to.
@@ -2331,10 +2339,11 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\tLinkLimit\x12(\n" +
 	"\x04link\x18\x01 \x01(\v2\x14.depotfs.v1.SiteLinkR\x04link\x12%\n" +
 	"\x0etransfer_count\x18\x02 \x01(\x01R\rtransferCount\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"o\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"\x94\x01\n" +
 	"\rDepotProgress\x12'\n" +
 	"\x0fprocessed_bytes\x18\x01 \x01(\x03R\x0eprocessedBytes\x125\n" +
-	"\bactivity\x18\x02 \x01(\x0e2\x19.depotfs.v1.DepotActivityR\bactivity\"B\n" +
+	"\bactivity\x18\x02 \x01(\x0e2\x19.depotfs.v1.DepotActivityR\bactivity\x12#\n" +
+	"\ris_disk_queue\x18\xd2\x01 \x01(\bR\visDiskQueue\"B\n" +
 	"\fDepotFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\"\x94\x01\n" +

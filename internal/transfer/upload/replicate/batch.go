@@ -79,6 +79,8 @@ type hop struct {
 	isReadable bool
 	// isLate means that another hop replaces it, unless it finishes first.
 	isLate bool
+	// isInDiskQueue is from the last report of a store.
+	isInDiskQueue bool
 	// isDuplicate means that it repeats a batch of up to maxDirectBytes, which is not reported as sent again.
 	isDuplicate bool
 

@@ -69,6 +69,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 		stream.Advance(progress.ReceivedBytes)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		h.isInDiskQueue = progress.IsDiskQueue
 		s.recordProgress(b, h, progress.ReceivedBytes)
 	}
 	bodies := newBodyReaders(h.extents, outcomes)
@@ -151,18 +152,18 @@ func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
 }
 
 // recordQueued takes a report that h waits for its turn at a depot, which counts as progress.
-// A wait for bytes is one for the site's link, so later batches prefer other sites. A fill that waits for the disk can still be late.
+// A wait for bytes is one for the site's link, so later batches prefer other sites. A hop that waits for the disk can still be late.
 func (s *Scheduler) recordQueued(b *batch, h *hop) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	h.progressedAt, h.stalledTime, b.idleTime, s.idleTime = now, 0, 0, 0
-	if h.method != methodStore && h.receivedBytes == b.byteCount {
+	if h.isInDiskQueue || h.method != methodStore && h.receivedBytes == b.byteCount {
 		return
 	}
 	if now.Sub(h.queuedAt) > wire.QueueReportTimeout {
 		for _, candidate := range s.known {
-			if candidate.Site == h.target.Site && !h.isLocal && (h.method != methodStore || candidate.ID == h.target.ID) {
+			if candidate.Site == h.target.Site && !h.isLocal {
 				s.health.Avoid(candidate.ID, link.MinAvoidance)
 			}
 		}

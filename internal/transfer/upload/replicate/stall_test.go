@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // hungSyncClient has the depots of its own site receive each transfer and keep reporting, but never finish it.
@@ -44,6 +45,34 @@ func TestDepotWithHungSyncsIsReplacedWithinTheTimeout(t *testing.T) {
 			scheduler := depots.startScheduler(t)
 			scheduler.update(func() { scheduler.config.Depots = hungSyncClient{fakeClient{depots, host{"site-0", "client"}}} })
 			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, int64(test.size))), testTimeout/2, "%+v", test)
+		})
+	}
+}
+
+// slowDiskClient has the depots of its own site receive each store, and then keep it in their disks' queues.
+type slowDiskClient struct{ fakeClient }
+
+func (c slowDiskClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
+	results, err := c.fakeClient.Store(ctx, request)
+	if err != nil || request.Chain[0].Site != c.site {
+		return results, err
+	}
+	for sleep(ctx, wire.ProgressInterval) == nil {
+		request.OnLoad(&pb.DepotLoad{FreeBytes: 1 << 40, UnsealedBytes: request.Items[0].Length, DiskRate: 10e3, Saturated: true})
+		request.OnProgress(depotclient.HopProgress{ReceivedBytes: MaxBatchBytes, Activity: depotclient.ActivityQueued, IsDiskQueue: true})
+		depotclient.ReportQueued(ctx)
+	}
+	results[0].Hops[0].Err = depotclient.ErrUnknown
+	return results, ctx.Err()
+}
+
+func TestStoreLeavesTheQueueOfASlowDiskAtTheWritersSite(t *testing.T) {
+	for _, size := range []int64{1000, 100 << 10, 3 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(5, 3)
+			scheduler := depots.startScheduler(t)
+			scheduler.update(func() { scheduler.config.Depots = slowDiskClient{fakeClient{depots, host{"site-0", "client"}}} })
+			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, size)), testTimeout/2, "size %d", size)
 		})
 	}
 }
