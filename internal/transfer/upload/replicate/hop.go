@@ -195,6 +195,7 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 		s.flow.RecordPulledBytes(h.target.Site, receivedBytes-h.receivedBytes)
 	} else {
 		s.pushed.Record(h.answeredAt, receivedBytes-h.receivedBytes, 0)
+		s.trial.pushedBytes += receivedBytes - h.receivedBytes
 	}
 	if h.receivedBytes, h.progressedAt, h.stalledTime = receivedBytes, h.answeredAt, 0; receivedBytes == b.byteCount {
 		s.recordCompletion(h)

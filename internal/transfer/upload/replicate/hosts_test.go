@@ -29,8 +29,9 @@ type hostPool struct {
 	startFault func(*fakeDepots)
 }
 
-// hostPoolResult has shares: of the bound, of the run that the writers sent, and of the fullest depot over its site's mean.
-type hostPoolResult struct{ boundShare, sentShare, fullestShare float64 }
+// hostPoolResult has shares: of the bound, of the run that the writers sent and that their site holds,
+// and of the fullest depot over its site's mean.
+type hostPoolResult struct{ boundShare, sentShare, localShare, fullestShare float64 }
 
 func (p hostPool) newDepots(random *rand.Rand) *fakeDepots {
 	c := collaboration{depotCount: p.depotCount}
@@ -84,6 +85,7 @@ func (p hostPool) saveRun(t *testing.T, seed uint64, boundTime time.Duration) (r
 	for _, candidate := range depots.candidates {
 		siteBytes[candidate.Site] += float64(depots.disks[candidate.ID].storedBytes)
 	}
+	result.localShare = siteBytes[formatSite(0)] / totalBytes
 	for _, candidate := range depots.candidates {
 		if meanBytes := siteBytes[candidate.Site] / float64(p.depotCount); meanBytes >= 32<<20 {
 			result.fullestShare = max(result.fullestShare, float64(depots.disks[candidate.ID].storedBytes)/meanBytes)
@@ -172,6 +174,22 @@ func TestUploadUsesTheSumOfASitesHosts(t *testing.T) {
 			require.Less(t, result.sentShare, 1.2, name)
 		})
 	}
+}
+
+func TestWriterSiteIsPassedOverOnlyIfItsDepotsAreTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := listHostPools()["slow hosts"]
+		pool.depotCount, pool.hostRate, pool.writerRate, pool.writerCount = 2, 1000*megabit, 70*megabit, 4
+		result := pool.saveRun(t, 1, 15*time.Second)
+		t.Logf("slow clients: %+v", result)
+		require.Greater(t, result.localShare, 0.95)
+
+		pool.depotCount, pool.hostRate, pool.writerRate, pool.writerCount = 3, 50*megabit, 300*megabit, 1
+		pool.siteRates = slices.Repeat(pool.siteRates, 2)
+		result = pool.saveRun(t, 1, 2*time.Minute)
+		t.Logf("slow depots: %+v", result)
+		require.Greater(t, result.boundShare, 0.7, "the writer's site can take only half")
+	})
 }
 
 func TestSlowSiteOrDepotDoesNotSetThePace(t *testing.T) {

@@ -70,6 +70,7 @@ type Scheduler struct {
 	isSurveying    map[exnode.DepotID]bool
 	lacksFillUntil map[exnode.DepotID]time.Time
 	slowSites      map[exnode.Site]*probation
+	trial          directTrial
 	endedRates     []endedRate
 	// goodput measures the bytes that leave the writer's site, and pushed those that the client sends.
 	goodput, pushed placement.RateMeter
@@ -249,6 +250,7 @@ func (s *Scheduler) runTicker() {
 				}
 				s.checkIdleBatches(now)
 				s.adjustDiskWindow(now)
+				s.advanceTrial(now)
 				tickedAt = now
 			})
 		}

@@ -100,11 +100,3 @@ func (s *Scheduler) mayStore(byteCount int64) bool {
 		return s.hasFreeStream()
 	}
 }
-
-// isWriterSiteKeepingUp reports whether the first replica of a batch of byteCount bytes should go to the writer's site.
-// The links of its depots are not the limit if they are on this host, or if the client has a rate limit.
-func (s *Scheduler) isWriterSiteKeepingUp(now time.Time, byteCount int64) bool {
-	site := s.config.WriterSite
-	hasFullLinks := s.flow.GetRoundTrip() > 0 && !s.flow.IsPaced() && s.pool.HasFullHostLinks(now, site, byteCount)
-	return !hasFullLinks && !s.pool.HasSlowDisks(now, site)
-}
