@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
@@ -59,4 +60,18 @@ func FuzzMergeObservations(f *testing.F) {
 			require.Empty(t, table.ListObservations(0), "merged observations are not passed on")
 		}
 	})
+}
+
+func TestConfirmationOfAnEarlierReleaseIsNoSweep(t *testing.T) {
+	const observationsField, confirmationField = 1, 3 // in catalog formats 1 to 4
+	table, depot := lease.NewTable(), exnode.NewDepotID()
+	table.ObserveLoad(depot, 1)
+	confirmation, err := proto.Marshal(&pb.LeaseObservation{DepotId: depot[:], Revision: 2, RemainingNanos: new(int64(time.Hour))})
+	require.NoError(t, err)
+	confirmation = protowire.AppendVarint(protowire.AppendTag(confirmation, confirmationField, protowire.VarintType), 1)
+	encoded, response := protowire.AppendTag(nil, observationsField, protowire.BytesType), &pb.PollLeasesResponse{}
+	require.NoError(t, proto.Unmarshal(protowire.AppendBytes(encoded, confirmation), response))
+
+	require.NoError(t, mergeObservations(table, response.GetObservations(), time.Now()))
+	require.Zero(t, table.GetStatus(depot, lease.Replica{Added: 1, ListedAt: 2}).Deadline)
 }

@@ -119,7 +119,7 @@ func (x *PollLeasesRequest) GetCursor() *LeaseCursor {
 
 type PollLeasesResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Observations      []*LeaseObservation    `protobuf:"bytes,1,rep,name=observations,proto3" json:"observations,omitempty"`
+	Observations      []*LeaseObservation    `protobuf:"bytes,271,rep,name=observations,proto3" json:"observations,omitempty"`
 	Cursor            *LeaseCursor           `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More              bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Revision          uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`                                             // of the sender's copy of the catalog
@@ -496,14 +496,14 @@ const file_depotfs_v1_renewal_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"D\n" +
 	"\x11PollLeasesRequest\x12/\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\x98\x02\n" +
-	"\x12PollLeasesResponse\x12@\n" +
-	"\fobservations\x18\x01 \x03(\v2\x1c.depotfs.v1.LeaseObservationR\fobservations\x12/\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\"\x9f\x02\n" +
+	"\x12PollLeasesResponse\x12A\n" +
+	"\fobservations\x18\x8f\x02 \x03(\v2\x1c.depotfs.v1.LeaseObservationR\fobservations\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.depotfs.v1.LeaseCursorR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12.\n" +
 	"\x13unrenewed_depot_ids\x18\x05 \x03(\fR\x11unrenewedDepotIds\x12/\n" +
-	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clock\"N\n" +
+	"\x05clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x05clockJ\x04\b\x01\x10\x02\"N\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xcb\x02\n" +
