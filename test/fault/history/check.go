@@ -97,16 +97,23 @@ func (h *History) checkFinalReads(result *Result) {
 	}
 }
 
+// checkMissingExtents compares the downloads with the observations before and after them.
+// These differ only for an extent whose last copy was listed meanwhile, which a download may or may not have found.
 func (h *History) checkMissingExtents(result *Result) {
-	expectedOffsets := make(map[string][]int64)
+	missingOffsets, presentOffsets := make(map[string][]int64), make(map[string][]int64)
 	for observation, extent := range h.listExtents(PastPromise) {
-		if extent.countSites(isPresent) == 0 {
-			expectedOffsets[observation.Path] = append(expectedOffsets[observation.Path], extent.Offset)
+		if extent.countSites(isPresent) > 0 {
+			presentOffsets[observation.Path] = append(presentOffsets[observation.Path], extent.Offset)
+		} else if !slices.Contains(missingOffsets[observation.Path], extent.Offset) &&
+			!slices.Contains(presentOffsets[observation.Path], extent.Offset) {
+			missingOffsets[observation.Path] = append(missingOffsets[observation.Path], extent.Offset)
 		}
 	}
 	for _, operation := range h.Operations {
 		if operation.Kind == Get && operation.IsPastPromise {
-			expected := expectedOffsets[operation.Path]
+			expected := slices.DeleteFunc(slices.Clone(missingOffsets[operation.Path]), func(offset int64) bool {
+				return slices.Contains(presentOffsets[operation.Path], offset) && !slices.Contains(operation.MissingOffsets, offset)
+			})
 			isExact := slices.Equal(expected, operation.MissingOffsets) && (operation.Outcome == Succeeded) == (len(expected) == 0)
 			result.require(isExact, "expected missing offsets %v: %+v", expected, operation)
 		}

@@ -176,3 +176,28 @@ func TestOneFailedRequestDuringStarvationIsAViolation(t *testing.T) {
 	h.Starvation = Interval{4, 7}
 	require.Equal(t, []string{string(LoadIsNotFailure)}, listFailedChecks(h))
 }
+
+func TestDownloadMayFindOnlyAnExtentThatWasListedMeanwhile(t *testing.T) {
+	for _, test := range []struct {
+		before, after           Answer
+		allowsFound, allowsLost bool
+	}{
+		{Unreachable, Unreachable, false, true},
+		{Unreachable, Present, true, true},
+		{Present, Present, true, false},
+		{Present, Unreachable, true, false},
+	} {
+		isAllowed := func(outcome Outcome, missingOffsets ...int64) bool {
+			h := &History{Operations: []Operation{{Kind: Get, IsPastPromise: true, Outcome: outcome, MissingOffsets: missingOffsets}}}
+			for _, answer := range []Answer{test.before, test.after} {
+				extents := []ObservedExtent{{Replicas: []ObservedReplica{{Answer: answer}}}}
+				h.Observations = append(h.Observations, Observation{Trigger: PastPromise, Extents: extents})
+			}
+			var result Result
+			h.checkMissingExtents(&result)
+			return len(result.Violations) == 0
+		}
+		require.Equal(t, test.allowsFound, isAllowed(Succeeded), "%+v", test)
+		require.Equal(t, test.allowsLost, isAllowed(Missing, 0), "%+v", test)
+	}
+}

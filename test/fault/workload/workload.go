@@ -242,7 +242,12 @@ func (w *Workload) RunPastPromise(ctx context.Context) error {
 		defer copied.statFile(ctx, w.busyRoot+"/refused")
 		return copied.putFile(ctx, w.busyRoot+"/refused", nil)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// A batch of copies that has lost a source lists its complete extents only after its idle timeout.
+	_, err = w.observeTree(ctx, w.busyRoot, history.PastPromise)
+	return err
 }
 
 func (w *Workload) formatSharedPath(index int) string {
