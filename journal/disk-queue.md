@@ -55,6 +55,10 @@ Single runs on the shared machine, where the seeks are reliable and the rates ar
 - **Samples alone.** When a disk that had been fast became slow, the loads already let through made 454 seeks per GB for a whole run. They now join the queue at their next read.
 - **Charging each load for its section.** Four loads paid four times, and a late one went to the back of the queue for bytes that were about to be cached.
 - **`fallocate` does not make consecutive files adjacent.** ext4 spreads them over several regions, so each extent still costs a seek.
+- **Reporting a wait whenever the disk advances.** One blocked step then counted as progress for ever, while the disk served others. A limit on the step's age
+  failed on a disk at 0.1%, whose steps wait for minutes in order. The reports now end once a step that started 10 s later has ended.
+- **A ninth of a busy disk for verification, under a fixed limit of the client.** A repeated `put` of 400 MiB beside four readers on a disk of 20 MB/s took 60 s without the queue,
+  and exited 7 after 120 s with it. The client now waits while the manager is ready, and the `put` takes 181 s.
 
 ## Limits
 
