@@ -114,6 +114,8 @@ type check struct {
 
 	state    exnode.ReplicaState
 	deadline time.Time
+	// isDelisted means that the catalog no longer listed the replica after the answer.
+	isDelisted bool
 }
 
 func (c *check) isNewlyCorrupt() bool {
@@ -151,7 +153,9 @@ func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, 
 	for index, extent := range extents {
 		observed[index] = exnode.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest}
 		for _, answered := range checks[:len(extent.Replicas)] {
-			observed[index].Replicas = append(observed[index].Replicas, a.describeReplica(depots, answered))
+			if !answered.isDelisted || answered.state != exnode.StateAbsent { // a freed replica is no damage of its depot
+				observed[index].Replicas = append(observed[index].Replicas, a.describeReplica(depots, answered))
+			}
 		}
 		checks = checks[len(extent.Replicas):]
 	}
@@ -221,7 +225,8 @@ func (a *Auditor) omitFreedReplicas(ctx context.Context, checks []*check) ([]*ch
 	defer view.Close()
 	return slices.DeleteFunc(slices.Clone(checks), func(answered *check) bool {
 		_, extent, _, err := view.GetLiveExtent(answered.extent.ExtentID)
-		return err == nil && extent.FindReplica(answered.stored.Depot, answered.stored.Key) < 0
+		answered.isDelisted = err == nil && extent.FindReplica(answered.stored.Depot, answered.stored.Key) < 0
+		return answered.isDelisted
 	}), nil
 }
 

@@ -154,18 +154,18 @@ func TestReplicaTrimmedDuringItsAuditIsNotReportedAsLost(t *testing.T) {
 	var log bytes.Buffer
 	auditor := audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	scanned := c.ListExtents("/file")
-	freeAndAudit := func(replica catalog.Replica) {
+	freeAndAudit := func(replica catalog.Replica) []exnode.Replica {
 		require.NoError(t, c.DepotClient.Free(t.Context(), c.Depots[replica.Depot].Depot, []exnode.ManageKey{replica.Key}))
-		auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), scanned, true)
+		return auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), scanned, true)[0].Replicas
 	}
 
 	delisted := scanned[0].Replicas[0]
 	mark := &pb.MarkReplicasCommand_Mark{Replica: scanned[0].EncodeReplicaReference(delisted.Depot, delisted.Key), State: pb.ReplicaState_REPLICA_STATE_ABSENT}
 	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: &pb.MarkReplicasCommand{Marks: []*pb.MarkReplicasCommand_Mark{mark}}}})
-	freeAndAudit(delisted)
+	require.Len(t, freeAndAudit(delisted), 1)
 	require.Empty(t, log.String())
 
-	freeAndAudit(scanned[0].Replicas[1])
+	require.Equal(t, exnode.StateAbsent, freeAndAudit(scanned[0].Replicas[1])[0].State)
 	require.Equal(t, 1, strings.Count(log.String(), "replica_count=1 state=absent"))
 }
 
