@@ -92,7 +92,8 @@ func (m ManagerStatus) addProblems(problems *problemList, hasLeader bool) {
 		problems.addProblem(CheckManagers, `Wait a minute. If all voters are up and this lasts, stop a manager whose copy is intact, and run "depotfs manager recover --force" there.`,
 			"the upgraded catalog of %s has not matched those of a majority of the voters", m.Name)
 	case m.State != ManagerReady && hasLeader:
-		problems.addProblem(CheckManagers, "Wait for it to catch up. If it does not, check its connections to the other managers.", "%s is %s", m.Name, m.State)
+		problems.addProblem(CheckManagers, "Wait for it to catch up. If it does not, check its disk space and its connections to the others.",
+			"%s is %s", m.Name, m.State)
 	case m.DiskFreeBytes < m.DiskReserveBytes:
 		problems.addProblem(CheckManagers, "Free space on its disk, or move its data directory to a larger one.",
 			"%s has %v of disk space left, and needs %v for the catalog to grow", m.Name, units.Size(m.DiskFreeBytes), units.Size(m.DiskReserveBytes))

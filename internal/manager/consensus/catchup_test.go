@@ -142,6 +142,27 @@ func TestSnapshotTransferRestartsIfTheReceiverLosesParts(t *testing.T) {
 	})
 }
 
+func TestSnapshotTransfersThatKeepFailingBackOff(t *testing.T) {
+	const faultDuration = 2 * time.Minute
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		leader, receiver := group.members[0], group.members[2]
+		receiver.cutPower()
+		commands := leader.commitConcurrently("before", 30*testPartCommands, 100)
+		time.Sleep(2 * time.Second)
+		receiver.disk = newTestDisk()
+		receiver.startProcess()
+		for startedAt := time.Now(); time.Since(startedAt) < faultDuration; time.Sleep(10 * time.Millisecond) {
+			_ = os.RemoveAll(receiver.config.getPartsDirectory()) // as on a disk that the parts fill; a concurrent write may fail it
+		}
+		wastedBytes := receiver.getNode().receivedSnapshotBytes.Load()
+		time.Sleep(faultDuration)
+		receiver.requireCommands(commands...)
+
+		snapshotBytes := receiver.getNode().receivedSnapshotBytes.Load() - wastedBytes
+		require.LessOrEqual(t, wastedBytes, 10*snapshotBytes, "the delay after a transfer must double from snapshotRetryDelay")
+	})
+}
+
 func TestMemberWithAStorageFaultFreesTheSpaceOfItsParts(t *testing.T) {
 	runGroup(t, 1, 1, func(t *testing.T, group *testGroup) {
 		member := group.members[0]

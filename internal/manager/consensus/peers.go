@@ -38,6 +38,8 @@ type peer struct {
 	hasRestarted      bool
 	hasLoggedConflict bool
 	transfer          *snapshotTransfer // nil unless the peer is receiving a snapshot from this node
+	// failedTransferCount is the number of consecutive snapshot transfers that have failed.
+	failedTransferCount int
 }
 
 // outbox collects the output for one connection during an iteration of the event loop.

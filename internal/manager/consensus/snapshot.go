@@ -51,15 +51,21 @@ func (l *eventLoop) startSnapshotTransfer(peer *peer) {
 	url := "https://" + peer.address + l.config.getPathPrefix() + snapshotPath
 	firstIndex, _ := l.node.log.FirstIndex()
 	peer.transfer = &snapshotTransfer{minIndex: firstIndex - 1}
+	// A receiver whose disk is too small fails every transfer, and each sends the whole state.
+	retryDelay := min(snapshotRetryDelay<<min(peer.failedTransferCount, 10), maxSnapshotOutage)
 	peer.transfer.cancel = l.startTask(func(ctx context.Context) error {
 		status := raft.SnapshotFinish
 		if err := l.node.sendSnapshot(ctx, url, term); err != nil {
 			l.config.Logger.Warn("snapshot transfer failed", "manager", name, "error", err)
 			status = raft.SnapshotFailure
-			_ = wait.Sleep(ctx, snapshotRetryDelay) // the failure is reported either way
+			_ = wait.Sleep(ctx, retryDelay) // the failure is reported either way
 		}
+		hasFailed := status == raft.SnapshotFailure && ctx.Err() == nil
 		return l.node.postEvent(func(loop *eventLoop) {
 			peer.transfer = nil
+			if peer.failedTransferCount++; !hasFailed {
+				peer.failedTransferCount = 0
+			}
 			loop.raft.ReportSnapshot(deriveMemberID(name), status)
 		})
 	})
