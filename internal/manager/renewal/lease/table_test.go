@@ -143,6 +143,20 @@ func TestSweepReplacesEarlierObservations(t *testing.T) {
 	require.Empty(t, table.ListObservations(1))
 }
 
+func TestBoundOnAdditionsDoesNotCoverEarlierRevisions(t *testing.T) {
+	table, deadline := NewTable(), time.Now().Add(time.Hour)
+	table.ObserveLoad(testDepot, 1)
+	for revision := exnode.Version(2); revision <= 3; revision++ {
+		table.ObserveAddition(testDepot, revision, time.Time{}, make([]exnode.ManageKey, 1))
+	}
+	bound := Sweep{Revision: 3, Deadline: deadline}
+	table.MergeObservation(Observation{Depot: testDepot, AfterRevision: new(exnode.Version(2)), Sweep: bound})
+
+	for added, expected := range map[exnode.Version]time.Time{1: {}, 2: {}, 3: deadline} {
+		require.Equal(t, expected, table.GetStatus(testDepot, Replica{Added: added, ListedAt: 3}).Deadline, "revision %d", added)
+	}
+}
+
 func TestTooManyUnknownLeasesNeedASweep(t *testing.T) {
 	table := NewTable()
 	table.ObserveAddition(testDepot, 1, time.Time{}, make([]exnode.ManageKey, maxUnknownKeyCount))
