@@ -204,7 +204,8 @@ func (c *storeCall) recordEvent(event *pb.StoreEvent) {
 	}
 	if event.Progress != nil && c.request.OnProgress != nil {
 		c.request.OnProgress(HopProgress{
-			Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity, IsDiskQueue: event.Progress.IsDiskQueue,
+			Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity,
+			IsDiskQueue: event.Progress.IsDiskQueue,
 		})
 	}
 	// Surplus outcomes are ignored: an error here would charge them to the first hop.

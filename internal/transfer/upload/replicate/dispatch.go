@@ -196,7 +196,8 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool {
 				// The depots of a site may share the storage that hangs, and the timeout allows for only a few attempts.
 				isSiteSuspect := worstCondition == link.Healthy && h.target.Site == s.known[id].Site
-				return h.isLate && (h.target.ID == id || isSiteSuspect && (s.isHopStalled(b, h, now) || s.isWaitingAtUnpinnedWriterSite(b, h)))
+				return h.isLate && (h.target.ID == id ||
+					isSiteSuspect && (s.isHopStalled(b, h, now) || s.isWaitingAtUnpinnedWriterSite(b, h)))
 			})
 			isTooSlow := worstCondition == link.Healthy && s.isSiteTooSlow(now, s.known[id].Site, request.Count)
 			return !isLate && !isTooSlow && s.health.GetCondition(s.known[id].Depot) <= worstCondition
@@ -218,7 +219,8 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	return target, err
 }
 
-// isWaitingAtUnpinnedWriterSite reports whether h waits for a disk at the writer's site, which its replacement would otherwise prefer again.
+// isWaitingAtUnpinnedWriterSite reports whether h waits for a disk at the writer's site,
+// which its replacement would otherwise prefer again.
 func (s *Scheduler) isWaitingAtUnpinnedWriterSite(b *batch, h *hop) bool {
 	return h.isLocal && h.receivedBytes == b.byteCount && !slices.Contains(s.config.Policy.PinnedSites, h.target.Site)
 }

@@ -31,6 +31,8 @@ const (
 	maxIdleBatches, bytesPerIdleBatch = 64, 1 << 20
 	// A batch that is not full waits batchingDelay for each open batch after the first, so that extents that arrive one by one share requests.
 	batchingDelay = time.Millisecond
+	// A store takes at most about maxStoreTime, because no other depot can pull its batch before it ends.
+	maxStoreTime = 250 * time.Millisecond
 	// These units let one extent use many connections, each of which is slow on a long or lossy path.
 	minWideAreaUnit, slowStreamUnit = 256 << 10, 1 << 20
 	minWideAreaRoundTrip            = 2 * time.Millisecond
@@ -41,6 +43,9 @@ const (
 // chooseUnit returns the most bytes that one request of this client should carry.
 func (s *Scheduler) chooseUnit() int64 {
 	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
+	if rate := min(s.pushed.GetRate(), s.pool.GetIntakeRate(time.Now())); rate > 0 && s.flow.GetRoundTrip() > 0 {
+		unit = min(unit, units.RoundDownToPowerOfTwo(max(int64(rate*maxStoreTime.Seconds()), slowStreamUnit)))
+	}
 	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip {
 		streamShare := s.computeWindowBytes(0) / int64(s.flow.GetLimit())
 		if streamShare > slowStreamUnit {
