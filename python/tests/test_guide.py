@@ -32,7 +32,7 @@ def write_program(path: Path, text: str) -> None:
 
 
 def test_guide_delivers_a_run_to_a_notebook(tmp_path: Path) -> None:
-    batch_script, follow_command, notebook = re.findall(r"```\w+\n(.*?)```", GUIDE.read_text(), re.DOTALL)
+    batch_script, follow_command, notebook = re.findall(r"```\w+\n(.*?)```", GUIDE.read_text(), re.DOTALL)[:3]
     write_program(tmp_path / "simulation", SIMULATION)
     write_program(tmp_path / "srun", '#!/bin/sh\nexec "$@"\n')
     environment = os.environ | {"SCRATCH": str(tmp_path / "scratch"), "PATH": f"{tmp_path}:{os.environ['PATH']}"}

@@ -202,8 +202,8 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	return result, nil
 }
 
-// sendBuffer reads the next batch of extents from the input and adds it to file.
-func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLast bool, err error) {
+// sendBuffer reads the next batch of extents from the input, adds it to file, and reports whether it was the last.
+func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (bool, error) {
 	maxBufferSize := u.quota.getMaxBufferSize()
 	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.GetDepotFreeBytes()), maxStreamExtentSize, maxBufferSize))
 	bufferSize := extentSize * min(max(min(replicate.MaxBatchBytes, maxBufferSize)/extentSize, 1), replicate.MaxBatchExtents)
