@@ -79,6 +79,21 @@ func TestStoreCountsInTheLoadUntilItEnds(t *testing.T) {
 	require.Zero(t, last.GetQueuedBytes()+last.GetMissingBytes()+last.GetUnsealedBytes())
 }
 
+func TestLocalStoreSaysNothingOfTheSitesLink(t *testing.T) {
+	t.Parallel()
+	f := newSiteFixture(t, 1)
+	data := f.generateExtents(2 << 20)[0].data
+	item := depotclient.StoreItem{Keys: []exnode.WriteKey{exnode.NewManageKey().WriteKey()}, Length: 2 << 20, Body: bytes.NewReader(data)}
+	var linkBytes int64
+	results, err := f.client.Store(t.Context(), depotclient.StoreRequest{
+		Chain: []exnode.Depot{f.depots[0].Depot}, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout, IsLocal: true,
+		Coordinator: f.depots[0].Depot, OnLoad: func(load *pb.DepotLoad) { linkBytes += load.GetQueuedBytes() + load.GetLinkRate() },
+	})
+	require.NoError(t, err)
+	require.NoError(t, results[0].Hops[0].Err)
+	require.Zero(t, linkBytes)
+}
+
 func TestDepotOfAnotherSiteCannotExchangeItsLoad(t *testing.T) {
 	t.Parallel()
 	f := newSiteFixture(t, 1)

@@ -19,7 +19,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // serveStore is one hop of a chain: it stores the body's items and forwards the
@@ -48,7 +47,7 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
-	hop.enterLoad(transport.GetPeer(request.Context()).Site)
+	hop.enterLoad()
 	defer hop.leaveLoad() // after the last progress report
 	stop := hop.transfer.reportProgress(func(progress *pb.DepotProgress) {
 		event := &pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress}
@@ -90,11 +89,11 @@ type storeHop struct {
 }
 
 // enterLoad counts a request that names a coordinator as a fill, and reports the site's load.
-func (h *storeHop) enterLoad(callerSite exnode.Site) {
+func (h *storeHop) enterLoad() {
 	if coordinator := h.options.Coordinator; coordinator != (exnode.Depot{}) {
 		coordinator.Site = h.server.getSite()
 		h.server.setCoordinator(coordinator)
-		h.fill = placement.Fill{Size: h.body.size, IsLocal: callerSite == coordinator.Site, IsBackground: h.options.Background}
+		h.fill = placement.Fill{Size: h.body.size, IsLocal: h.options.IsLocal, IsBackground: h.options.Background}
 		h.missingBytes = h.fill.Size
 		h.server.load.recordFill(h.fill, h.missingBytes, 0, 1)
 		h.isInLoad.Store(true)

@@ -42,7 +42,8 @@ type StoreRequest struct {
 	// it and carries on. A hop that reports waiting for its disk gets ten times
 	// as long. Zero means DefaultStallTimeout.
 	StallTimeout time.Duration
-	// Coordinator and OnLoad are as in a FillRequest. The first depot reports its load only if both are set.
+	// These are as in a FillRequest. The first depot reports its load only with a Coordinator.
+	IsLocal     bool
 	Coordinator exnode.Depot
 	OnLoad      func(*pb.DepotLoad)
 	// OnProgress, if set, receives each hop's reports, about eight a second.
@@ -97,7 +98,7 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 		Depot: request.Chain[0],
 		Options: wire.StoreOptions{
 			Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background,
-			Tag: request.Tag, Coordinator: request.Coordinator,
+			Tag: request.Tag, Coordinator: request.Coordinator, IsLocal: request.IsLocal,
 		},
 		BodySize: bodySize,
 		OnEvent: func(event *pb.StoreEvent) {

@@ -26,6 +26,8 @@ type StoreOptions struct {
 	Tag          uint64
 	// Coordinator, if set, makes the request count in the depot's load, which its events then report. Its site is not sent.
 	Coordinator exnode.Depot
+	// IsLocal, with a Coordinator, means that the body comes from the depot's own site, which a certificate does not show.
+	IsLocal bool
 }
 
 // CountHops returns the length of the whole chain.
@@ -45,6 +47,7 @@ func (o StoreOptions) EncodeQuery() string {
 	}
 	if o.Coordinator != (exnode.Depot{}) {
 		query.Set("coordinator", formatDepot(o.Coordinator))
+		query.Set("local", strconv.FormatBool(o.IsLocal))
 	}
 	return query.Encode()
 }
@@ -74,6 +77,9 @@ func ParseStoreOptions(query url.Values) (options StoreOptions, err error) {
 			return options, fmt.Errorf("parameter next is %q, expected ID@HOST:PORT: %w", text, err)
 		}
 		options.Next = append(options.Next, depot)
+	}
+	if options.IsLocal, err = strconv.ParseBool(cmp.Or(query.Get("local"), "false")); err != nil {
+		return options, fmt.Errorf("parameter local: %w", err)
 	}
 	if text := query.Get("coordinator"); text != "" {
 		if options.Coordinator, err = parseDepot(text); err != nil {

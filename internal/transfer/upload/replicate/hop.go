@@ -65,6 +65,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
 	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
 	request.Coordinator, request.OnLoad = h.target.Coordinator, func(load *pb.DepotLoad) { s.recordLoad(h, load) }
+	request.IsLocal = h.isLocal
 	request.OnProgress = func(progress depotclient.HopProgress) {
 		stream.Advance(progress.ReceivedBytes)
 		s.mutex.Lock()
