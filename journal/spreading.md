@@ -57,21 +57,32 @@ and a site whose hops all stop is probed at once. That was not measured by itsel
 - **Stopping while the disks are behind** oscillated with a period of 10 s, because the backlog shows only after a whole pipeline. The window now shrinks by a tenth a second.
 - **A site's queue without the bytes that wait for their source.** It was meant to let fast sites show their rate sooner. Four writers on ten sites fell from a median of 82% to 76%. Added in 4af047ea, removed in 1d471df1.
 - **A tighter limit for relays,** 1.5 times the best site's time, lowered the worst of 50 such runs from 80% to 74%.
-- **Requiring the writer's depots to be near their peak rate** before sending directly. With unequal hosts, over 200 direct streams fill the client's link, and 8% of the bytes are sent twice.
-  But the rule cost a writer whose site is really too slow twelve points in the simulation, and was not committed.
+- **Requiring the writer's depots to be near their peak rate** before sending directly. It cost a writer whose site is really too slow twelve points in the simulation, and was not committed. The trial below replaced it.
 - **No cap on a depot's share** gained nothing with unequal depots (81% against 82%), so the cap is not what limits them.
 - **Stragglers by rate alone** put five of nine sites on probation in a pool that a second fault had overloaded. A hop must also need four times as long as the known queues explain.
 - **Wrong guess:** that `unequal` avoided the writer's site because of a bug. Its depots declared more space than their shared file system had, so the site looked fuller than the pool.
 
+## Four later faults
+
+| Fault | Fix | Before | After |
+|---|---|---|---|
+| Clients that are slower than their site's depots also build a backlog there, and sent directly for no gain | Only a trial that raises the client's rate allows that | `shard-file` on 8 hosts: 58 | 75. Before this redesign, 79 |
+| With that fix, extents of 4 MiB went as single stores, which no depot can pull before they end. Depots with a backlog on their uplink looked idle | Stores of at most 0.25 s, and the outbound queue counts in the choice of a depot | `spread`: 68, and 37 with `-seed 5` | 87 and 80 |
+| A store in a slow disk's queue looked like one that waits for a link, which is never late | The depot says which queue it is | Puts at a site whose disks had 2% of their rate: 45 to over 100 s | 4 to 19 s |
+| A depot judged by the caller's certificate whether a store was local. The site's rate then became that of its LAN, and the window 234 MB on a link of 7 MB/s | The store says so itself | `broadcast`: 39 | 59. With half the least window, 62, which was not kept |
+
 ## Results
 
-`bench/hosts`, only the `put` of each scenario. Percentages are of the maximum-flow bound. These runs precede ad32203b, and did not alternate with the release.
+`bench/hosts`, only the `put` of each scenario. Percentages are of the maximum-flow bound. The runs are from several builds, since the last fixes left time for one each, and did not alternate with the release.
 
 | Scenario | Bound, s | Runs | With `-seed` | Fullest depot over its share |
 |---|---|---|---|---|
-| `spread` | 30 | 87, 87, 87 | 77 | 1.2 to 1.3 |
-| `disks` | 40 | 77, 78 | 70 | 1.1 to 1.4 |
-| `unequal` | 30 | 86, 85 | 81 | 1.1 to 1.2 |
+| `spread` | 30 | 87, 87, 87; last build 87 | 77; last build 80 | 1.2 to 1.4 |
+| `disks` | 40 | 77, 78; last builds 82, 82 | 70 | 1.1 to 1.4 |
+| `unequal` | 30 | 86, 85, 85 | 81 | 1.1 to 1.2 |
+
+With a site lost and a site at 2%, a delivery kept 88, 99 and 93% of the healthy rate, and with two disks at 2%, 86 and 97%. `deliver` reached 68% for the `put` and 58% for the followers, in one run of 20 s.
+In `full-pool`, runs of 10 s into the full pool had 85 and 76% of the first one's rate. Trash keeps that pool about 90% full, and its extents shrink to 512 KiB because its depots are tiny.
 
 A lone `put` on a lossy link took 18.4 and 20.4 s, against 19.3 and 19.6 s before. One of 100 MiB took 3.6 and 3.7 s against 3.4 and 3.7, and one of 1 kB 8.6 and 9.7 round trips against 8.6.
 50,000 files of 1 KiB took 5.3 and 4.9 s against 5.0 and 5.3, and the writer's two depots held 25,000 each instead of 50,000 and none.
