@@ -13,13 +13,10 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A forced restore or recovery replaces a working group that has one voter or was never rebuilt | `--force` declares that the group is gone |
 | A depot that joined after the backup is not found if all the managers that it knows are gone (seen once) | Nothing that survives has its address |
 | The request of a killed client, such as an [abandoned PUT](bugs/s3-abandoned-put-overwrites-later-write.md), can commit during its [validity period](command-validity.md) | Only the client can cancel it, and the network may delay that too |
-| Files that earlier releases saved without an MD5 need `depotfs checksum` before `rclone move --checksum` | The gateway would have to read each file to answer a listing |
 | A restored catalog keeps a growing file's merged appends only after a new backup | It [does not know the backup that it came from](provenance.md#limits), which is recorded only once that is stored |
 | A copy of an only copy loses that record when a new version of its published output replaces it with the same bytes | The original still exists then, and the new version has a source. Publishing [visits no file](staged-outputs.md) |
 | Depots on hosts that share one network file system each count its free space. So do containers with different time offsets, or that see one disk under different device numbers | The identifier of a file system is a kernel's boot ID and a device number, and `statfs` has none that hosts agree on. Depots would need to find each other through a file on it |
 | With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | Four later runs did not reproduce it, two of them with [hedged repair](hedged-repair.md) |
-| If three of four hosts at the only possible site are very slow, the search for the fast one can use up W = 120 s (1 of 32 simulations) | A depot's speed is known only after a copy to it |
-| A copy that needs over 90% of W on a shared link may get a needless hedge, and end just after W (1 of 38 simulations) | The hedge takes its bandwidth from that copy, which has no headroom |
 | `GET /v1/allocation`, and the transfers of earlier releases, do not [give way to a late repair](late-repair.md) | They do not know the replies that make a transfer wait |
 
 ## Could answer wrongly, or miss damage
@@ -32,6 +29,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A repair that is running during `trim --site` is listed at that site until it has moved | The listing is true, and refusing the copy would leave its extent below k for longer |
 | `augment` or `trim` of a published output does not reach the files of its successor that were staged before | A staged file inherits its policy when it is saved. Repeat the command after the publication |
 | With `--part`, a part with old mtimes and the published bytes that is moved into place while its watch is down counts as a leftover. `--remove-source` may delete it, and the other hosts' new parts are then published without it | It [looks like a `chmod`](declared-outputs-in-the-client.md#what-was-wrong-at-first) of a part that is already published |
+| The gateway believes an `x-amz-meta-md5chksum` that a multipart upload states | Checking it would read the object again |
 
 ## Could leak
 
@@ -70,7 +68,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A replaced tree of an earlier release with more than 16,384 entries is always kept as `.NAME.~VERSION~`, and not moved to the trash.
 - A tree of an earlier release with over 131,072 entries is reserved as private if it is moved or removed right after the upgrade, [before the ticks have reached its directories](reserved-paths.md#finding-every-protected-subdirectory).
 - `doctor` advised revoking a depot that was revoked already (seen once). The status of a depot does not say that it is revoked.
-- Repair on idle links takes about 2 s of 34 s longer than on baed4339, because a copy has three streams until its first block. Skipping that limit after a fast copy is [untried](hedged-repair.md).
 - If ranks move between hosts and a killed job's parts stay on the old disks, the outputs that the next job rewrites end as `.NAME.~incomplete~` (seen). If such a part is complete and differs, `put` exits 6 (seen). No source is deleted.
 - A part that is run again after the close, with an output that stayed incomplete, exits 1 and needs another attempt ID.
 - Each attempt keeps its own copy of a leftover: seven `.NAME.~incomplete-N~` of one name after four jobs (seen).
@@ -78,3 +75,29 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - After a SIGKILL of a watch, an immediate successor publishes nothing for up to about 10 s (seen).
 - After an upgrade with a new scratch disk, the last complete outputs of the earlier release's watch become `.NAME.~incomplete~` (seen).
 - No test makes the sync of a depot's journal slow during a confirmation: it holds a mutex, which stops the clock of `synctest`. Nor does one cover the restore of the I/O priority, which needs an old kernel.
+- A `put --remove-source` that starts during another's removal restores its `.depotfs-unlinking-*`. The sources then stay, and both exit 0 (seen once in 130).
+- A shard of `--atomic --remove-source`, or of a single file, that is repeated after the removal exits 1, although the transfer is complete (seen).
+- A plain `put --atomic` does not end the uploads of abandoned shards. A killed sharded `get` can leave a `.depotfs-*.partial-*` file in a complete tree (both seen).
+- A shard's waiting piece is renewed for 6 W but not repaired. After that, the shard must be repeated.
+- A manager's catch-up starts again under a new leader, and after an outage of 10 minutes. Nothing slows uploads for it, so on saturated cores it takes minutes.
+- A manager whose disk is smaller than the catalog is shown only as `recovering`. Once it has space, it may wait 10 minutes for the next transfer (seen).
+- A small request fails after its timeout even at a manager that is ready (seen with 1,000 ranks and 205 nodes on one core).
+- Revoked names and forgotten depots' rows stay for good. A restore reads a depot's names in one reply, which holds about 200,000.
+- Late in a repair of millions of files, the first `status` shows "0 at risk so far" until its count ends (seen).
+
+## Slower than it could be
+
+| Lead | What is known |
+|---|---|
+| Followers get their first bytes after 8 to 22 s, and never recover that | An upload's extents cross its link side by side, and are listed only with three sealed replicas. [Reading unlisted extents](reading-from-many-hosts.md#broadcast) is not built |
+| Slow sites that serve followers are still used as relays | [Spreading](spreading.md) |
+| A sharded `put` of a tree over slow host links | Remote depots refuse offers while their queue consists of fills that wait for slow writers |
+| An extent whose replicas are all on slow or lost disks sets a reader's pace | It waits for a whole section (seen once: 108 s instead of 24) |
+| A follower beside slow depots with idle disks may never try a direct read | It needs unstarted bytes for that |
+| Local reads raise the goodput from which a reader's window follows | A slow link can then have most of a run in flight, and the progress line stands still (seen) |
+| Small files reach about half of a hard disk, and depots that share a disk each schedule only their part | No real hard disk [was measured](disk-queue.md). One with a write cache may count as fast until that is full |
+| Extents of 64 bytes are spread unevenly | In the renewal storm, 568 of 1,000 depots had any, the median 592 and the fullest 323,794 |
+| Repair uses 64 to 68% of idle links, against 66 to 67% in baed4339 | The limit on a copy's streams is gone, but two alternating pairs were still two points lower |
+| A repair's scans pass over the extents that it has repaired, and the audit does not pause for it | [Small replicas](repair-of-small-files.md) |
+| A rank whose first request is slow connects to all managers | Handshakes are the largest part of [its cost](ranks.md) |
+| A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |
