@@ -17,6 +17,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A copy of an only copy loses that record when a new version of its published output replaces it with the same bytes | The original still exists then, and the new version has a source. Publishing [visits no file](staged-outputs.md) |
 | Depots on hosts that share one network file system each count its free space. So do containers with different time offsets, or that see one disk under different device numbers | The identifier of a file system is a kernel's boot ID and a device number, and `statfs` has none that hosts agree on. Depots would need to find each other through a file on it |
 | With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | Four later runs did not reproduce it, two of them with [hedged repair](hedged-repair.md) |
+| After two sites were cut off among 200 depots, the other disks read at their full rate while repair wrote little, and 280 files were still at risk after a minute ([seen once](delivery-timeline-redesign.md#two-sites-lost-at-peak)) | The cause and the time to repair were not measured. W was 4 hours |
 | `GET /v1/allocation`, and the transfers of earlier releases, do not [give way to a late repair](late-repair.md) | They do not know the replies that make a transfer wait |
 
 ## Could answer wrongly, or miss damage
@@ -90,6 +91,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | Lead | What is known |
 |---|---|
 | Followers get their first bytes after 8 to 22 s, and never recover that | An upload's extents cross its link side by side, and are listed only with three sealed replicas. [Reading unlisted extents](reading-from-many-hosts.md#broadcast) is not built |
+| On 200 depots, caches relay bytes that have one reader, a `put` ends 12 to 16 s after its last 1%, and a writer holds up to 8,000 connections | [The table](delivery-timeline-redesign.md#what-stands-in-the-way) |
 | Slow sites that serve followers are still used as relays | [Spreading](spreading.md) |
 | A sharded `put` of a tree over slow host links | Remote depots refuse offers while their queue consists of fills that wait for slow writers |
 | An extent whose replicas are all on slow or lost disks sets a reader's pace | It waits for a whole section (seen once: 108 s instead of 24) |
