@@ -17,7 +17,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A copy of an only copy loses that record when a new version of its published output replaces it with the same bytes | The original still exists then, and the new version has a source. Publishing [visits no file](staged-outputs.md) |
 | Depots on hosts that share one network file system each count its free space. So do containers with different time offsets, or that see one disk under different device numbers | The identifier of a file system is a kernel's boot ID and a device number, and `statfs` has none that hosts agree on. Depots would need to find each other through a file on it |
 | With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | Four later runs did not reproduce it, two of them with [hedged repair](hedged-repair.md) |
-| After two sites were cut off among 200 depots, the other disks read at their full rate while repair wrote little, and 280 files were still at risk after a minute ([seen once](delivery-timeline-redesign.md#two-sites-lost-at-peak)) | The cause and the time to repair were not measured. W was 4 hours |
+| After two sites were cut off among 200 depots, the other disks read at their full rate while repair wrote little, and 280 files were still at risk after a minute ([seen once](delivery-timeline-redesign.md#two-sites-lost-at-peak)) | Not measured further. From the code: only last replicas are copied before W/8, which was 30 minutes, and delisting their lost replicas then re-reads the survivors |
 | `GET /v1/allocation`, and the transfers of earlier releases, do not [give way to a late repair](late-repair.md) | They do not know the replies that make a transfer wait |
 
 ## Could answer wrongly, or miss damage
