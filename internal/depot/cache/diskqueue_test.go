@@ -13,14 +13,14 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// fakeDiskQueue is that of a hard disk, and counts its turns.
+// fakeDiskQueue is that of a hard disk unless isFast, and counts its turns.
 type fakeDiskQueue struct {
-	isBusy                        atomic.Bool
+	isBusy, isFast                atomic.Bool
 	prefetchCount, writeBackCount atomic.Int64
 }
 
 func (q *fakeDiskQueue) GetLoad() diskqueue.Load {
-	return diskqueue.Load{Utilization: map[bool]float64{true: 1}[q.isBusy.Load()], IsSlow: true}
+	return diskqueue.Load{Utilization: map[bool]float64{true: 1}[q.isBusy.Load()], IsSlow: !q.isFast.Load()}
 }
 
 func (q *fakeDiskQueue) Prefetch(diskqueue.Requester, ...diskqueue.Range) error {
@@ -47,6 +47,17 @@ func TestBusyDiskIsNotWrittenAndReadersStillShareAFill(t *testing.T) {
 		require.EqualValues(t, 1, f.diskQueue.writeBackCount.Load())
 		require.Zero(t, f.checkRead(0, blockCount))
 		require.EqualValues(t, 1, f.diskQueue.prefetchCount.Load())
+	})
+}
+
+func TestWriteBackToAFastDiskIsLeftToTheKernel(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		f.diskQueue.isFast.Store(true)
+		require.Positive(t, f.checkRead(0, blockCount))
+		time.Sleep(2 * maxBacklogAge)
+		require.Len(t, f.listFilePaths(), 1)
+		require.Zero(t, f.checkRead(0, blockCount))
+		require.Zero(t, f.diskQueue.writeBackCount.Load())
 	})
 }
 

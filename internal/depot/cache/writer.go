@@ -93,8 +93,9 @@ func (c *Cache) writeBacklog(ctx context.Context, limitBytes int64) (isBlocked b
 	return false
 }
 
-// writeBackSection counts a record that was written to the open file, and takes a turn of the disk once its section
+// writeBackSection counts a record that was written to the open file, and takes a turn of a slow disk once its section
 // is complete. The kernel would otherwise write gigabytes at once, at a time when replicas wait for the disk.
+// A fast disk runs all classes concurrently, so there a turn would only compete with the read that fills the cache.
 func (h *fileHandle) writeBackSection(ctx context.Context, written blockKey) error {
 	if written.index == hashesIndex || written.length < minWriteBackBytes {
 		return nil
@@ -102,7 +103,8 @@ func (h *fileHandle) writeBackSection(ctx context.Context, written blockKey) err
 	section := written.index / blocksPerSection
 	first, end := written, written
 	first.index, end.index = section*blocksPerSection, min((section+1)*blocksPerSection, exnode.CountBlocks(written.length))
-	if h.current.writeCounts[section]++; h.current.writeCounts[section] != end.index-first.index {
+	h.current.writeCounts[section]++
+	if h.current.writeCounts[section] != end.index-first.index || !h.cache.config.DiskQueue.GetLoad().IsSlow {
 		return nil
 	}
 	requester := diskqueue.Requester{Context: ctx, Class: diskqueue.ClassIdle}
