@@ -20,6 +20,8 @@ const (
 	// The running batches hold windowTime of the link's work, or minWindow bytes. More would
 	// bind extents to depots whose rates are not known yet, or have changed by the time that they send.
 	windowTime, minWindow = 4 * time.Second, 64 << 20
+	// The window grows with the goodput while no batch ends, since the first ones end together.
+	windowCheckInterval = 20 * time.Millisecond
 	// The open sections hold openSectionsTime of the link's work, or are minOpenSections. Each keeps one depot
 	// busy, but an interrupted download cannot resume from an incomplete extent.
 	openSectionsTime = 8 * time.Second
@@ -75,6 +77,7 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 			select {
 			case <-finished:
 			case <-raised:
+			case <-time.After(windowCheckInterval):
 			}
 			continue
 		}
