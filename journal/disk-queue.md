@@ -60,6 +60,23 @@ Single runs on the shared machine, where the seeks are reliable and the rates ar
 - **A ninth of a busy disk for verification, under a fixed limit of the client.** A repeated `put` of 400 MiB beside four readers on a disk of 20 MB/s took 60 s without the queue,
   and exited 7 after 120 s with it. The client now waits while the manager is ready, and the `put` takes 181 s.
 
+## The site cache on a fast disk
+
+With the depots and the destination on one virtual SSD, a `get` of 2 GiB fell from 1,374 to 924 MB/s on an idle machine. The caches wrote back each section at once, and a fast disk
+runs all classes concurrently, so those writes competed with the reader's. They are now left to the kernel unless the disk is slow.
+
+`bench/deliver -workload small -file-size 256MiB -size 1GiB`, on seven cores of a busy machine whose disk others used too; alternating series of three runs, median (worst):
+
+| Variant | Runs | The device wrote during the `get`, GB | `get`, MB/s | `put`, MB/s |
+|---|---|---|---|---|
+| Before the disk queue | 9 | 1.05 to 1.26 | 777 (686) | 605 (595) |
+| The cache always writes back | 9 | 1.55 to 1.88 | 605 (524) | 555 (524) |
+| Only to a slow disk | 6 | 1.10 to 1.23 | 741 (615) | 580 (546) |
+
+The bytes are reliable, and the rates are noisy: one more series of the last variant, beside another benchmark, had 513 MB/s. In 2 of its 6 runs the caches did not grow, probably because
+a shared disk looked slow and busy. Profiles showed no new CPU cost; 60% of the client's time was the virtual machine's first use of pages, in both versions. The loss of `put` was not examined.
+`disk-readers` reached 84% against 80%, in one run each.
+
 ## Limits
 
 - No real hard disk was measured. One with a write cache may be taken for a fast disk until that cache is full.

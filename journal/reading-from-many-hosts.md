@@ -58,6 +58,26 @@ Followers still read an extent only once it is listed. In the simulator, their l
 fixed few seconds of a long run, and it was not built. `bench/hosts broadcast` has a fifth of the real rates. There the first extents were listed after 12 to 22 s, because the writer's
 first 128 MiB cross its link side by side. Followers with the writer's rate never recover that, and their links were 60 to 90% full afterwards.
 
+## Short downloads
+
+`bench/links new-process`, changed to repeat its `get` of 100 MiB four times, on seven cores of a busy machine. The batcher checked its window only when a batch ended or the stream limit rose.
+The first 64 MiB end together, so the rest started late. It now checks every 20 ms too.
+
+| Variant | Downloads | Round trips, median (worst) |
+|---|---|---|
+| Before the redesign | 12 | 28.7 (32.9) |
+| A check when a batch ends | 8 | 40.0 (41.3) |
+| A check every 20 ms | 12 | 32.4 (45.5) |
+| A minimum window of 256 MiB instead; not kept, since it was not measured with slow depots | 4 | 28.9 (41.3) |
+
+A host's first `get` took 28 to 33 round trips in all variants. With the periodic check, `disk-readers` reached 81% against 80%, in one run each.
+
+A `get` of 1 kB is unchanged. It took 5.4 to 5.7 round trips in 11 of 12 downloads, against 17 of 18 before, and 7.6 in the others; a disturbed series is left out. The scenario times only a host's second `get`,
+which probably pays two round trips for handshakes when the hints lack the chosen depot.
+
+In `site-cache -scale 0.2`, eight readers took 1.32 and 1.40 link times and 1.07 and 1.04 copies, against 1.28 and 1.26 link times and 1.02 and 1.00 copies before the redesign. One run with the periodic
+check took 1.27 link times and 1.14 copies. The cause of the extra copies is unknown.
+
 ## Open
 
 - A follower beside depots that are slow but have idle disks may stay with them, by the condition above.
