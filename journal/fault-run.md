@@ -226,3 +226,9 @@ beside the loss of three sites. So did 19 seeds between 8001 and 8027, which wer
 
 On e75bea5, seeds 8101 to 8130 ran once each, and the loss of three sites passed again. Seed 8112 failed at a load average of 39: 10 of 914 extents were below k after W = 20 s, with three depots
 blocked in one direction and most sites nearly full. Nothing was lost. The cause is not known, and no fix was tried.
+
+## After the redesign of the data path
+
+Seeds 23001 to 23030 passed on 64ebbfb2, with `-duration 30s`, six at a time; the even ones had `-many-hosts`. Earlier, a tester ran 21001 to 21015. Only 21006
+(`-many-hosts -partial-failures`) failed, because the checker observed the replicas 1 s before a copy was listed. It now observes them after the last downloads too (025f2e78).
+The renewal storm on dc9a04d9 kept 5,012,046 allocations on 1,000 depots for three leases, through 1,669 pauses of depots and six kills of managers. None lapsed, and the least lease was 0.33 L.

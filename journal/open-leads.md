@@ -85,6 +85,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A small request fails after its timeout even at a manager that is ready (seen with 1,000 ranks and 205 nodes on one core).
 - Revoked names and forgotten depots' rows stay for good. A restore reads a depot's names in one reply, which holds about 200,000.
 - Late in a repair of millions of files, the first `status` shows "0 at risk so far" until its count ends (seen).
+- A verification that has waited longer than `--timeout` is not repeated at another manager if its own dies, and exits 7.
+- The audit's idle I/O priority can hold a depot's only turn, 5 s at a time, while another program keeps that disk busy.
+- A batch of repairs that loses a source lists its complete extents only after its idle timeout, of up to 2 minutes.
 
 ## Slower than it could be
 
@@ -92,6 +95,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 |---|---|
 | Followers get their first bytes after 8 to 22 s, and never recover that | An upload's extents cross its link side by side, and are listed only with three sealed replicas. [Reading unlisted extents](reading-from-many-hosts.md#broadcast) is not built |
 | On 200 depots, caches relay bytes that have one reader, a `put` ends 12 to 16 s after its last 1%, and a writer holds up to 8,000 connections | [The table](delivery-timeline-redesign.md#what-stands-in-the-way) |
+| With hung, slow and pausing disks at three sites, a `put` of 17 MB took up to 140 s, although two sites were healthy (seen) | The cause was not found |
 | Slow sites that serve followers are still used as relays | [Spreading](spreading.md) |
 | A sharded `put` of a tree over slow host links | Remote depots refuse offers while their queue consists of fills that wait for slow writers |
 | An extent whose replicas are all on slow or lost disks sets a reader's pace | It waits for a whole section (seen once: 108 s instead of 24) |
