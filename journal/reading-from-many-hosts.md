@@ -68,7 +68,7 @@ The first 64 MiB end together, so the rest started late. It now checks every 20 
 | Before the redesign | 12 | 28.7 (32.9) |
 | A check when a batch ends | 8 | 40.0 (41.3) |
 | A check every 20 ms | 12 | 32.4 (45.5) |
-| A minimum window of 256 MiB instead; not kept, since it was not measured with slow depots | 4 | 28.9 (41.3) |
+| A minimum window of 256 MiB instead; not kept: in one run, eight readers of a site cache took 1.75 link times and 1.55 copies | 4 | 28.9 (41.3) |
 
 A host's first `get` took 28 to 33 round trips in all variants. With the periodic check, `disk-readers` reached 81% against 80%, in one run each.
 
@@ -76,7 +76,7 @@ A `get` of 1 kB is unchanged. It took 5.4 to 5.7 round trips in 11 of 12 downloa
 which probably pays two round trips for handshakes when the hints lack the chosen depot.
 
 In `site-cache -scale 0.2`, eight readers took 1.32 and 1.40 link times and 1.07 and 1.04 copies, against 1.28 and 1.26 link times and 1.02 and 1.00 copies before the redesign. One run with the periodic
-check took 1.27 link times and 1.14 copies. The cause of the extra copies is unknown.
+check took 1.27 link times and 1.14 copies. The extra copies may grow with the window, and so with the periodic check.
 
 ## Open
 
