@@ -52,3 +52,6 @@ or mounts of an earlier round may have remained. **These runs do not separate th
 | `small-reads`: p99 when idle, s; times that in a delivery | | T, 0.55, 0.50; T, 18.5, 10.3 |
 
 `deliver -seed 77` and `watch-depots` never started. Beside the release, SeaweedFS delivered at 61.1, 63.7 and 59.0%, and MinIO at 46.8, 47.8 and 48.6%.
+
+One `deliver -duration 30s` of 10f591fd then ran alone, on all cores of another machine at a load average of 15. Its `put` reached 76.2% and its delivery 66.3%, and the fullest depot had 1.12 times its share.
+It took 533 CPU seconds in 56 s, 311 of them in the kernel, with the emulators and the setup. So a delivery needs about ten cores, and six were too few.
