@@ -6,7 +6,7 @@ time of the decision; the current ones are in [docs](../docs).
 | Area | Entries |
 |---|---|
 | Bugs | [Fixed bugs, one file each](bugs)<br>[Open bugs and leads](open-leads.md)<br>[Documented exceptions](exceptions.md) |
-| Evidence | [The baseline](baseline.md)<br>[Figures of the first release](first-release-figures.md)<br>[The fault run, and proof that its checks can fail](fault-run.md)<br>[Intermittent test failures](intermittent-tests.md)<br>[The time of the test suite](test-suite-time.md)<br>[Independent promise check](promise-check.md)<br>[Suspected bugs, and attempts to reproduce them](suspected-bugs.md)<br>[Running 1,000 nodes on one machine](local-cluster.md)<br>[Figures of the second release](second-release-figures.md)<br>[Forty sites on separate machines](forty-machines.md)<br>[Where the time of a delivery goes](delivery-timeline.md)<br>[A benchmark of sites with many hosts and hard disks](many-host-benchmark.md)<br>[Where the time of a delivery goes, after the data path's redesign](delivery-timeline-redesign.md)<br>[CPU per byte on one machine](one-host-roofline.md) |
+| Evidence | [The baseline](baseline.md)<br>[Figures of the first release](first-release-figures.md)<br>[The fault run, and proof that its checks can fail](fault-run.md)<br>[Intermittent test failures](intermittent-tests.md)<br>[The time of the test suite](test-suite-time.md)<br>[Independent promise check](promise-check.md)<br>[Suspected bugs, and attempts to reproduce them](suspected-bugs.md)<br>[Running 1,000 nodes on one machine](local-cluster.md)<br>[Figures of the second release](second-release-figures.md)<br>[Forty sites on separate machines](forty-machines.md)<br>[Where the time of a delivery goes](delivery-timeline.md)<br>[Figures before the redesign of the data path](figures-before-the-redesign.md)<br>[Figures after it](figures-after-the-redesign.md)<br>[A benchmark of sites with many hosts and hard disks](many-host-benchmark.md)<br>[Where the time of a delivery goes, after the data path's redesign](delivery-timeline-redesign.md)<br>[CPU per byte on one machine](one-host-roofline.md) |
 | Depots | [Block hash, block size and key hash](hash.md)<br>[The depot's store](depot-store.md)<br>[The depot's data path](depot-data-path.md)<br>[Compression on the wire](compression.md)<br>[Making a depot's answers true](depot-damage.md)<br>[A depot schedules its disk](disk-queue.md) |
 | Consensus | [Raft library](raft-library.md)<br>[Election timer](elections.md)<br>[Restarting a manager with an untrusted disk](manager-restart.md)<br>[Shrinking the group](group-shrinking.md)<br>[A manager whose disk is full](manager-full-disk.md)<br>[Sharing a node among clients](overload.md)<br>[Rebuilding the catalog from a survivor or a backup](catalog-restore.md)<br>[A command that has exited 7 never takes effect later](command-validity.md)<br>[Activating a restore, and its modes](restore-activation.md)<br>[Restarting and replacing a manager with a large catalog](catalog-catch-up.md) |
 | Catalog | [Listing an allocation only once](catalog-registration.md)<br>[Catalog speed and tail latency](catalog-speed.md)<br>[A namespace of trees](namespace.md)<br>[Migrating the catalog](catalog-migration.md)<br>[Finding a damaged catalog](catalog-digest.md)<br>[One rule for permissions, and a trash that frees only what is needed](permissions.md)<br>[Managers under load](managers-under-load.md)<br>[Staging and publishing outputs in the catalog](staged-outputs.md)<br>[Provenance is recorded, not read from names](provenance.md)<br>[The path of a protected directory stays reserved](reserved-paths.md)<br>[A restore of a tree that was removed file by file has a record](restore-records.md)<br>[A catalog of 30 million files](catalog-at-scale.md)<br>[Jobs of 2,000 ranks](ranks.md)<br>[Months in minutes](churn.md) |

@@ -55,3 +55,6 @@ or mounts of an earlier round may have remained. **These runs do not separate th
 
 One `deliver -duration 30s` of 10f591fd then ran alone, on all cores of another machine at a load average of 15. Its `put` reached 76.2% and its delivery 66.3%, and the fullest depot had 1.12 times its share.
 It took 533 CPU seconds in 56 s, 311 of them in the kernel, with the emulators and the setup. So a delivery needs about ten cores, and six were too few.
+
+Three more single runs of 10f591fd, side by side: `deliver -duration 40s` on ten cores, 71.3% (`put` 78.6%); `disks` on seven, 80.7% and 87.1%; `spread` on five, 89.3% and 87.3%.
+The emulator alone took 2.8 cores during the delivery.

@@ -11,7 +11,7 @@ limit, but a cluster is too slow and too costly for trying ideas. The design nee
 |---|---|---|
 | Hosts | `bench/wan` gives each host a link of its own, behind its site's. Packets within a site cross only the hosts' links | One emulated site for each depot, as the first reproduction did: a site then has no shared link |
 | Disks | An image in memory with one head and an elevator, served through FUSE to a loop device with ext4 | The file-level model of `bench/links`, whose reads are free and which has no seeks. Capping a device, which has none either |
-| Scale | Rates are a 40th of the real ones, so that one delivery needs about three cores. Extents have 4 MiB instead of 64, and a seek costs a 32nd of an extent in both | A seek of 10 ms at every rate. At 5 MB/s it would make random reads of 256 KiB look efficient |
+| Scale | Rates are a 40th of the real ones, so that a delivery fits one machine. It needs about ten cores, three of them for the emulator; with fewer, [the figures fall by half](figures-after-the-redesign.md). Extents have 4 MiB instead of 64, and a seek costs a 32nd of an extent in both | A seek of 10 ms at every rate. At 5 MB/s it would make random reads of 256 KiB look efficient |
 | Balance | As in the main job, the writers' hosts, their site's link, the followers' links and the disks all reach their limits at about the same rate | |
 | Bound of a write | The largest rate at which every byte reaches three sites, each limited by its link and by the sum of its depots | A bound from the actual placement, which would reward a bad one |
 | Bound of a read | The maximum flow from the sites that have each extent | |
@@ -46,7 +46,7 @@ Tuning, as the percentage of the bound that `deliver` reached in one run each, w
 | 32; 1 MiB | | 61 | |
 
 Garage's first server sends two copies through the writers' uplink, which caps it at 50%. MinIO sends 1.25 times the run. SeaweedFS writes to any site, which sends the other two, so nothing
-in its design caps it here. **Twice that peer is therefore beyond the bound on this network.**
+in its design caps it here. **Twice that peer is therefore beyond the bound on this network.** Three cores were few for these runs too.
 
 **What failed:** MinIO refused to start, because all addresses of one namespace look local; each server now has its own port. None of the peers can choose its source address, so each host has
 a user ID with its own route.
