@@ -58,6 +58,9 @@ type Policy struct {
 	PinnedSites    []Site
 	ExcludedSites  []Site
 	Retention      time.Duration // time until the file is removed; zero means never
+	// RuleSites and RuleReplicas are the parts of PinnedSites and TargetReplicas that only rules ask for.
+	RuleSites    []Site
+	RuleReplicas int
 }
 
 // File is the part of an exNode that does not grow with the file's size.

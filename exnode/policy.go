@@ -2,10 +2,21 @@ package exnode
 
 import "slices"
 
+// WithoutRules returns the policy that the file has once its rules have ended.
+func (p Policy) WithoutRules() Policy {
+	if len(p.RuleSites) > 0 {
+		p.PinnedSites = SubtractSites(p.PinnedSites, p.RuleSites)
+	}
+	p.TargetReplicas, p.RuleSites, p.RuleReplicas = p.TargetReplicas-p.RuleReplicas, nil, 0
+	return p
+}
+
 // Inherit returns the policy of a file that is saved with policy p over one with policy replaced.
 // It keeps the added replicas and the pinned and excluded sites, which only a trim or an augment
 // takes back. It also keeps MinReplicas, unless setsMinReplicas. Retention is always that of p.
+// It keeps nothing of rules, which apply to the new file anew.
 func (p Policy) Inherit(replaced Policy, setsMinReplicas bool) Policy {
+	p, replaced = p.WithoutRules(), replaced.WithoutRules()
 	if !setsMinReplicas {
 		p.MinReplicas = replaced.MinReplicas
 	}

@@ -47,6 +47,8 @@ type TargetRequest struct {
 	IsReachable func(exnode.DepotID) bool
 	// PrefersLongLease is set for the last replica if no other has a long lease.
 	PrefersLongLease bool
+	// PreferredSites get the last replicas, for which no other waits, unless they are too slow or too full to be drawn.
+	PreferredSites []exnode.Site
 	// RemainingTime is how long the upload will go on placing replicas, or zero if that is unknown.
 	RemainingTime time.Duration
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
@@ -135,6 +137,9 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	}
 	if p.getTypicalRates(now).diskSeconds > QueueTime.Seconds()/2 {
 		keepQuick(estimateSeconds, maxDiskSlowdown)
+	}
+	if request.Count <= len(request.PreferredSites) {
+		sites = keepPreferred(sites, func(site *sitePool) bool { return slices.Contains(request.PreferredSites, site.name) })
 	}
 	getWeight := func(site *sitePool) float64 {
 		weight := p.getAssumedRate(site) * site.getFreeShare()

@@ -34,6 +34,7 @@ func validateAttributes(attributes *pb.Attributes) error {
 // ResolvePolicy validates the policy of an upload and fills in its defaults.
 func (s Settings) ResolvePolicy(requested *pb.Policy) (exnode.Policy, error) {
 	policy := pbconv.DecodePolicy(requested)
+	policy.RuleSites, policy.RuleReplicas = nil, 0
 	policy.PinnedSites = slices.Compact(slices.Sorted(slices.Values(policy.PinnedSites)))
 	policy.MinReplicas = cmp.Or(policy.MinReplicas, s.DefaultReplicas)
 	policy.TargetReplicas = max(policy.TargetReplicas, policy.MinReplicas, len(policy.PinnedSites))

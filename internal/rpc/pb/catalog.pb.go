@@ -64,6 +64,9 @@ type Command struct {
 	//	*Command_SetDraining
 	//	*Command_ForgetDepots
 	//	*Command_SetAuditBacklogs
+	//	*Command_AddRule
+	//	*Command_RemoveRule
+	//	*Command_AdvanceRule
 	//	*Command_AddPrincipal
 	//	*Command_CreateToken
 	//	*Command_Enroll
@@ -441,6 +444,33 @@ func (x *Command) GetSetAuditBacklogs() *SetAuditBacklogsCommand {
 	return nil
 }
 
+func (x *Command) GetAddRule() *AddRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddRule); ok {
+			return x.AddRule
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveRule() *RemoveRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RemoveRule); ok {
+			return x.RemoveRule
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdvanceRule() *AdvanceRuleCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdvanceRule); ok {
+			return x.AdvanceRule
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddPrincipal() *Principal {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddPrincipal); ok {
@@ -681,6 +711,18 @@ type Command_SetAuditBacklogs struct {
 	SetAuditBacklogs *SetAuditBacklogsCommand `protobuf:"bytes,47,opt,name=set_audit_backlogs,json=setAuditBacklogs,proto3,oneof"`
 }
 
+type Command_AddRule struct {
+	AddRule *AddRuleRequest `protobuf:"bytes,300,opt,name=add_rule,json=addRule,proto3,oneof"`
+}
+
+type Command_RemoveRule struct {
+	RemoveRule *RemoveRuleRequest `protobuf:"bytes,301,opt,name=remove_rule,json=removeRule,proto3,oneof"`
+}
+
+type Command_AdvanceRule struct {
+	AdvanceRule *AdvanceRuleCommand `protobuf:"bytes,302,opt,name=advance_rule,json=advanceRule,proto3,oneof"`
+}
+
 type Command_AddPrincipal struct {
 	AddPrincipal *Principal `protobuf:"bytes,60,opt,name=add_principal,json=addPrincipal,proto3,oneof"`
 }
@@ -793,6 +835,12 @@ func (*Command_ForgetDepots) isCommand_Operation() {}
 
 func (*Command_SetAuditBacklogs) isCommand_Operation() {}
 
+func (*Command_AddRule) isCommand_Operation() {}
+
+func (*Command_RemoveRule) isCommand_Operation() {}
+
+func (*Command_AdvanceRule) isCommand_Operation() {}
+
 func (*Command_AddPrincipal) isCommand_Operation() {}
 
 func (*Command_CreateToken) isCommand_Operation() {}
@@ -843,6 +891,7 @@ type CommandResult struct {
 	//	*CommandResult_AbortUploads
 	//	*CommandResult_FinishRun
 	//	*CommandResult_ChangePolicy
+	//	*CommandResult_AddRule
 	//	*CommandResult_Enroll
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
@@ -1067,6 +1116,15 @@ func (x *CommandResult) GetChangePolicy() *ChangePolicyResponse {
 	return nil
 }
 
+func (x *CommandResult) GetAddRule() *RuleInfo {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_AddRule); ok {
+			return x.AddRule
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetEnroll() *Principal {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_Enroll); ok {
@@ -1148,6 +1206,10 @@ type CommandResult_ChangePolicy struct {
 	ChangePolicy *ChangePolicyResponse `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
 }
 
+type CommandResult_AddRule struct {
+	AddRule *RuleInfo `protobuf:"bytes,300,opt,name=add_rule,json=addRule,proto3,oneof"`
+}
+
 type CommandResult_Enroll struct {
 	Enroll *Principal `protobuf:"bytes,62,opt,name=enroll,proto3,oneof"`
 }
@@ -1185,6 +1247,8 @@ func (*CommandResult_AbortUploads) isCommandResult_Value() {}
 func (*CommandResult_FinishRun) isCommandResult_Value() {}
 
 func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
+
+func (*CommandResult_AddRule) isCommandResult_Value() {}
 
 func (*CommandResult_Enroll) isCommandResult_Value() {}
 
@@ -2969,6 +3033,7 @@ type Summary struct {
 	Users         []*Summary_User        `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
 	Space         *Demand                `protobuf:"bytes,2,opt,name=space,proto3" json:"space,omitempty"`
 	Marks         []*Summary_Marks       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	RulePins      []*Summary_RulePins    `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3020,6 +3085,13 @@ func (x *Summary) GetSpace() *Demand {
 func (x *Summary) GetMarks() []*Summary_Marks {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *Summary) GetRulePins() []*Summary_RulePins {
+	if x != nil {
+		return x.RulePins
 	}
 	return nil
 }
@@ -3528,11 +3600,13 @@ type ContentRecord struct {
 	Checksums     *Checksums             `protobuf:"bytes,13,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
 	// No content with an ID below tail_content_id had an extent from tail_offset on. Zero stands for the content's own ID.
-	TailOffset    int64  `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
-	TailContentId uint64 `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
-	Piece         *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TailOffset      int64      `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailContentId   uint64     `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
+	Piece           *Piece     `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
+	RulePins        []*RulePin `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
+	FormerRuleSites []string   `protobuf:"bytes,301,rep,name=former_rule_sites,json=formerRuleSites,proto3" json:"former_rule_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContentRecord) Reset() {
@@ -3680,6 +3754,20 @@ func (x *ContentRecord) GetTailContentId() uint64 {
 func (x *ContentRecord) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
+	}
+	return nil
+}
+
+func (x *ContentRecord) GetRulePins() []*RulePin {
+	if x != nil {
+		return x.RulePins
+	}
+	return nil
+}
+
+func (x *ContentRecord) GetFormerRuleSites() []string {
+	if x != nil {
+		return x.FormerRuleSites
 	}
 	return nil
 }
@@ -4514,12 +4602,72 @@ func (x *Summary_Marks) GetCount() int64 {
 	return 0
 }
 
+type Summary_RulePins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RuleId        uint64                 `protobuf:"varint,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	Files         int64                  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary_RulePins) Reset() {
+	*x = Summary_RulePins{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary_RulePins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary_RulePins) ProtoMessage() {}
+
+func (x *Summary_RulePins) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary_RulePins.ProtoReflect.Descriptor instead.
+func (*Summary_RulePins) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 2}
+}
+
+func (x *Summary_RulePins) GetRuleId() uint64 {
+	if x != nil {
+		return x.RuleId
+	}
+	return 0
+}
+
+func (x *Summary_RulePins) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Summary_RulePins) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xfd\x19\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xc0\x1b\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4566,7 +4714,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
 	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12F\n" +
 	"\rforget_depots\x18. \x01(\v2\x1f.depotfs.v1.ForgetDepotsCommandH\x00R\fforgetDepots\x12S\n" +
-	"\x12set_audit_backlogs\x18/ \x01(\v2#.depotfs.v1.SetAuditBacklogsCommandH\x00R\x10setAuditBacklogs\x12<\n" +
+	"\x12set_audit_backlogs\x18/ \x01(\v2#.depotfs.v1.SetAuditBacklogsCommandH\x00R\x10setAuditBacklogs\x128\n" +
+	"\badd_rule\x18\xac\x02 \x01(\v2\x1a.depotfs.v1.AddRuleRequestH\x00R\aaddRule\x12A\n" +
+	"\vremove_rule\x18\xad\x02 \x01(\v2\x1d.depotfs.v1.RemoveRuleRequestH\x00R\n" +
+	"removeRule\x12D\n" +
+	"\fadvance_rule\x18\xae\x02 \x01(\v2\x1e.depotfs.v1.AdvanceRuleCommandH\x00R\vadvanceRule\x12<\n" +
 	"\radd_principal\x18< \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\faddPrincipal\x12C\n" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
@@ -4579,8 +4731,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePaths\x12G\n" +
 	"\rconfirm_modes\x18\xa0\x01 \x01(\v2\x1f.depotfs.v1.ConfirmModesRequestH\x00R\fconfirmModes\x12V\n" +
 	"\x12repeat_revocations\x18\xa1\x01 \x01(\v2$.depotfs.v1.RepeatRevocationsCommandH\x00R\x11repeatRevocationsB\v\n" +
-	"\toperation\"\xd4\n" +
-	"\n" +
+	"\toperation\"\x88\v\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -4608,7 +4759,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12>\n" +
 	"\n" +
 	"finish_run\x18d \x01(\v2\x1d.depotfs.v1.FinishRunResponseH\x00R\tfinishRun\x12G\n" +
-	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
+	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x122\n" +
+	"\badd_rule\x18\xac\x02 \x01(\v2\x14.depotfs.v1.RuleInfoH\x00R\aaddRule\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
 	"\x05value\"\x84\x01\n" +
 	"\x06Caller\x12\x12\n" +
@@ -4787,11 +4939,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
 	"\bsymlinks\x18\x03 \x01(\x03R\bsymlinks\x12 \n" +
 	"\vdirectories\x18\x04 \x01(\x03R\vdirectories\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb9\x03\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xc6\x04\n" +
 	"\aSummary\x12.\n" +
 	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
-	"\x05marks\x18\x03 \x03(\v2\x19.depotfs.v1.Summary.MarksR\x05marks\x1a\xe6\x01\n" +
+	"\x05marks\x18\x03 \x03(\v2\x19.depotfs.v1.Summary.MarksR\x05marks\x12:\n" +
+	"\trule_pins\x18\xac\x02 \x03(\v2\x1c.depotfs.v1.Summary.RulePinsR\brulePins\x1a\xe6\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
@@ -4802,7 +4955,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\xa6\x03\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x1aO\n" +
+	"\bRulePins\x12\x17\n" +
+	"\arule_id\x18\x01 \x01(\x04R\x06ruleId\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xa6\x03\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
@@ -4853,7 +5010,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xda\x04\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xba\x05\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4874,7 +5031,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vtail_offset\x18\xaa\x01 \x01(\x03R\n" +
 	"tailOffset\x12'\n" +
 	"\x0ftail_content_id\x18\xab\x01 \x01(\x04R\rtailContentId\x12(\n" +
-	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\"\xab\x06\n" +
+	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\x121\n" +
+	"\trule_pins\x18\xac\x02 \x03(\v2\x13.depotfs.v1.RulePinR\brulePins\x12+\n" +
+	"\x11former_rule_sites\x18\xad\x02 \x03(\tR\x0fformerRuleSites\"\xab\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -4925,7 +5084,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                           // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                     // 1: depotfs.v1.CommandResult
@@ -4972,75 +5131,81 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*RecordHeartbeatsCommand_Heartbeat)(nil), // 42: depotfs.v1.RecordHeartbeatsCommand.Heartbeat
 	(*Summary_User)(nil),                      // 43: depotfs.v1.Summary.User
 	(*Summary_Marks)(nil),                     // 44: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                          // 45: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),              // 46: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                       // 47: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                     // 48: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),               // 49: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),               // 50: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),               // 51: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),                 // 52: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),                 // 53: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),                // 54: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),               // 55: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                  // 56: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),               // 57: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),                // 58: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),             // 59: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),               // 60: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),            // 61: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),                // 62: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                         // 63: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 64: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 65: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 66: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 67: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 68: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),                // 69: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 70: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 71: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 72: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 73: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 74: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 75: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 76: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 77: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 78: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 79: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 80: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 81: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 82: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 83: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 84: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 85: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 86: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 87: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 88: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 89: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),                 // 90: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),               // 91: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                       // 92: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                        // 93: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                      // 94: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                  // 95: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),                // 96: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                            // 97: depotfs.v1.Demand
-	(*Depot)(nil),                             // 98: depotfs.v1.Depot
-	(*Attributes)(nil),                        // 99: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                      // 100: depotfs.v1.OutputRecord
-	(*Policy)(nil),                            // 101: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 102: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 103: depotfs.v1.Piece
-	(UploadKind)(0),                           // 104: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 105: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 106: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 107: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 108: depotfs.v1.TreeRestore
+	(*Summary_RulePins)(nil),                  // 45: depotfs.v1.Summary.RulePins
+	(*Settings)(nil),                          // 46: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),              // 47: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                       // 48: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                     // 49: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),               // 50: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),               // 51: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),               // 52: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),                 // 53: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),                 // 54: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),                // 55: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),               // 56: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                  // 57: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),               // 58: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),                // 59: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),             // 60: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),               // 61: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),            // 62: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),                // 63: depotfs.v1.SetDrainingRequest
+	(*AddRuleRequest)(nil),                    // 64: depotfs.v1.AddRuleRequest
+	(*RemoveRuleRequest)(nil),                 // 65: depotfs.v1.RemoveRuleRequest
+	(*AdvanceRuleCommand)(nil),                // 66: depotfs.v1.AdvanceRuleCommand
+	(*Principal)(nil),                         // 67: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 68: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 69: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 70: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 71: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 72: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),                // 73: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 74: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 75: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 76: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 77: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 78: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 79: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 80: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 81: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 82: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 83: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 84: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 85: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 86: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 87: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 88: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 89: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 90: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 91: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 92: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 93: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 94: depotfs.v1.RuleInfo
+	(*OpenUploadRequest)(nil),                 // 95: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 96: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 97: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 98: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 99: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 100: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 101: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 102: depotfs.v1.Demand
+	(*Depot)(nil),                             // 103: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 104: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 105: depotfs.v1.OutputRecord
+	(*Policy)(nil),                            // 106: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 107: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 108: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 109: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 110: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 111: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 112: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 113: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 114: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	45,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	46,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -5048,113 +5213,119 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	46,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	47,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	48,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	49,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	50,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	51,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	52,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	53,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	47,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	48,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	49,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	50,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	51,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	52,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	53,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	54,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	54,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	55,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	55,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	56,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	56,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	57,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
 	18,  // 25: depotfs.v1.Command.record_heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand
-	57,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	58,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	59,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	60,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	61,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	62,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	58,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	59,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	60,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	61,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	62,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	63,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	63,  // 34: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	64,  // 35: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	65,  // 36: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	66,  // 37: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	67,  // 38: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	68,  // 39: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	69,  // 40: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	70,  // 41: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	71,  // 42: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	72,  // 43: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	73,  // 44: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	74,  // 45: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
-	8,   // 46: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 47: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	75,  // 48: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	76,  // 49: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	77,  // 50: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	78,  // 51: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	79,  // 52: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	80,  // 53: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	81,  // 54: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	82,  // 55: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	83,  // 56: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	84,  // 57: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	85,  // 58: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	86,  // 59: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	87,  // 60: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	88,  // 61: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	89,  // 62: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	63,  // 63: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24,  // 64: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 65: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 66: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 67: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 68: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	41,  // 69: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	90,  // 70: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 71: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	91,  // 72: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 73: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	42,  // 74: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	92,  // 75: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	93,  // 76: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	94,  // 77: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	95,  // 78: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	96,  // 79: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	94,  // 80: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	45,  // 81: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 82: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	97,  // 83: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	97,  // 84: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	98,  // 85: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	99,  // 86: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	100, // 87: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 88: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 89: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 90: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	97,  // 91: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 92: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	33,  // 93: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 94: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 95: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 96: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 97: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	101, // 98: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	102, // 99: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 100: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	103, // 101: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	92,  // 102: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	101, // 103: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	104, // 104: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	105, // 105: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 106: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	106, // 107: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	107, // 108: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	108, // 109: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	92,  // 110: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	105, // 111: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	64,  // 34: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
+	65,  // 35: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
+	66,  // 36: depotfs.v1.Command.advance_rule:type_name -> depotfs.v1.AdvanceRuleCommand
+	67,  // 37: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	68,  // 38: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	69,  // 39: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	70,  // 40: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	71,  // 41: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	72,  // 42: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	73,  // 43: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	74,  // 44: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	75,  // 45: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	76,  // 46: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	77,  // 47: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	78,  // 48: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 49: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 50: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	79,  // 51: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	80,  // 52: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	81,  // 53: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	82,  // 54: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	83,  // 55: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	84,  // 56: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	85,  // 57: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	86,  // 58: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	87,  // 59: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	88,  // 60: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	89,  // 61: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	90,  // 62: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	91,  // 63: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	92,  // 64: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	93,  // 65: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	94,  // 66: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	67,  // 67: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 68: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 69: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 70: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 71: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 72: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 73: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	95,  // 74: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 75: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	96,  // 76: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 77: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 78: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	97,  // 79: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	98,  // 80: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	99,  // 81: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	100, // 82: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	101, // 83: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	99,  // 84: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	46,  // 85: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 86: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	102, // 87: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	102, // 88: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	103, // 89: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	104, // 90: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	105, // 91: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 92: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 93: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 94: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	102, // 95: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 96: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	45,  // 97: depotfs.v1.Summary.rule_pins:type_name -> depotfs.v1.Summary.RulePins
+	33,  // 98: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 99: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 100: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 101: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 102: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	106, // 103: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	107, // 104: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 105: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	108, // 106: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	109, // 107: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	97,  // 108: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	106, // 109: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	110, // 110: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	111, // 111: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 112: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	112, // 113: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	113, // 114: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	114, // 115: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	97,  // 116: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	111, // 117: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5169,6 +5340,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	file_depotfs_v1_outputs_proto_init()
 	file_depotfs_v1_renewal_proto_init()
 	file_depotfs_v1_replicas_proto_init()
+	file_depotfs_v1_rules_proto_init()
 	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_init()
@@ -5205,6 +5377,9 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_SetDraining)(nil),
 		(*Command_ForgetDepots)(nil),
 		(*Command_SetAuditBacklogs)(nil),
+		(*Command_AddRule)(nil),
+		(*Command_RemoveRule)(nil),
+		(*Command_AdvanceRule)(nil),
 		(*Command_AddPrincipal)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_Enroll)(nil),
@@ -5236,6 +5411,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_AbortUploads)(nil),
 		(*CommandResult_FinishRun)(nil),
 		(*CommandResult_ChangePolicy)(nil),
+		(*CommandResult_AddRule)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
@@ -5246,7 +5422,7 @@ func file_depotfs_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -722,8 +722,11 @@ type Policy struct {
 	PinnedSites    []string               `protobuf:"bytes,3,rep,name=pinned_sites,json=pinnedSites,proto3" json:"pinned_sites,omitempty"`
 	ExcludedSites  []string               `protobuf:"bytes,4,rep,name=excluded_sites,json=excludedSites,proto3" json:"excluded_sites,omitempty"`
 	RetentionNanos int64                  `protobuf:"varint,5,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"` // time left; zero means never
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What rules have added to pinned_sites and target_replicas. A request's are ignored.
+	RuleSites     []string `protobuf:"bytes,300,rep,name=rule_sites,json=ruleSites,proto3" json:"rule_sites,omitempty"`
+	RuleReplicas  uint32   `protobuf:"varint,301,opt,name=rule_replicas,json=ruleReplicas,proto3" json:"rule_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -787,6 +790,20 @@ func (x *Policy) GetExcludedSites() []string {
 func (x *Policy) GetRetentionNanos() int64 {
 	if x != nil {
 		return x.RetentionNanos
+	}
+	return 0
+}
+
+func (x *Policy) GetRuleSites() []string {
+	if x != nil {
+		return x.RuleSites
+	}
+	return nil
+}
+
+func (x *Policy) GetRuleReplicas() uint32 {
+	if x != nil {
+		return x.RuleReplicas
 	}
 	return 0
 }
@@ -1440,13 +1457,16 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x12source_fingerprint\x18\a \x01(\fR\x11sourceFingerprint\"7\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x8d\x02\n" +
 	"\x06Policy\x12!\n" +
 	"\fmin_replicas\x18\x01 \x01(\rR\vminReplicas\x12'\n" +
 	"\x0ftarget_replicas\x18\x02 \x01(\rR\x0etargetReplicas\x12!\n" +
 	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\x12%\n" +
 	"\x0eexcluded_sites\x18\x04 \x03(\tR\rexcludedSites\x12'\n" +
-	"\x0fretention_nanos\x18\x05 \x01(\x03R\x0eretentionNanos\"\xab\x01\n" +
+	"\x0fretention_nanos\x18\x05 \x01(\x03R\x0eretentionNanos\x12\x1e\n" +
+	"\n" +
+	"rule_sites\x18\xac\x02 \x03(\tR\truleSites\x12$\n" +
+	"\rrule_replicas\x18\xad\x02 \x01(\rR\fruleReplicas\"\xab\x01\n" +
 	"\aReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
 	"\bread_key\x18\x02 \x01(\fR\areadKey\x12.\n" +

@@ -399,8 +399,9 @@ type OpenUploadResponse struct {
 	HeartbeatIntervalNanos int64                  `protobuf:"varint,6,opt,name=heartbeat_interval_nanos,json=heartbeatIntervalNanos,proto3" json:"heartbeat_interval_nanos,omitempty"`
 	StagingName            []byte                 `protobuf:"bytes,100,opt,name=staging_name,json=stagingName,proto3" json:"staging_name,omitempty"` // see outputs.proto
 	// Without a RunRequest, it is set if the root has a run that FinishRun would close.
-	Run           *RunStatus `protobuf:"bytes,101,opt,name=run,proto3" json:"run,omitempty"`
-	DepotsVersion uint64     `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"`
+	Run           *RunStatus  `protobuf:"bytes,101,opt,name=run,proto3" json:"run,omitempty"`
+	DepotsVersion uint64      `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"`
+	RuleHints     []*RuleHint `protobuf:"bytes,300,rep,name=rule_hints,json=ruleHints,proto3" json:"rule_hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *OpenUploadResponse) GetDepotsVersion() uint64 {
 		return x.DepotsVersion
 	}
 	return 0
+}
+
+func (x *OpenUploadResponse) GetRuleHints() []*RuleHint {
+	if x != nil {
+		return x.RuleHints
+	}
+	return nil
 }
 
 type UpdateUploadRequest struct {
@@ -660,6 +668,7 @@ type UpdateUploadResponse struct {
 	Run                  *RunStatus             `protobuf:"bytes,100,opt,name=run,proto3" json:"run,omitempty"`
 	DepotsVersion        uint64                 `protobuf:"fixed64,270,opt,name=depots_version,json=depotsVersion,proto3" json:"depots_version,omitempty"`
 	HasOnlyChangedDepots bool                   `protobuf:"varint,271,opt,name=has_only_changed_depots,json=hasOnlyChangedDepots,proto3" json:"has_only_changed_depots,omitempty"` // since the request's depots_version
+	RuleHints            []*RuleHint            `protobuf:"bytes,300,rep,name=rule_hints,json=ruleHints,proto3" json:"rule_hints,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -720,6 +729,13 @@ func (x *UpdateUploadResponse) GetHasOnlyChangedDepots() bool {
 		return x.HasOnlyChangedDepots
 	}
 	return false
+}
+
+func (x *UpdateUploadResponse) GetRuleHints() []*RuleHint {
+	if x != nil {
+		return x.RuleHints
+	}
+	return nil
 }
 
 type SaveFilesRequest struct {
@@ -2504,7 +2520,7 @@ var File_depotfs_v1_upload_proto protoreflect.FileDescriptor
 const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"\x17depotfs/v1/upload.proto\x12\n" +
-	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"depotfs.v1\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf0\x03\n" +
@@ -2524,7 +2540,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
 	"\tselection\x18\v \x01(\fR\tselection\x12(\n" +
 	"\x03run\x18d \x01(\v2\x16.depotfs.v1.RunRequestR\x03run\x12(\n" +
-	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\x98\x03\n" +
+	"\x05shard\x18\x84\x02 \x01(\v2\x11.depotfs.v1.ShardR\x05shard\"\xce\x03\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -2534,7 +2550,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x18heartbeat_interval_nanos\x18\x06 \x01(\x03R\x16heartbeatIntervalNanos\x12!\n" +
 	"\fstaging_name\x18d \x01(\fR\vstagingName\x12'\n" +
 	"\x03run\x18e \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12&\n" +
-	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\"\xb4\x02\n" +
+	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\x124\n" +
+	"\n" +
+	"rule_hints\x18\xac\x02 \x03(\v2\x14.depotfs.v1.RuleHintR\truleHints\"\xb4\x02\n" +
 	"\x13UpdateUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\x126\n" +
@@ -2550,12 +2568,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"done_bytes\x18\x01 \x01(\x03R\tdoneBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
 	"totalBytes\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\xce\x01\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\x84\x02\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x12'\n" +
 	"\x03run\x18d \x01(\v2\x15.depotfs.v1.RunStatusR\x03run\x12&\n" +
 	"\x0edepots_version\x18\x8e\x02 \x01(\x06R\rdepotsVersion\x126\n" +
-	"\x17has_only_changed_depots\x18\x8f\x02 \x01(\bR\x14hasOnlyChangedDepots\"\xdf\x02\n" +
+	"\x17has_only_changed_depots\x18\x8f\x02 \x01(\bR\x14hasOnlyChangedDepots\x124\n" +
+	"\n" +
+	"rule_hints\x18\xac\x02 \x03(\v2\x14.depotfs.v1.RuleHintR\truleHints\"\xdf\x02\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
@@ -2803,20 +2823,21 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*Settings)(nil),                  // 35: depotfs.v1.Settings
 	(*DepotInfo)(nil),                 // 36: depotfs.v1.DepotInfo
 	(*RunStatus)(nil),                 // 37: depotfs.v1.RunStatus
-	(*Seal)(nil),                      // 38: depotfs.v1.Seal
-	(*Piece)(nil),                     // 39: depotfs.v1.Piece
-	(*Attributes)(nil),                // 40: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 41: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 42: depotfs.v1.Depot
-	(*ClockReading)(nil),              // 43: depotfs.v1.ClockReading
-	(*Extent)(nil),                    // 44: depotfs.v1.Extent
-	(*SealResult)(nil),                // 45: depotfs.v1.SealResult
-	(*JoinResult)(nil),                // 46: depotfs.v1.JoinResult
-	(*ShardEnd)(nil),                  // 47: depotfs.v1.ShardEnd
-	(*RunClosure)(nil),                // 48: depotfs.v1.RunClosure
-	(*ShardStatus)(nil),               // 49: depotfs.v1.ShardStatus
-	(*StagedOutput)(nil),              // 50: depotfs.v1.StagedOutput
-	(UploadState)(0),                  // 51: depotfs.v1.UploadState
+	(*RuleHint)(nil),                  // 38: depotfs.v1.RuleHint
+	(*Seal)(nil),                      // 39: depotfs.v1.Seal
+	(*Piece)(nil),                     // 40: depotfs.v1.Piece
+	(*Attributes)(nil),                // 41: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 42: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 43: depotfs.v1.Depot
+	(*ClockReading)(nil),              // 44: depotfs.v1.ClockReading
+	(*Extent)(nil),                    // 45: depotfs.v1.Extent
+	(*SealResult)(nil),                // 46: depotfs.v1.SealResult
+	(*JoinResult)(nil),                // 47: depotfs.v1.JoinResult
+	(*ShardEnd)(nil),                  // 48: depotfs.v1.ShardEnd
+	(*RunClosure)(nil),                // 49: depotfs.v1.RunClosure
+	(*ShardStatus)(nil),               // 50: depotfs.v1.ShardStatus
+	(*StagedOutput)(nil),              // 51: depotfs.v1.StagedOutput
+	(UploadState)(0),                  // 52: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	32, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
@@ -2828,71 +2849,73 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	35, // 6: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
 	36, // 7: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
 	37, // 8: depotfs.v1.OpenUploadResponse.run:type_name -> depotfs.v1.RunStatus
-	3,  // 9: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	7,  // 10: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
-	36, // 11: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	37, // 12: depotfs.v1.UpdateUploadResponse.run:type_name -> depotfs.v1.RunStatus
-	3,  // 13: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	11, // 14: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	10, // 15: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	13, // 16: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	15, // 17: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	2,  // 18: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	12, // 19: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
-	38, // 20: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
-	39, // 21: depotfs.v1.FileUpdate.piece:type_name -> depotfs.v1.Piece
-	1,  // 22: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	14, // 23: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	40, // 24: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	41, // 25: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	17, // 26: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	42, // 27: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	43, // 28: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
-	44, // 29: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	32, // 30: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	45, // 31: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
-	46, // 32: depotfs.v1.FileResult.join:type_name -> depotfs.v1.JoinResult
-	3,  // 33: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	3,  // 34: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
-	47, // 35: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
-	37, // 36: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	48, // 37: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	49, // 38: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
-	3,  // 39: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	50, // 40: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	37, // 41: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 42: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	51, // 43: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 44: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 45: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	34, // 46: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
-	26, // 47: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	48, // 48: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 49: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 50: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 51: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 52: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 53: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 54: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 55: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 56: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 57: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 58: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 59: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 60: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 61: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 62: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 63: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 64: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 65: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 66: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 67: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 68: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	60, // [60:69] is the sub-list for method output_type
-	51, // [51:60] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 9: depotfs.v1.OpenUploadResponse.rule_hints:type_name -> depotfs.v1.RuleHint
+	3,  // 10: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	7,  // 11: depotfs.v1.UpdateUploadRequest.progress:type_name -> depotfs.v1.UploadProgress
+	36, // 12: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	37, // 13: depotfs.v1.UpdateUploadResponse.run:type_name -> depotfs.v1.RunStatus
+	38, // 14: depotfs.v1.UpdateUploadResponse.rule_hints:type_name -> depotfs.v1.RuleHint
+	3,  // 15: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	11, // 16: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	10, // 17: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	13, // 18: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	15, // 19: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 20: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	12, // 21: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	39, // 22: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
+	40, // 23: depotfs.v1.FileUpdate.piece:type_name -> depotfs.v1.Piece
+	1,  // 24: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	14, // 25: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	41, // 26: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	42, // 27: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	17, // 28: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	43, // 29: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 30: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
+	45, // 31: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	32, // 32: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	46, // 33: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
+	47, // 34: depotfs.v1.FileResult.join:type_name -> depotfs.v1.JoinResult
+	3,  // 35: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	3,  // 36: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
+	48, // 37: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
+	37, // 38: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	49, // 39: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	50, // 40: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
+	3,  // 41: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	51, // 42: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	37, // 43: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 44: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	52, // 45: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 46: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 47: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	34, // 48: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
+	26, // 49: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	49, // 50: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 51: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 52: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 53: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 54: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 55: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 56: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 57: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 58: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 59: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 60: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 61: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 62: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 63: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 64: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 65: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 66: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 67: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 68: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 69: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 70: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	62, // [62:71] is the sub-list for method output_type
+	53, // [53:62] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -2902,6 +2925,7 @@ func file_depotfs_v1_upload_proto_init() {
 	}
 	file_depotfs_v1_outputs_proto_init()
 	file_depotfs_v1_renewal_proto_init()
+	file_depotfs_v1_rules_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_msgTypes[8].OneofWrappers = []any{}
 	file_depotfs_v1_upload_proto_msgTypes[12].OneofWrappers = []any{}

@@ -108,6 +108,8 @@ func EncodePolicy(policy exnode.Policy) *pb.Policy {
 		PinnedSites:    ConvertStrings[string](policy.PinnedSites),
 		ExcludedSites:  ConvertStrings[string](policy.ExcludedSites),
 		RetentionNanos: int64(policy.Retention),
+		RuleSites:      ConvertStrings[string](policy.RuleSites),
+		RuleReplicas:   uint32(policy.RuleReplicas),
 	}
 }
 
@@ -119,6 +121,8 @@ func DecodePolicy(message *pb.Policy) exnode.Policy {
 		PinnedSites:    ConvertStrings[exnode.Site](message.GetPinnedSites()),
 		ExcludedSites:  ConvertStrings[exnode.Site](message.GetExcludedSites()),
 		Retention:      time.Duration(message.GetRetentionNanos()),
+		RuleSites:      ConvertStrings[exnode.Site](message.GetRuleSites()),
+		RuleReplicas:   int(message.GetRuleReplicas()),
 	}
 }
 

@@ -179,6 +179,7 @@ func measureBatch(extents []*Extent, maxBytes int64) (extentCount int, byteCount
 	first := extents[0]
 	for _, extent := range extents[:min(MaxBatchExtents, len(extents))] {
 		isAlike := slices.Equal(extent.Sites, first.Sites) && (extent.Data == nil) == (first.Data == nil) && (len(extent.Sources) == 0) == (len(first.Sources) == 0)
+		isAlike = isAlike && slices.Equal(extent.job.PreferredSites, first.job.PreferredSites)
 		if extentCount > 0 && (byteCount+extent.Length > maxBytes || !isAlike || extent.hasEnded()) {
 			break
 		}

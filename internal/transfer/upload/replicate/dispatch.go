@@ -191,6 +191,9 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	request.LocalSite, request.AvoidsLocalSite = s.config.WriterSite, b.hasData()
 	request.IsReachable, request.RemainingTime = s.isReachable, max(0, s.estimateRemainingTime()-windowTime)
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
+	if b.refusedAt.IsZero() && b.failureCount+b.lateCount == 0 {
+		request.PreferredSites = exnode.SubtractSites(b.extents[0].job.PreferredSites, sites)
+	}
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {
 			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool {

@@ -100,6 +100,8 @@ func (r Replica) toSource() exnode.Replica {
 type Job struct {
 	Path    string // an input of the manage keys
 	Extents []*Extent
+	// PreferredSites get one of the k replicas while they keep up with the other sites.
+	PreferredSites []exnode.Site
 	// FailFast fails the job as soon as an extent cannot be placed, without waiting for the timeout.
 	FailFast bool
 	// OnProgress, if set, receives counts of bytes that have reached k depots, but may not be synced. It must not block.
