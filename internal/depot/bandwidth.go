@@ -2,12 +2,14 @@ package depot
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
@@ -38,16 +40,23 @@ type bandwidthLimit struct {
 	// urgentWaiters replaces waiters for classUrgent, and admits urgentWeight requests.
 	urgentWaiters *semaphore.Weighted
 	class         bandwidthClass // of this copy of the limit
+	usage         *bandwidthUsage
+}
+
+// bandwidthUsage measures one direction of a depot's data, with or without a limit.
+type bandwidthUsage struct {
+	byteCount atomic.Int64
+	waits     statistics.BusyTimer
 }
 
 func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
 	if bytesPerSecond <= 0 {
-		return bandwidthLimit{}
+		return bandwidthLimit{usage: &bandwidthUsage{}}
 	}
 	burstBytes := max(int(float64(bytesPerSecond)*bandwidthBurst.Seconds()), chunk.Size)
 	return bandwidthLimit{
 		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes),
-		waiters: semaphore.NewWeighted(1), urgentWaiters: semaphore.NewWeighted(urgentWeight),
+		waiters: semaphore.NewWeighted(1), urgentWaiters: semaphore.NewWeighted(urgentWeight), usage: &bandwidthUsage{},
 	}
 }
 
@@ -55,6 +64,9 @@ func (l bandwidthLimit) isSet() bool { return l.limiter != nil }
 
 // waitForBytes blocks until byteCount bytes fit the rate, and calls onWait first if they do not fit now.
 func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait func()) error {
+	if l.usage != nil {
+		l.usage.byteCount.Add(int64(byteCount))
+	}
 	for ; l.isSet() && byteCount > 0; byteCount -= exnode.BlockSize {
 		if count := min(byteCount, exnode.BlockSize); !l.limiter.AllowN(time.Now(), count) {
 			onWait()
@@ -67,6 +79,8 @@ func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait 
 }
 
 func (l bandwidthLimit) waitInOrder(ctx context.Context, byteCount int) error {
+	l.usage.waits.AddOperations(1)
+	defer l.usage.waits.AddOperations(-1)
 	waiters := l.waiters
 	if l.class == classUrgent {
 		waiters = l.urgentWaiters

@@ -60,6 +60,7 @@ type Server struct {
 	peers     *depotclient.Client
 	traffic   trafficShaper
 	load      loadTracker
+	rates     rateHistory
 	// The engines that read from other depots, for users, for copies that yield to users, and for urgent repair.
 	fetcher, backgroundFetcher, urgentFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.

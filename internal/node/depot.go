@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/version"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -94,11 +95,16 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	sender.Go(func() { heartbeats.Run(ctx) })
 	sender.Go(func() { n.repeatRetirements(ctx, newEpochs) })
 	sender.Go(func() { logExcess(ctx, server, n.logger) })
-	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) { return n.listNodes(ctx) })
+	sender.Go(func() { server.RecordRates(ctx, func() []exnode.Depot { return n.listProbeTargets(ctx) }) })
+	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) {
+		return callDirectory(ctx, n, pbconnect.DirectoryServiceClient.ListNodes, &pb.ListNodesRequest{})
+	})
 	return server.Serve(ctx, n.listener)
 }
 
-func (n *runningNode) listNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
+func callDirectory[Request, Response any](
+	ctx context.Context, n *runningNode, call func(pbconnect.DirectoryServiceClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
 	const timeout = 5 * time.Second
 	connection, err := n.directory.connectToManagers(n.config, client.DefaultTimeout)
 	if err != nil {
@@ -107,7 +113,7 @@ func (n *runningNode) listNodes(ctx context.Context) (*pb.ListNodesResponse, err
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return managerclient.NewService(connection.Managers, pbconnect.NewDirectoryServiceClient).ListNodes(ctx, &pb.ListNodesRequest{})
+	return call(managerclient.NewService(connection.Managers, pbconnect.NewDirectoryServiceClient), ctx, request)
 }
 
 func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revocations *identity.Revocations, announcements <-chan []string) directory.Sender {

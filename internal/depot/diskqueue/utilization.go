@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 // utilizationTime is the time after which a busy period has lost 63% of its weight.
@@ -15,10 +17,12 @@ type utilization struct {
 	requestCount int
 	share        float64
 	updatedAt    time.Time
+	busy         statistics.BusyTimer
 }
 
 // addRequests takes requests that have started or, if negative, ended. It returns the current share.
 func (u *utilization) addRequests(requestCount int) float64 {
+	u.busy.AddOperations(requestCount)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	now, current := time.Now(), float64(min(u.requestCount, 1))
@@ -26,3 +30,6 @@ func (u *utilization) addRequests(requestCount int) float64 {
 	u.requestCount, u.updatedAt = u.requestCount+requestCount, now
 	return u.share
 }
+
+// GetBusyTime returns the total time with requests other than those of ClassIdle.
+func (q *Queue) GetBusyTime() time.Duration { return q.utilization.busy.GetTotal() }

@@ -2332,7 +2332,7 @@ var File_depotfs_v1_depot_proto protoreflect.FileDescriptor
 const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/depot.proto\x12\n" +
-	"depotfs.v1\"8\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/rates.proto\"8\n" +
 	"\bSiteLink\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\"\x83\x01\n" +
@@ -2530,7 +2530,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x13DEPOT_ACTIVITY_DISK\x10\x02\x12\x1d\n" +
 	"\x19DEPOT_ACTIVITY_FORWARDING\x10\x03\x12\x1c\n" +
 	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x04\x12\x19\n" +
-	"\x15DEPOT_ACTIVITY_QUEUED\x10\x052\xfb\x04\n" +
+	"\x15DEPOT_ACTIVITY_QUEUED\x10\x052\xd4\x05\n" +
 	"\fDepotService\x12E\n" +
 	"\bAllocate\x12\x1b.depotfs.v1.AllocateRequest\x1a\x1c.depotfs.v1.AllocateResponse\x12B\n" +
 	"\aRefresh\x12\x1a.depotfs.v1.RefreshRequest\x1a\x1b.depotfs.v1.RefreshResponse\x12<\n" +
@@ -2539,7 +2539,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x04Free\x12\x17.depotfs.v1.FreeRequest\x1a\x18.depotfs.v1.FreeResponse\x12;\n" +
 	"\x04Copy\x12\x17.depotfs.v1.CopyRequest\x1a\x18.depotfs.v1.CopyResponse0\x01\x12;\n" +
 	"\x04Fill\x12\x17.depotfs.v1.FillRequest\x1a\x18.depotfs.v1.FillResponse0\x01\x12W\n" +
-	"\x0eGetDepotStatus\x12!.depotfs.v1.GetDepotStatusRequest\x1a\".depotfs.v1.GetDepotStatusResponse\x12Q\n" +
+	"\x0eGetDepotStatus\x12!.depotfs.v1.GetDepotStatusRequest\x1a\".depotfs.v1.GetDepotStatusResponse\x12W\n" +
+	"\x0eGetRateHistory\x12!.depotfs.v1.GetRateHistoryRequest\x1a\".depotfs.v1.GetRateHistoryResponse\x12Q\n" +
 	"\fExchangeLoad\x12\x1f.depotfs.v1.ExchangeLoadRequest\x1a .depotfs.v1.ExchangeLoadResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -2593,6 +2594,8 @@ var file_depotfs_v1_depot_proto_goTypes = []any{
 	(*FillRequest_Source)(nil),        // 33: depotfs.v1.FillRequest.Source
 	(*FillRequest_Item)(nil),          // 34: depotfs.v1.FillRequest.Item
 	(*FillResponse_Result)(nil),       // 35: depotfs.v1.FillResponse.Result
+	(*GetRateHistoryRequest)(nil),     // 36: depotfs.v1.GetRateHistoryRequest
+	(*GetRateHistoryResponse)(nil),    // 37: depotfs.v1.GetRateHistoryResponse
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.LinkLimit.link:type_name -> depotfs.v1.SiteLink
@@ -2638,18 +2641,20 @@ var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	17, // 40: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
 	19, // 41: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
 	24, // 42: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	22, // 43: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
-	8,  // 44: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	10, // 45: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	12, // 46: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	14, // 47: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	16, // 48: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	18, // 49: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	20, // 50: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	25, // 51: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	23, // 52: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
-	44, // [44:53] is the sub-list for method output_type
-	35, // [35:44] is the sub-list for method input_type
+	36, // 43: depotfs.v1.DepotService.GetRateHistory:input_type -> depotfs.v1.GetRateHistoryRequest
+	22, // 44: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
+	8,  // 45: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 46: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 47: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 48: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 49: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 50: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 51: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	25, // 52: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	37, // 53: depotfs.v1.DepotService.GetRateHistory:output_type -> depotfs.v1.GetRateHistoryResponse
+	23, // 54: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
+	45, // [45:55] is the sub-list for method output_type
+	35, // [35:45] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2660,6 +2665,7 @@ func file_depotfs_v1_depot_proto_init() {
 	if File_depotfs_v1_depot_proto != nil {
 		return
 	}
+	file_depotfs_v1_rates_proto_init()
 	file_depotfs_v1_depot_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

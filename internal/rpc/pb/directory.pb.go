@@ -299,6 +299,94 @@ func (x *ListKnownManagersResponse) GetHasReadyManager() bool {
 	return false
 }
 
+type ListProbeTargetsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // of the caller
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProbeTargetsRequest) Reset() {
+	*x = ListProbeTargetsRequest{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProbeTargetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProbeTargetsRequest) ProtoMessage() {}
+
+func (x *ListProbeTargetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProbeTargetsRequest.ProtoReflect.Descriptor instead.
+func (*ListProbeTargetsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListProbeTargetsRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type ListProbeTargetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Targets       []*Depot               `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // with only site and address
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProbeTargetsResponse) Reset() {
+	*x = ListProbeTargetsResponse{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProbeTargetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProbeTargetsResponse) ProtoMessage() {}
+
+func (x *ListProbeTargetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProbeTargetsResponse.ProtoReflect.Descriptor instead.
+func (*ListProbeTargetsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListProbeTargetsResponse) GetTargets() []*Depot {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -307,7 +395,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +407,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +420,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 type ListNodesResponse struct {
@@ -344,7 +432,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +444,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[6]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +457,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -419,7 +507,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +519,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[7]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +532,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetDepotSecret() []byte {
@@ -654,7 +742,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +754,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +767,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
@@ -716,7 +804,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +816,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[9]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +829,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterInfo) GetDigest() []byte {
@@ -782,7 +870,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +882,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[10]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +895,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{6, 0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ListNodesResponse_Node) GetAddress() string {
@@ -847,7 +935,11 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"live_epoch\x18\x03 \x01(\x04R\tliveEpoch\x12#\n" +
 	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x123\n" +
 	"\apromise\x18\xa0\x01 \x01(\v2\x18.depotfs.v1.EpochPromiseR\apromise\x12+\n" +
-	"\x11has_ready_manager\x18\xa1\x01 \x01(\bR\x0fhasReadyManagerJ\x04\b\x04\x10\x05\"\x12\n" +
+	"\x11has_ready_manager\x18\xa1\x01 \x01(\bR\x0fhasReadyManagerJ\x04\b\x04\x10\x05\"3\n" +
+	"\x17ListProbeTargetsRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"G\n" +
+	"\x18ListProbeTargetsResponse\x12+\n" +
+	"\atargets\x18\x01 \x03(\v2\x11.depotfs.v1.DepotR\atargets\"\x12\n" +
 	"\x10ListNodesRequest\"\x8e\x01\n" +
 	"\x11ListNodesResponse\x128\n" +
 	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
@@ -897,10 +989,11 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +
 	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\xa6\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch2\x85\x02\n" +
 	"\x10DirectoryService\x12H\n" +
 	"\tHeartbeat\x12\x1c.depotfs.v1.HeartbeatRequest\x1a\x1d.depotfs.v1.HeartbeatResponse\x12H\n" +
-	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponse2\xd5\x01\n" +
+	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponse\x12]\n" +
+	"\x10ListProbeTargets\x12#.depotfs.v1.ListProbeTargetsRequest\x1a$.depotfs.v1.ListProbeTargetsResponse2\xd5\x01\n" +
 	"\x12ManagerListService\x12]\n" +
 	"\x10AnnounceManagers\x12#.depotfs.v1.AnnounceManagersRequest\x1a$.depotfs.v1.AnnounceManagersResponse\x12`\n" +
 	"\x11ListKnownManagers\x12$.depotfs.v1.ListKnownManagersRequest\x1a%.depotfs.v1.ListKnownManagersResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
@@ -917,44 +1010,50 @@ func file_depotfs_v1_directory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_directory_proto_rawDescData
 }
 
-var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_depotfs_v1_directory_proto_goTypes = []any{
 	(*AnnounceManagersRequest)(nil),   // 0: depotfs.v1.AnnounceManagersRequest
 	(*AnnounceManagersResponse)(nil),  // 1: depotfs.v1.AnnounceManagersResponse
 	(*ListKnownManagersRequest)(nil),  // 2: depotfs.v1.ListKnownManagersRequest
 	(*EpochPromise)(nil),              // 3: depotfs.v1.EpochPromise
 	(*ListKnownManagersResponse)(nil), // 4: depotfs.v1.ListKnownManagersResponse
-	(*ListNodesRequest)(nil),          // 5: depotfs.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 6: depotfs.v1.ListNodesResponse
-	(*HeartbeatRequest)(nil),          // 7: depotfs.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),         // 8: depotfs.v1.HeartbeatResponse
-	(*ClusterInfo)(nil),               // 9: depotfs.v1.ClusterInfo
-	(*ListNodesResponse_Node)(nil),    // 10: depotfs.v1.ListNodesResponse.Node
-	(*CacheStatus)(nil),               // 11: depotfs.v1.CacheStatus
-	(*SiteLink)(nil),                  // 12: depotfs.v1.SiteLink
-	(*LinkLimit)(nil),                 // 13: depotfs.v1.LinkLimit
+	(*ListProbeTargetsRequest)(nil),   // 5: depotfs.v1.ListProbeTargetsRequest
+	(*ListProbeTargetsResponse)(nil),  // 6: depotfs.v1.ListProbeTargetsResponse
+	(*ListNodesRequest)(nil),          // 7: depotfs.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 8: depotfs.v1.ListNodesResponse
+	(*HeartbeatRequest)(nil),          // 9: depotfs.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 10: depotfs.v1.HeartbeatResponse
+	(*ClusterInfo)(nil),               // 11: depotfs.v1.ClusterInfo
+	(*ListNodesResponse_Node)(nil),    // 12: depotfs.v1.ListNodesResponse.Node
+	(*Depot)(nil),                     // 13: depotfs.v1.Depot
+	(*CacheStatus)(nil),               // 14: depotfs.v1.CacheStatus
+	(*SiteLink)(nil),                  // 15: depotfs.v1.SiteLink
+	(*LinkLimit)(nil),                 // 16: depotfs.v1.LinkLimit
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
 	3,  // 0: depotfs.v1.ListKnownManagersRequest.promise:type_name -> depotfs.v1.EpochPromise
 	3,  // 1: depotfs.v1.ListKnownManagersResponse.promise:type_name -> depotfs.v1.EpochPromise
-	10, // 2: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
-	11, // 3: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	12, // 4: depotfs.v1.HeartbeatRequest.used_links:type_name -> depotfs.v1.SiteLink
-	9,  // 5: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	13, // 6: depotfs.v1.HeartbeatResponse.link_limits:type_name -> depotfs.v1.LinkLimit
-	7,  // 7: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	5,  // 8: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
-	0,  // 9: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
-	2,  // 10: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
-	8,  // 11: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	6,  // 12: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
-	1,  // 13: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
-	4,  // 14: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 2: depotfs.v1.ListProbeTargetsResponse.targets:type_name -> depotfs.v1.Depot
+	12, // 3: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
+	14, // 4: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	15, // 5: depotfs.v1.HeartbeatRequest.used_links:type_name -> depotfs.v1.SiteLink
+	11, // 6: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	16, // 7: depotfs.v1.HeartbeatResponse.link_limits:type_name -> depotfs.v1.LinkLimit
+	9,  // 8: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	7,  // 9: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	5,  // 10: depotfs.v1.DirectoryService.ListProbeTargets:input_type -> depotfs.v1.ListProbeTargetsRequest
+	0,  // 11: depotfs.v1.ManagerListService.AnnounceManagers:input_type -> depotfs.v1.AnnounceManagersRequest
+	2,  // 12: depotfs.v1.ManagerListService.ListKnownManagers:input_type -> depotfs.v1.ListKnownManagersRequest
+	10, // 13: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	8,  // 14: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	6,  // 15: depotfs.v1.DirectoryService.ListProbeTargets:output_type -> depotfs.v1.ListProbeTargetsResponse
+	1,  // 16: depotfs.v1.ManagerListService.AnnounceManagers:output_type -> depotfs.v1.AnnounceManagersResponse
+	4,  // 17: depotfs.v1.ManagerListService.ListKnownManagers:output_type -> depotfs.v1.ListKnownManagersResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -970,7 +1069,7 @@ func file_depotfs_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_directory_proto_rawDesc), len(file_depotfs_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

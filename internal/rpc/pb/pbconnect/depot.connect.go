@@ -50,6 +50,9 @@ const (
 	// DepotServiceGetDepotStatusProcedure is the fully-qualified name of the DepotService's
 	// GetDepotStatus RPC.
 	DepotServiceGetDepotStatusProcedure = "/depotfs.v1.DepotService/GetDepotStatus"
+	// DepotServiceGetRateHistoryProcedure is the fully-qualified name of the DepotService's
+	// GetRateHistory RPC.
+	DepotServiceGetRateHistoryProcedure = "/depotfs.v1.DepotService/GetRateHistory"
 	// DepotServiceExchangeLoadProcedure is the fully-qualified name of the DepotService's ExchangeLoad
 	// RPC.
 	DepotServiceExchangeLoadProcedure = "/depotfs.v1.DepotService/ExchangeLoad"
@@ -74,6 +77,8 @@ type DepotServiceClient interface {
 	// become complete. The others are dropped when the call ends.
 	Fill(context.Context, *pb.FillRequest) (*connect.ServerStreamForClient[pb.FillResponse], error)
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
+	// GetRateHistory returns the recent rates, and the times for which a link or the disk was saturated.
+	GetRateHistory(context.Context, *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error)
 	// ExchangeLoad takes the load of another depot of the same site, and returns those of the whole site. Only such a depot may call it.
 	ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error)
 }
@@ -137,6 +142,12 @@ func NewDepotServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(depotServiceMethods.ByName("GetDepotStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		getRateHistory: connect.NewClient[pb.GetRateHistoryRequest, pb.GetRateHistoryResponse](
+			httpClient,
+			baseURL+DepotServiceGetRateHistoryProcedure,
+			connect.WithSchema(depotServiceMethods.ByName("GetRateHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		exchangeLoad: connect.NewClient[pb.ExchangeLoadRequest, pb.ExchangeLoadResponse](
 			httpClient,
 			baseURL+DepotServiceExchangeLoadProcedure,
@@ -156,6 +167,7 @@ type depotServiceClient struct {
 	copy           *connect.Client[pb.CopyRequest, pb.CopyResponse]
 	fill           *connect.Client[pb.FillRequest, pb.FillResponse]
 	getDepotStatus *connect.Client[pb.GetDepotStatusRequest, pb.GetDepotStatusResponse]
+	getRateHistory *connect.Client[pb.GetRateHistoryRequest, pb.GetRateHistoryResponse]
 	exchangeLoad   *connect.Client[pb.ExchangeLoadRequest, pb.ExchangeLoadResponse]
 }
 
@@ -219,6 +231,15 @@ func (c *depotServiceClient) GetDepotStatus(ctx context.Context, req *pb.GetDepo
 	return nil, err
 }
 
+// GetRateHistory calls depotfs.v1.DepotService.GetRateHistory.
+func (c *depotServiceClient) GetRateHistory(ctx context.Context, req *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error) {
+	response, err := c.getRateHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExchangeLoad calls depotfs.v1.DepotService.ExchangeLoad.
 func (c *depotServiceClient) ExchangeLoad(ctx context.Context, req *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error) {
 	response, err := c.exchangeLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -247,6 +268,8 @@ type DepotServiceHandler interface {
 	// become complete. The others are dropped when the call ends.
 	Fill(context.Context, *pb.FillRequest, *connect.ServerStream[pb.FillResponse]) error
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
+	// GetRateHistory returns the recent rates, and the times for which a link or the disk was saturated.
+	GetRateHistory(context.Context, *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error)
 	// ExchangeLoad takes the load of another depot of the same site, and returns those of the whole site. Only such a depot may call it.
 	ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error)
 }
@@ -306,6 +329,12 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(depotServiceMethods.ByName("GetDepotStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	depotServiceGetRateHistoryHandler := connect.NewUnaryHandlerSimple(
+		DepotServiceGetRateHistoryProcedure,
+		svc.GetRateHistory,
+		connect.WithSchema(depotServiceMethods.ByName("GetRateHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	depotServiceExchangeLoadHandler := connect.NewUnaryHandlerSimple(
 		DepotServiceExchangeLoadProcedure,
 		svc.ExchangeLoad,
@@ -330,6 +359,8 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 			depotServiceFillHandler.ServeHTTP(w, r)
 		case DepotServiceGetDepotStatusProcedure:
 			depotServiceGetDepotStatusHandler.ServeHTTP(w, r)
+		case DepotServiceGetRateHistoryProcedure:
+			depotServiceGetRateHistoryHandler.ServeHTTP(w, r)
 		case DepotServiceExchangeLoadProcedure:
 			depotServiceExchangeLoadHandler.ServeHTTP(w, r)
 		default:
@@ -371,6 +402,10 @@ func (UnimplementedDepotServiceHandler) Fill(context.Context, *pb.FillRequest, *
 
 func (UnimplementedDepotServiceHandler) GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.GetDepotStatus is not implemented"))
+}
+
+func (UnimplementedDepotServiceHandler) GetRateHistory(context.Context, *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.GetRateHistory is not implemented"))
 }
 
 func (UnimplementedDepotServiceHandler) ExchangeLoad(context.Context, *pb.ExchangeLoadRequest) (*pb.ExchangeLoadResponse, error) {

@@ -41,6 +41,9 @@ const (
 	// DirectoryServiceListNodesProcedure is the fully-qualified name of the DirectoryService's
 	// ListNodes RPC.
 	DirectoryServiceListNodesProcedure = "/depotfs.v1.DirectoryService/ListNodes"
+	// DirectoryServiceListProbeTargetsProcedure is the fully-qualified name of the DirectoryService's
+	// ListProbeTargets RPC.
+	DirectoryServiceListProbeTargetsProcedure = "/depotfs.v1.DirectoryService/ListProbeTargets"
 	// ManagerListServiceAnnounceManagersProcedure is the fully-qualified name of the
 	// ManagerListService's AnnounceManagers RPC.
 	ManagerListServiceAnnounceManagersProcedure = "/depotfs.v1.ManagerListService/AnnounceManagers"
@@ -57,6 +60,8 @@ type DirectoryServiceClient interface {
 	Heartbeat(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error)
 	// ListNodes returns the managers and depots, to which a depot may relay.
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	// ListProbeTargets returns a few depots, whose round trips show the caller which of its links is full.
+	ListProbeTargets(context.Context, *pb.ListProbeTargetsRequest) (*pb.ListProbeTargetsResponse, error)
 }
 
 // NewDirectoryServiceClient constructs a client for the depotfs.v1.DirectoryService service. By
@@ -82,13 +87,20 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(directoryServiceMethods.ByName("ListNodes")),
 			connect.WithClientOptions(opts...),
 		),
+		listProbeTargets: connect.NewClient[pb.ListProbeTargetsRequest, pb.ListProbeTargetsResponse](
+			httpClient,
+			baseURL+DirectoryServiceListProbeTargetsProcedure,
+			connect.WithSchema(directoryServiceMethods.ByName("ListProbeTargets")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // directoryServiceClient implements DirectoryServiceClient.
 type directoryServiceClient struct {
-	heartbeat *connect.Client[pb.HeartbeatRequest, pb.HeartbeatResponse]
-	listNodes *connect.Client[pb.ListNodesRequest, pb.ListNodesResponse]
+	heartbeat        *connect.Client[pb.HeartbeatRequest, pb.HeartbeatResponse]
+	listNodes        *connect.Client[pb.ListNodesRequest, pb.ListNodesResponse]
+	listProbeTargets *connect.Client[pb.ListProbeTargetsRequest, pb.ListProbeTargetsResponse]
 }
 
 // Heartbeat calls depotfs.v1.DirectoryService.Heartbeat.
@@ -109,6 +121,15 @@ func (c *directoryServiceClient) ListNodes(ctx context.Context, req *pb.ListNode
 	return nil, err
 }
 
+// ListProbeTargets calls depotfs.v1.DirectoryService.ListProbeTargets.
+func (c *directoryServiceClient) ListProbeTargets(ctx context.Context, req *pb.ListProbeTargetsRequest) (*pb.ListProbeTargetsResponse, error) {
+	response, err := c.listProbeTargets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DirectoryServiceHandler is an implementation of the depotfs.v1.DirectoryService service.
 type DirectoryServiceHandler interface {
 	// Heartbeat reports a depot's status. Unless the depot's ClusterInfo is out of
@@ -117,6 +138,8 @@ type DirectoryServiceHandler interface {
 	Heartbeat(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error)
 	// ListNodes returns the managers and depots, to which a depot may relay.
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	// ListProbeTargets returns a few depots, whose round trips show the caller which of its links is full.
+	ListProbeTargets(context.Context, *pb.ListProbeTargetsRequest) (*pb.ListProbeTargetsResponse, error)
 }
 
 // NewDirectoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -138,12 +161,20 @@ func NewDirectoryServiceHandler(svc DirectoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(directoryServiceMethods.ByName("ListNodes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	directoryServiceListProbeTargetsHandler := connect.NewUnaryHandlerSimple(
+		DirectoryServiceListProbeTargetsProcedure,
+		svc.ListProbeTargets,
+		connect.WithSchema(directoryServiceMethods.ByName("ListProbeTargets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.DirectoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DirectoryServiceHeartbeatProcedure:
 			directoryServiceHeartbeatHandler.ServeHTTP(w, r)
 		case DirectoryServiceListNodesProcedure:
 			directoryServiceListNodesHandler.ServeHTTP(w, r)
+		case DirectoryServiceListProbeTargetsProcedure:
+			directoryServiceListProbeTargetsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -159,6 +190,10 @@ func (UnimplementedDirectoryServiceHandler) Heartbeat(context.Context, *pb.Heart
 
 func (UnimplementedDirectoryServiceHandler) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DirectoryService.ListNodes is not implemented"))
+}
+
+func (UnimplementedDirectoryServiceHandler) ListProbeTargets(context.Context, *pb.ListProbeTargetsRequest) (*pb.ListProbeTargetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DirectoryService.ListProbeTargets is not implemented"))
 }
 
 // ManagerListServiceClient is a client for the depotfs.v1.ManagerListService service.

@@ -1,0 +1,165 @@
+package depot
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Each depot keeps its own rates, and is asked only when somebody looks. So they cost the managers nothing (journal/limiting-resource.md).
+
+const (
+	sampleInterval, historyDuration = time.Second, time.Hour
+	// A resource is saturated if work waits for it for this share of an interval.
+	saturatedShare = 0.8
+	// A fast disk serves many requests at once, so it is saturated only with a backlog of this time.
+	minFastDiskBacklog = 100 * time.Millisecond
+	// Below minProbedBytes in an interval, a depot without user transfers sends no probes.
+	minProbedBytes = 2 * exnode.BlockSize
+	// The probe targets are replaced after intervals that grow from sampleInterval, because other depots may still be starting.
+	targetIntervalFactor, maxTargetInterval = 3, time.Hour
+)
+
+// rateCounters has a depot's totals at one time, or their growth in an interval.
+type rateCounters struct {
+	receivedBytes, sentBytes, remoteReceivedBytes, remoteSentBytes, diskBytes int64
+	inboundWait, outboundWait, diskWait                                       time.Duration
+}
+
+func (c rateCounters) subtract(earlier rateCounters) rateCounters {
+	return rateCounters{
+		c.receivedBytes - earlier.receivedBytes, c.sentBytes - earlier.sentBytes,
+		c.remoteReceivedBytes - earlier.remoteReceivedBytes, c.remoteSentBytes - earlier.remoteSentBytes, c.diskBytes - earlier.diskBytes,
+		c.inboundWait - earlier.inboundWait, c.outboundWait - earlier.outboundWait, c.diskWait - earlier.diskWait,
+	}
+}
+
+// saturationFlags marks the resources that were saturated in an interval.
+type saturationFlags struct{ link, disk, siteLink bool }
+
+type rateSample struct {
+	rateCounters
+	endedAt          time.Time
+	duration         time.Duration
+	saturated        saturationFlags
+	isSiteLinkProbed bool
+}
+
+// rateHistory has the samples of the last historyDuration in which the depot was not idle. It is safe for concurrent use.
+type rateHistory struct {
+	mutex   sync.Mutex
+	samples []rateSample
+	// previous has the flags of the last sample as it was added.
+	previous saturationFlags
+}
+
+// addSample keeps a flag only if the previous sample had it too, because any burst fills a queue for a moment.
+func (h *rateHistory) addSample(sample rateSample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := sample.saturated
+	sample.saturated = saturationFlags{current.link && h.previous.link, current.disk && h.previous.disk, current.siteLink && h.previous.siteLink}
+	h.previous = current
+	for len(h.samples) > 0 && time.Since(h.samples[0].endedAt) >= historyDuration {
+		h.samples = h.samples[1:]
+	}
+	if sample.rateCounters != (rateCounters{}) || sample.saturated != (saturationFlags{}) {
+		h.samples = append(h.samples, sample)
+	}
+}
+
+// sumSteps adds up the samples in each of the last stepCount steps.
+func (h *rateHistory) sumSteps(step time.Duration, stepCount uint32) (sums []*pb.RateSample) {
+	h.mutex.Lock()
+	samples, now := slices.Clone(h.samples), time.Now()
+	h.mutex.Unlock()
+	for _, sample := range samples {
+		index := int64(stepCount) - 1 - int64(now.Sub(sample.endedAt)/step)
+		if index < 0 {
+			continue
+		} else if len(sums) == 0 || sums[len(sums)-1].Index != uint32(index) {
+			sums = append(sums, &pb.RateSample{Index: uint32(index), Link: &pb.Saturation{}, Disk: &pb.Saturation{}, SiteLink: &pb.Saturation{}})
+		}
+		sample.addTo(sums[len(sums)-1])
+	}
+	return sums
+}
+
+func (s rateSample) addTo(sum *pb.RateSample) {
+	sum.ReceivedBytes += s.receivedBytes
+	sum.SentBytes += s.sentBytes
+	sum.RemoteReceivedBytes += s.remoteReceivedBytes
+	sum.RemoteSentBytes += s.remoteSentBytes
+	sum.DiskBytes += s.diskBytes
+	addSaturation := func(isSaturated bool, total *pb.Saturation, byteCount int64) {
+		if isSaturated {
+			total.Millis, total.Bytes = total.Millis+s.duration.Milliseconds(), total.Bytes+byteCount
+		}
+	}
+	addSaturation(s.saturated.link, sum.Link, max(s.receivedBytes, s.sentBytes))
+	addSaturation(s.saturated.disk, sum.Disk, s.diskBytes)
+	addSaturation(s.saturated.siteLink, sum.SiteLink, max(s.remoteReceivedBytes, s.remoteSentBytes))
+	if s.isSiteLinkProbed {
+		sum.SiteLinkProbedMillis += s.duration.Milliseconds()
+	}
+}
+
+// GetRateHistory is empty unless RecordRates runs.
+func (s controlService) GetRateHistory(_ context.Context, request *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error) {
+	step := time.Duration(request.GetStepNanos())
+	if step < sampleInterval {
+		return nil, newInvalidArgumentError(fmt.Errorf("step_nanos is %v, expected at least %v", step, sampleInterval))
+	}
+	return &pb.GetRateHistoryResponse{Samples: s.rates.sumSteps(step, request.GetStepCount())}, nil
+}
+
+func (s *Server) readCounters() rateCounters {
+	inbound, outbound := s.traffic.inbound.usage, s.traffic.outbound.usage
+	return rateCounters{
+		inbound.byteCount.Load(), outbound.byteCount.Load(), s.load.inboundBytes.Load(), s.load.outboundBytes.Load(), platform.CountDiskBytes(),
+		inbound.waits.GetTotal(), outbound.waits.GetTotal(), s.diskQueue.GetBusyTime(),
+	}
+}
+
+// RecordRates samples the depot until ctx ends. listTargets returns the depots to probe, or none if it fails.
+func (s *Server) RecordRates(ctx context.Context, listTargets func() []exnode.Depot) {
+	newTargets := make(chan []exnode.Depot, 1)
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	refresher.Go(func() {
+		for delay := sampleInterval; wait.Sleep(ctx, delay) == nil; delay = min(targetIntervalFactor*delay, maxTargetInterval) {
+			if targets := listTargets(); len(targets) > 0 && len(newTargets) == 0 {
+				newTargets <- targets
+			}
+		}
+	})
+	locator := link.QueueLocator{Site: s.getSite(), MeasureRoundTrip: s.config.Dialer.MeasureRoundTrip}
+	var targets []exnode.Depot
+	for last, lastAt := s.readCounters(), time.Now(); wait.Sleep(ctx, sampleInterval-time.Since(lastAt)) == nil; {
+		counters, now := s.readCounters(), time.Now()
+		sample, location := rateSample{rateCounters: counters.subtract(last), endedAt: now, duration: now.Sub(lastAt)}, link.QueueUnknown
+		if len(newTargets) > 0 {
+			targets = <-newTargets
+			location = locator.LocateQueue(ctx, targets) // an idle depot learns the round trips without queues
+		} else if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
+			location = locator.LocateQueue(ctx, targets)
+		}
+		disk, minWait := s.diskQueue.GetLoad(), time.Duration(saturatedShare*float64(sample.duration))
+		sample.saturated = saturationFlags{
+			link:     location == link.QueueAtHost || max(sample.inboundWait, sample.outboundWait) >= minWait,
+			disk:     sample.diskWait >= minWait && (disk.IsSlow || float64(disk.BacklogBytes) >= minFastDiskBacklog.Seconds()*disk.BytesPerSecond),
+			siteLink: location == link.QueueAtSite,
+		}
+		sample.isSiteLinkProbed = location == link.QueueAtSite || location == link.QueueNowhere
+		s.rates.addSample(sample)
+		last, lastAt = counters, now
+	}
+}

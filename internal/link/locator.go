@@ -1,0 +1,118 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// A link counts as full only if all targets behind it show a queue. Several make it unlikely that each has one of its own.
+	localTargetCount, remoteTargetCount = 3, 4
+	// locatorTimeout lets a caller locate the queue once a second.
+	locatorTimeout = 900 * time.Millisecond
+	// A round trip without queues is remembered for one to two of these periods, after which a longer route is the new base.
+	baseRetention = time.Hour
+)
+
+// QueueLocation says which link of a host has a queue, and so is full. journal/limiting-resource.md has the measurements.
+type QueueLocation int
+
+// These are the locations.
+const (
+	QueueUnknown QueueLocation = iota // no other site has answered
+	QueueNowhere
+	QueueAtHost // the host's own link; the state of its site's link is unknown
+	QueueAtSite
+)
+
+// ChooseProbeTargets returns depots on other hosts than ownAddress: a few at site, and one at each of a few other sites.
+// The choice differs among hosts, but is stable for each, so that it keeps the round trips that it has measured without load.
+func ChooseProbeTargets(depots []exnode.Depot, site exnode.Site, ownAddress string) (targets []exnode.Depot) {
+	ownHost, _, _ := net.SplitHostPort(ownAddress)
+	countBySite := map[exnode.Site]int{}
+	getRank := func(depot exnode.Depot) uint64 { return xxhash.Sum64String(ownAddress + depot.Address) }
+	for _, depot := range slices.SortedFunc(slices.Values(depots), func(a, b exnode.Depot) int { return cmp.Compare(getRank(a), getRank(b)) }) {
+		remoteCount := len(targets) - countBySite[site]
+		if host, _, _ := net.SplitHostPort(depot.Address); host == ownHost || isOnLoopback(depot) {
+			continue
+		}
+		if depot.Site == site && countBySite[site] < localTargetCount ||
+			depot.Site != site && countBySite[depot.Site] == 0 && remoteCount < remoteTargetCount {
+			targets = append(targets, depot)
+			countBySite[depot.Site]++
+		}
+	}
+	return targets
+}
+
+// QueueLocator finds the full link of a host from TCP handshakes. A queue on the host's own link delays those with every
+// target, and one on its site's link only those with other sites. It is not safe for concurrent use.
+type QueueLocator struct {
+	Site             exnode.Site
+	MeasureRoundTrip func(ctx context.Context, address string) (time.Duration, error)
+
+	// bases has the least round trips of the current period, and of the previous one.
+	bases     [2]RoundTrips
+	rotatedAt time.Time
+}
+
+// LocateQueue probes targets once. A site's first probe shows no queue, so it should precede the load.
+func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) QueueLocation {
+	if time.Since(l.rotatedAt) >= baseRetention {
+		l.bases, l.rotatedAt = [2]RoundTrips{{}, l.bases[0]}, time.Now()
+	}
+	var localQueues, remoteQueues []bool
+	for index, roundTrip := range l.probeTargets(ctx, targets) {
+		site := targets[index].Site
+		base := min(cmp.Or(l.bases[0][site], math.MaxInt64), cmp.Or(l.bases[1][site], math.MaxInt64))
+		if roundTrip > 0 && roundTrip < locatorTimeout {
+			l.bases[0][site] = min(cmp.Or(l.bases[0][site], roundTrip), roundTrip)
+		}
+		switch {
+		case roundTrip == 0 || base == math.MaxInt64: // a firewall may drop every probe of a site
+		case site == l.Site:
+			localQueues = append(localQueues, roundTrip-base > queueThreshold)
+		default:
+			remoteQueues = append(remoteQueues, roundTrip-base > queueThreshold)
+		}
+	}
+	switch {
+	case len(remoteQueues) == 0:
+		return QueueUnknown
+	case slices.Contains(remoteQueues, false):
+		return QueueNowhere
+	case len(localQueues) == 0 || slices.Contains(localQueues, false):
+		return QueueAtSite
+	default:
+		return QueueAtHost
+	}
+}
+
+// probeTargets returns locatorTimeout for a probe that timed out, as in a deep queue, and zero for one that was refused.
+func (l *QueueLocator) probeTargets(ctx context.Context, targets []exnode.Depot) []time.Duration {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, locatorTimeout)
+	defer cancel()
+	roundTrips := make([]time.Duration, len(targets))
+	var probes sync.WaitGroup
+	for index, target := range targets {
+		probes.Go(func() {
+			if roundTrip, err := l.MeasureRoundTrip(ctx, target.Address); err == nil {
+				roundTrips[index] = roundTrip
+			} else if time.Since(startedAt) >= locatorTimeout {
+				roundTrips[index] = locatorTimeout
+			}
+		})
+	}
+	probes.Wait()
+	return roundTrips
+}

@@ -1,0 +1,11 @@
+package directory
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func (heartbeatFunc) ListProbeTargets(context.Context, *pb.ListProbeTargetsRequest) (*pb.ListProbeTargetsResponse, error) {
+	return &pb.ListProbeTargetsResponse{}, nil
+}
