@@ -25,6 +25,7 @@ func TestShardedGet(t *testing.T) {
 		"killed shard fetches the rest":   testKilledShardFetchesTheRest,
 		"replaced output is never mixed":  testShardsOfAReplacedOutput,
 		"plain get removes their remains": testPlainGetRemovesRemainsOfShards,
+		"change after a completion":       testShardFetchesAChangeAfterACompletion,
 		"bad shards write nothing":        testBadShardsWriteNothing,
 		"subscriptions divide outputs":    testShardedSubscriptionsDivideOutputs,
 	})
@@ -156,4 +157,16 @@ func testShardedSubscriptionsDivideOutputs(t *testing.T, user harness.User) {
 		s.stopProcess(syscall.SIGINT).RequireExitCode(0)
 	}
 	require.Contains(t, user.Run("subscribe", "/subscribed", localDirectory+"/shard-0-of-2").RequireExitCode(2).Stderr, "shard 0/2")
+}
+
+func testShardFetchesAChangeAfterACompletion(t *testing.T, user harness.User) {
+	source, _ := writeShardedTree(t)
+	copyPath := t.TempDir() + "/copy"
+	runPut(user, source, "/updated")
+	user.MustRun("get", "/updated", copyPath)
+	require.False(t, runGetShard(user, "/updated", copyPath, "0/2").AwaitsShards)
+	harness.WriteRandomFile(t, source+"/larger", twoPieceSize)
+	runPut(user, source, "/updated")
+	require.False(t, runGetShard(user, "/updated", copyPath, "1/2").AwaitsShards)
+	require.NoError(t, sampledata.Compare(source, copyPath))
 }

@@ -37,6 +37,10 @@ func TestShardedPut(t *testing.T) {
 		"deleted source fails the last":   testShardsFailIfADeclaredSourceIsGone,
 		"saved share awaits the removal":  testSavedShareIsNotRepeatedBeforeARemoval,
 		"follower gets the divided files": testFollowerGetsDividedFiles,
+		"change after a completion":       testShardCompletesAChangeAfterACompletion,
+		"plain put between two shards":    testShardCompletesAChangeAfterAPlainPut,
+		"repeated after the removal":      testShardIsRepeatedAfterTheRemoval,
+		"restored sources are removed":    testShardRemovesTheSourcesThatItRestores,
 	})
 }
 
@@ -386,4 +390,54 @@ func testSavedShareIsNotRepeatedBeforeARemoval(t *testing.T, user harness.User) 
 	user.MustRun("get", "/resubmitted", saved)
 	require.Equal(t, expected, readFiles(t, saved+"/a"))
 	require.Empty(t, readFiles(t, source+"/a"))
+}
+
+func testShardCompletesAChangeAfterACompletion(t *testing.T, user harness.User) {
+	source, _ := writeShardedTree(t)
+	runPut(user, source, "/updated")
+	require.False(t, runPut(user, source, "/updated", "--shard", "0/2").AwaitsShards)
+	harness.WriteRandomFile(t, source+"/larger", twoPieceSize)
+	require.False(t, runPut(user, source, "/updated", "--shard", "1/2").AwaitsShards)
+	requireRemoteTree(t, user, "/updated", source)
+}
+
+func testShardCompletesAChangeAfterAPlainPut(t *testing.T, user harness.User) {
+	source, _ := writeShardedTree(t)
+	require.True(t, runPut(user, source, "/between", "--atomic", "--shard", "0/2").AwaitsShards)
+	runPut(user, source, "/between", "--atomic")
+	require.Empty(t, user.MustRun("uploads", "ls", "/between", "--json").Stdout)
+	harness.WriteRandomFile(t, source+"/larger", twoPieceSize)
+	require.False(t, runPut(user, source, "/between", "--atomic", "--shard", "1/2").AwaitsShards)
+	requireRemoteTree(t, user, "/between", source)
+}
+
+func testShardIsRepeatedAfterTheRemoval(t *testing.T, user harness.User) {
+	directory := t.TempDir()
+	harness.WriteRandomFile(t, directory+"/file", 100)
+	harness.WriteRandomFile(t, directory+"/tree/a", 100)
+	for _, name := range []string{"file", "tree"} {
+		runShard := func(localName, shard string) harness.Result {
+			return user.Run("put", directory+"/"+localName, "/repeated/"+name, "--atomic", "--remove-source", "--shard", shard)
+		}
+		runShard(name, "0/2").RequireExitCode(0)
+		runShard(name, "1/2").RequireExitCode(0)
+		require.Contains(t, runShard(name, "0/2").RequireExitCode(0).Stderr, "has been saved and removed already")
+		runShard("mistyped", "0/2").RequireExitCode(1)
+		runShard("unmounted/"+name, "0/2").RequireExitCode(1)
+	}
+	harness.WriteRandomFile(t, directory+"/kept", 100)
+	runPut(user, directory+"/kept", "/repeated/kept")
+	require.NoError(t, os.Remove(directory+"/kept"))
+	user.Run("put", directory+"/kept", "/repeated/kept", "--remove-source", "--shard", "0/2").RequireExitCode(1)
+}
+
+// A shard that starts during the last check of another put's removal takes that for a killed one.
+func testShardRemovesTheSourcesThatItRestores(t *testing.T, user harness.User) {
+	source := writeSmallTree(t, 1)
+	harness.WriteRandomFile(t, source+"/plt1/data", 100)
+	runPut(user, source, "/restored", "--output", "rename:plt#")
+	require.NoError(t, os.Rename(source+"/plt1", source+"/.depotfs-unlinking-plt1"))
+	require.False(t, runPut(user, source, "/restored", "--output", "rename:plt#", "--remove-source", "--shard", "1/2").AwaitsShards)
+	require.Empty(t, readFiles(t, source))
+	user.MustRun("get", "/restored", t.TempDir())
 }

@@ -154,7 +154,9 @@ func (t *transaction) finishFile(upload Upload) error {
 
 // completeUpload updates the marks after an upload has saved all of its root.
 func (t *transaction) completeUpload(upload Upload) error {
-	switch {
+	switch err := t.supersedeShards(upload); {
+	case err != nil:
+		return err
 	case upload.isFile():
 		return cmp.Or(t.confirmPath(upload, upload.Root), t.finishFile(upload))
 	case !upload.isTree() || upload.Run != nil:

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -48,16 +49,58 @@ func (t *transaction) joinShards(upload *Upload, previous Upload, request *pb.Sh
 			request.GetIndex(), request.GetCount(), shard.MaxCount)
 	}
 	others, err := t.listShardUploads(*upload, func(Upload) bool { return true })
-	stagingVersion := previous.Shard.GetStagingVersion()
+	if err != nil {
+		return err
+	}
+	stagingVersion, isUpdate := previous.Shard.GetStagingVersion(), previous.Shard.GetIsUpdate()
+	if stagingVersion == 0 && len(others) == 0 {
+		isUpdate, err = t.hasContentAt(upload.Root)
+	}
 	for _, other := range others {
 		if !other.Interrupted && !other.Shard.GetHasSavedShare() && other.Shard.GetCount() != request.GetCount() {
 			return reject(connect.CodeAborted, "shard %d/%d of %q is running, so this one cannot be %d/%d; a killed shard counts as running for %v",
 				other.Shard.GetIndex(), other.Shard.GetCount(), upload.Root, request.GetIndex(), request.GetCount(), interruptTimeout)
 		}
-		stagingVersion = cmp.Or(stagingVersion, other.Shard.GetStagingVersion())
+		stagingVersion, isUpdate = cmp.Or(stagingVersion, other.Shard.GetStagingVersion()), isUpdate || other.Shard.GetIsUpdate()
 	}
-	upload.Shard = &pb.Shard{Index: request.GetIndex(), Count: request.GetCount(), StagingVersion: cmp.Or(stagingVersion, uint64(upload.ID))}
+	upload.Shard = &pb.Shard{
+		Index: request.GetIndex(), Count: request.GetCount(), StagingVersion: cmp.Or(stagingVersion, uint64(upload.ID)), IsUpdate: isUpdate,
+	}
 	return err
+}
+
+// hasContentAt reports whether path has any entry but an empty directory.
+func (r *reader) hasContentAt(path string) (bool, error) {
+	entry, found, err := r.GetEntry(path)
+	if !found || !entry.IsDirectory() {
+		return found, err
+	}
+	directory, err := r.getDirectory(entry.Directory)
+	return err == nil && len(directory.summary.users) > 0, err
+}
+
+// supersedeShards takes an undivided upload that has succeeded. It ends the interrupted shards that it covers, so the
+// running ones can no longer wait for those.
+func (t *transaction) supersedeShards(upload Upload) error {
+	if upload.Shard != nil || t.predatesFormat(5) {
+		return nil
+	}
+	for other, err := range t.scanUploadsWithin(upload.Root) {
+		switch {
+		case err != nil || other.Shard == nil || other.Owner != upload.Owner || other.Root != upload.Root:
+		case len(upload.Selection) > 0 && !bytes.Equal(upload.Selection, other.Selection):
+		case other.Interrupted && other.Run == nil:
+			err = t.dropShardUpload(other)
+		default:
+			other.Shard = proto.CloneOf(other.Shard)
+			other.Shard.IsUpdate = true
+			t.writeUpload(other)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getStagingVersion names the staging directories of an upload without a run.
@@ -93,6 +136,9 @@ func (t *transaction) endShard(upload Upload, end *pb.ShardEnd) (*pb.ShardStatus
 		return status, nil
 	case end.GetIsWhole():
 		status.State = pb.ShardState_SHARD_STATE_COMPLETED
+		if err := t.confirmRemovedSources(append(others, upload)); err != nil {
+			return nil, err
+		}
 		return status, t.dropShardUploads(others)
 	}
 	status.State, upload.Shard = pb.ShardState_SHARD_STATE_SHARE_SAVED, proto.CloneOf(upload.Shard)
@@ -101,36 +147,67 @@ func (t *transaction) endShard(upload Upload, end *pb.ShardEnd) (*pb.ShardStatus
 	return status, nil
 }
 
+// listUnsavedIndexes returns the shards that are awaited.
 func listUnsavedIndexes(upload Upload, others []Upload) (indexes []uint32) {
-	saved := partSet(nil).with(upload.Shard.GetIndex())
+	isSaved := map[uint32]bool{upload.Shard.GetIndex(): true}
 	for _, other := range others {
-		if upload.isShardOf(other) && other.Shard.GetHasSavedShare() {
-			saved = saved.with(other.Shard.GetIndex())
+		if upload.isShardOf(other) {
+			isSaved[other.Shard.GetIndex()] = other.Shard.GetHasSavedShare()
 		}
 	}
 	for index := range upload.Shard.GetCount() {
-		if !saved.has(index) {
+		if saved, hasBegun := isSaved[index]; !saved && (hasBegun || !upload.Shard.GetIsUpdate()) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-func (t *transaction) dropShardUploads(uploads []Upload) (err error) {
+// confirmRemovedSources deletes the names that shards have declared after another upload had saved them. That one has removed
+// their sources, so no walk confirms them. It stops at the first name that is really missing, which keeps the tree unfinished.
+func (t *transaction) confirmRemovedSources(uploads []Upload) error {
+	for _, upload := range uploads {
+		for directory, err := range t.scanMarkedDirectories(upload.ID) {
+			if err != nil {
+				return err
+			}
+			id := markID{upload.ID, directory.id}
+			for name, err := range t.scanMissingNames(id) {
+				if err != nil || directory.path == "" || bytes.ContainsRune(name, '/') {
+					return err
+				}
+				entry, found, err := t.GetEntry(joinPath(directory.path, string(name)))
+				if !found || entry.IsFile() && !fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint()) {
+					return err
+				} else if err := t.chargeStep(1); err != nil {
+					return err
+				} else if err := t.deleteMissingName(id, string(name)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (t *transaction) dropShardUploads(uploads []Upload) error {
 	for _, upload := range uploads {
 		if t.isBatchFull() {
 			return errStepFull
-		} else if err = t.chargeStep(abortRowCount + len(uploads)/extentsPerStepEntry); err == nil && upload.isFile() {
-			err = t.clearMarksWithin(upload.ID, "")
-		}
-		if err == nil {
-			err = t.supersedeUpload(upload.ID)
-		}
-		if err != nil {
+		} else if err := t.chargeStep(abortRowCount + len(uploads)/extentsPerStepEntry); err != nil {
+			return err
+		} else if err := t.dropShardUpload(upload); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *transaction) dropShardUpload(upload Upload) (err error) {
+	if upload.isFile() {
+		err = t.clearMarksWithin(upload.ID, "")
+	}
+	return cmp.Or(err, t.supersedeUpload(upload.ID))
 }
 
 // joinPieces applies a [pb.Piece]. The extents stay listed throughout, so nothing is copied or freed.

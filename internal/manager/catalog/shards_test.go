@@ -103,3 +103,31 @@ func TestPiecesJoinOnlyIfTheyHaveEachByteOfOneVersion(t *testing.T) {
 	shards[0].mustSaveFile(commit)
 	require.EqualValues(t, 2*catalogtest.ExtentLength, s.getEntry("/run/file").Size)
 }
+
+// The shard has compared its source before another upload saved and removed it, and has declared it afterwards.
+func TestLastShardConfirmsNamesWhoseSourcesWereRemoved(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	first, last := s.startShard(0, 2), s.startShard(1, 2)
+	s.saveOnlyCopy("/run/a")
+	s.mustSaveFile(catalogtest.NewFile("/run/b", 1))
+	first.declare("/run", &pb.Declaration{Names: splitNames("a b")})
+	first.requireShardEnd(pb.ShardState_SHARD_STATE_SHARE_SAVED, nil)
+	last.requireShardEnd(pb.ShardState_SHARD_STATE_COMPLETED, last.requireShardEnd(pb.ShardState_SHARD_STATE_LAST, nil))
+	require.Equal(t, []string{"/run/b"}, s.listMissingPaths("/run"))
+}
+
+func TestShardAwaitsNoneThatAnotherUploadHasEnded(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	first, last := s.startShard(0, 2), s.startShard(1, 2)
+	first.requireShardEnd(pb.ShardState_SHARD_STATE_SHARE_SAVED, nil)
+	closeUpload := func(request *pb.CloseUploadRequest) {
+		_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: request}})
+		require.NoError(t, err)
+	}
+	closeUpload(&pb.CloseUploadRequest{Token: first.token, KeepResumable: true})
+	closeUpload(&pb.CloseUploadRequest{Token: s.startDeclaredTree("/run", "plain", "").token, Completed: true})
+	require.Equal(t, connect.CodeAborted, connect.CodeOf(first.sendHeartbeat(false)))
+	require.Empty(t, last.requireShardEnd(pb.ShardState_SHARD_STATE_LAST, nil).GetUnsavedIndexes())
+}

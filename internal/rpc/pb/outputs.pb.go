@@ -1090,8 +1090,11 @@ type Shard struct {
 	// Only the catalog sets these.
 	StagingVersion uint64 `protobuf:"varint,3,opt,name=staging_version,json=stagingVersion,proto3" json:"staging_version,omitempty"` // names the staging directories of shards without a run
 	HasSavedShare  bool   `protobuf:"varint,4,opt,name=has_saved_share,json=hasSavedShare,proto3" json:"has_saved_share,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The root had content before the first shard, or another upload has completed it since. A shard without an upload may then
+	// have succeeded already, so none is awaited.
+	IsUpdate      bool `protobuf:"varint,370,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -1148,6 +1151,13 @@ func (x *Shard) GetStagingVersion() uint64 {
 func (x *Shard) GetHasSavedShare() bool {
 	if x != nil {
 		return x.HasSavedShare
+	}
+	return false
+}
+
+func (x *Shard) GetIsUpdate() bool {
+	if x != nil {
+		return x.IsUpdate
 	}
 	return false
 }
@@ -1331,7 +1341,7 @@ type ShardStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	State          ShardState             `protobuf:"varint,1,opt,name=state,proto3,enum=depotfs.v1.ShardState" json:"state,omitempty"`
 	Revision       uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	UnsavedIndexes []uint32               `protobuf:"varint,3,rep,packed,name=unsaved_indexes,json=unsavedIndexes,proto3" json:"unsaved_indexes,omitempty"` // of the other shards that have not saved their shares
+	UnsavedIndexes []uint32               `protobuf:"varint,3,rep,packed,name=unsaved_indexes,json=unsavedIndexes,proto3" json:"unsaved_indexes,omitempty"` // of the other shards that are awaited
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1480,12 +1490,13 @@ const file_depotfs_v1_outputs_proto_rawDesc = "" +
 	" \x01(\bR\x0eneedsEveryPart\x12*\n" +
 	"\x11has_ordinary_part\x18\v \x01(\bR\x0fhasOrdinaryPart\x12#\n" +
 	"\rstaging_scope\x18\b \x01(\fR\fstagingScope\x12!\n" +
-	"\fstaging_name\x18\f \x01(\fR\vstagingName\"\x84\x01\n" +
+	"\fstaging_name\x18\f \x01(\fR\vstagingName\"\xa2\x01\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
 	"\x0fstaging_version\x18\x03 \x01(\x04R\x0estagingVersion\x12&\n" +
-	"\x0fhas_saved_share\x18\x04 \x01(\bR\rhasSavedShare\"n\n" +
+	"\x0fhas_saved_share\x18\x04 \x01(\bR\rhasSavedShare\x12\x1c\n" +
+	"\tis_update\x18\xf2\x02 \x01(\bR\bisUpdate\"n\n" +
 	"\x05Piece\x12%\n" +
 	"\x0esource_version\x18\x01 \x01(\fR\rsourceVersion\x12\x1b\n" +
 	"\tfile_size\x18\x02 \x01(\x03R\bfileSize\x12!\n" +

@@ -79,9 +79,10 @@ func (t *treeDownload) addShare(ctx context.Context, addEntries func(context.Con
 
 // completeShards is the work of the last shard.
 func (t *treeDownload) completeShards(ctx context.Context, isStale bool, addEntries func(context.Context, *treeDownload) error) error {
+	var dividedNames []string
 	for _, file := range t.dividedFiles {
 		_, isEqual := t.tree.CompareState(t.getLocalName(file.Path), file)
-		isStale = isStale || !isEqual
+		isStale, dividedNames = isStale || !isEqual, append(dividedNames, t.getLocalName(file.Path))
 	}
 	if t.rootNode != nil { // the shard that has created the root may have begun after this one
 		t.results.addError(t.tree.DeclareDirectory(t.rootName, t.rootNode.Attributes))
@@ -94,7 +95,9 @@ func (t *treeDownload) completeShards(ctx context.Context, isStale bool, addEntr
 	t.share = shard.Shard{}
 	t.results.update(func() { t.results.progress = Progress{} })
 	err := addEntries(ctx, t)
-	t.jobs.Wait()
+	if t.jobs.Wait(); err == nil && t.results.toError() == nil && ctx.Err() == nil {
+		t.tree.RemovePieces(dividedNames)
+	}
 	t.results.update(func() { t.results.result.Files, t.results.result.Bytes = share.Files, share.Bytes })
 	return err
 }
@@ -114,7 +117,7 @@ func (t *treeDownload) writeShare(ctx context.Context, node exnode.ExNode, onRes
 	fmt.Fprintf(t.listingHash, "%q %q %v\n", name, contentKey, node.Mode)
 	_, isPresent := t.tree.CompareState(name, node.File)
 	if err == nil && !isPresent && node.Type != exnode.TypeDirectory {
-		err = t.shardLog.Create()
+		err = t.shardLog.Create(t.rootName)
 	}
 	piece, hasShare := t.share.FindPiece(node.Path, node.Size)
 	switch {

@@ -88,7 +88,9 @@ type pipeline struct {
 // interrupted Put of the same sources. The Result is meaningful with an error too.
 func (e *Engine) Put(ctx context.Context, localPaths []string, destination Destination, options Options) (Result, error) {
 	state, err := newPut(localPaths, destination, options)
-	if err != nil {
+	if localsource.IsAbsent(err) && e.isShardRemoved(ctx, localPaths, destination, options) {
+		return Result{}, nil
+	} else if err != nil {
 		return Result{}, err
 	}
 	state.timeout = e.cluster.Timeout

@@ -2,11 +2,16 @@ package upload
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"os"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -48,6 +53,40 @@ func (p *pipeline) listSavedShares() (ids []exnode.UploadID, _ error) {
 		}
 	}
 	return ids, err
+}
+
+// isShardRemoved reports whether a shard lacks its sources because their transfer is complete, and has removed them. A mistyped
+// path looks the same, so the destination must have each source under its own name, finished and as only copies.
+func (e *Engine) isShardRemoved(ctx context.Context, localPaths []string, destination Destination, options Options) bool {
+	if !options.Shard.IsDivided() || !options.RemoveSource {
+		return false
+	}
+	for _, localPath := range localPaths {
+		_, statErr := os.Lstat(localPath)
+		remotePath, name := destination.Path, path.Base(localPath)
+		if destination.IsDirectory || len(localPaths) > 1 || path.Base(remotePath) != name {
+			remotePath = path.Join(remotePath, name)
+		}
+		if _, err := os.Stat(path.Dir(path.Clean(localPath))); err != nil || !localsource.IsAbsent(statErr) || !e.hasOnlyCopies(ctx, remotePath) {
+			return false
+		}
+	}
+	if options.OnNotice != nil {
+		options.OnNotice(fmt.Sprintf("%s has been saved and removed already", strings.Join(localPaths, ", ")))
+	}
+	return true
+}
+
+// hasOnlyCopies reports whether remotePath is finished, has regular files, and the source of each of them has been removed.
+func (e *Engine) hasOnlyCopies(ctx context.Context, remotePath string) (hasFile bool) {
+	for remote, err := range e.reader.List(ctx, remotePath, listing.Options{Recursive: true, IncludeRoot: true}) {
+		isFile := remote.Type == exnode.TypeFile
+		if err != nil || len(remote.Tree.Unfinished) > 0 || isFile && !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) {
+			return false
+		}
+		hasFile = hasFile || isFile
+	}
+	return hasFile
 }
 
 // saveShare is saveTree for a shard.

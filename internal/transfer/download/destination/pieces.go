@@ -197,3 +197,20 @@ func (t *Tree) removePieces(name string, final entry) {
 		}
 	}
 }
+
+// RemovePieces is removePieces for files that have become whole, with what shards have written since their directories were read.
+func (t *Tree) RemovePieces(names []string) {
+	contents := map[string]directoryContents{} // by the name of a directory
+	for _, name := range names {
+		parentName := path.Dir(name)
+		if _, isRead := contents[parentName]; !isRead {
+			contents[parentName], _ = t.readContents(parentName, false) // a later download removes what this one misses
+		}
+		for _, pieceName := range contents[parentName].pieceNames[formatPartialPrefix(path.Base(name))] {
+			_ = t.withEntry(name, func(final entry) error {
+				t.removeFlatDirectory(final.getSibling(pieceName))
+				return nil
+			})
+		}
+	}
+}

@@ -8,17 +8,23 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/shard"
 )
 
 // ShardLog is a hidden directory in the root, which exists while shards are filling the tree. It has an empty
-// file INDEX-of-COUNT.VERSION for each shard that has delivered its share of a version of the source. One goroutine uses it.
+// file INDEX-of-COUNT.VERSION for each shard that has delivered its share of a version of the source, and one with
+// begunPrefix for each that has begun. One goroutine uses it.
 type ShardLog struct {
 	tree      *Tree
 	directory entry
 	shard     shard.Shard
 	isCreated bool
 }
+
+// The log has newCopyName if the destination had no file when it was created. Otherwise a shard that has left no trace may
+// have found the tree complete and succeeded, so only those that have begun are awaited.
+const newCopyName, begunPrefix = "new", "begun-"
 
 // OpenShardLog takes back what the shard has recorded before. transferKey tells apart the downloads into one root.
 func (t *Tree) OpenShardLog(transferKey string, own shard.Shard) *ShardLog {
@@ -36,16 +42,32 @@ func (t *Tree) OpenShardLog(transferKey string, own shard.Shard) *ShardLog {
 	return l
 }
 
-// Create makes the log exist. A shard calls it when it finds that the tree lacks something.
-func (l *ShardLog) Create() error {
+// Create makes the log exist. A shard calls it when it finds that the copy at rootName lacks something.
+func (l *ShardLog) Create(rootName string) error {
 	if l.isCreated {
 		return nil
 	}
+	isNewCopy := !l.exists() && !l.tree.hasFileAt(rootName)
 	err := l.tree.changeParent(l.directory, func() error { return l.directory.makeDirectory(ownerAccess) })
-	if l.isCreated = err == nil || errors.Is(err, fs.ErrExist); l.isCreated {
-		return nil
+	if l.isCreated = err == nil || errors.Is(err, fs.ErrExist); !l.isCreated {
+		return err
+	} else if err == nil && isNewCopy {
+		_ = l.getChild(newCopyName).createMarker() // without either marker, another shard only does more work
 	}
-	return err
+	_ = l.getChild(begunPrefix + formatShardPrefix(l.shard)).createMarker()
+	return nil
+}
+
+// hasFileAt reports whether anything but a directory is at or below name.
+func (t *Tree) hasFileAt(name string) (hasFile bool) {
+	if exists, isDirectory := t.CompareState(name, exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeDirectory}}); !isDirectory {
+		return exists
+	}
+	t.ListExtraEntries(name, func(_ string, isDirectory bool) bool {
+		hasFile = hasFile || !isDirectory
+		return hasFile
+	})
+	return hasFile
 }
 
 func formatShardPrefix(s shard.Shard) string {
@@ -56,7 +78,7 @@ func (l *ShardLog) getChild(name string) entry {
 	return l.directory.getSibling(l.directory.name + "/" + name)
 }
 
-// RecordShare returns the shards that have recorded nothing, and whether any may have delivered another version.
+// RecordShare returns the shards that are awaited, and whether any other may have delivered another version or none.
 // If there is no log, no shard has found anything to deliver, or one has taken itself for the last before this one began.
 func (l *ShardLog) RecordShare(version string) (absentIndexes []int, hasOtherVersion bool, _ error) {
 	err := l.getChild(formatShardPrefix(l.shard) + version).createMarker()
@@ -75,11 +97,12 @@ func (l *ShardLog) RecordShare(version string) (absentIndexes []int, hasOtherVer
 		versions[prefix+"."] = append(versions[prefix+"."], recorded)
 	}
 	for index := range l.shard.Count {
-		recorded := versions[formatShardPrefix(shard.Shard{Index: index, Count: l.shard.Count})]
-		if len(recorded) == 0 {
+		prefix := formatShardPrefix(shard.Shard{Index: index, Count: l.shard.Count})
+		recorded := versions[prefix]
+		if len(recorded) == 0 && len(versions[newCopyName+"."])+len(versions[begunPrefix+prefix]) > 0 {
 			absentIndexes = append(absentIndexes, index)
 		}
-		hasOtherVersion = hasOtherVersion || len(recorded) > 1 || len(recorded) == 1 && recorded[0] != version
+		hasOtherVersion = hasOtherVersion || len(recorded) != 1 || recorded[0] != version
 	}
 	return absentIndexes, hasOtherVersion, err
 }
