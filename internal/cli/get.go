@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -10,14 +11,15 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
 func (a *app) newGetCommand() *cobra.Command {
 	var options client.GetOptions
-	var exNodePath string
+	var exNodePath, tarPath string
 	var isDryRun bool
 	command := &cobra.Command{
-		Use:   "get {REMOTE | --exnode FILE} LOCAL",
+		Use:   "get {REMOTE LOCAL | --exnode FILE LOCAL | REMOTE --tar -}",
 		Short: "Download a file or tree, verified",
 		Long: `Download a file or tree, verified.
 
@@ -36,8 +38,14 @@ matches nothing is an error.`,
   depotfs get /runs/42 ./plots --include 'plt_*' --exclude '*.tmp'
   depotfs get /runs/43 ./run-43 --follow --linger 30m
   srun -N4 sh -c 'depotfs get /runs/42 /scratch/run-42 --shard $SLURM_PROCID/4'
+  depotfs get /runs/42 --tar - > "$ARCHIVE/run-42.tar"
   depotfs get --exnode run-42.exnode ./run-42`,
 		Args: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("tar") && (tarPath != "-" || len(arguments) != 1) {
+				return newUsageError(`--tar writes to standard output: expected "get REMOTE --tar -"`)
+			} else if tarPath != "" {
+				return nil
+			}
 			if len(arguments) > 0 && arguments[len(arguments)-1] == "" {
 				return newUsageError("LOCAL must not be empty")
 			}
@@ -53,7 +61,9 @@ matches nothing is an error.`,
 			if isDryRun {
 				options.OnDryRun = a.printDryRunDownload
 			}
-			if exNodePath != "" {
+			if tarPath != "" {
+				return a.getTar(command, arguments, options)
+			} else if exNodePath != "" {
 				return a.getExNode(command.Context(), exNodePath, arguments[0], options)
 			}
 			return a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -71,13 +81,40 @@ matches nothing is an error.`,
 	flags.BoolVar(&options.Partial, "partial", false, "accept an unfinished tree, and download its unpublished outputs too")
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
+	flags.StringVar(&tarPath, "tar", "", "with `-`, write a tar archive to standard output instead of to LOCAL")
 	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")
 	registerShardFlag(flags, &options.Shard, "download only share `i/n`, from 0, into a LOCAL that n hosts write")
 	addDestinationFlags(command, &options.InPlace, &options.FollowLocalLinks)
 	a.transfer.register(flags)
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
 	command.MarkFlagsMutuallyExclusive("dry-run", "follow")
+	for _, name := range []string{"exnode", "follow", "dry-run", "shard"} {
+		command.MarkFlagsMutuallyExclusive("tar", name)
+	}
 	return command
+}
+
+// getTar prints its result on stderr, since stdout has the archive.
+func (a *app) getTar(command *cobra.Command, arguments []string, options client.GetOptions) error {
+	output, hasStarted := a.stdout, false
+	if terminal.IsTerminal(output) {
+		return newUsageError("--tar does not write to a terminal; redirect standard output")
+	}
+	a.stdout = a.stderr
+	err := a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
+		return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
+			hasStarted = true
+			result, err := c.GetTar(ctx, arguments[0], output, options)
+			if err = cmp.Or(err, flushOutput(output)); err != nil {
+				return client.GetResult{}, err // an archive cannot be resumed
+			}
+			return result, nil
+		})
+	})(command, arguments)
+	if !hasStarted {
+		_ = download.WriteFailedTar(output) // tar accepts an empty file
+	}
+	return err
 }
 
 func addDestinationFlags(command *cobra.Command, isInPlace, followsLocalLinks *bool) {

@@ -24,9 +24,9 @@ func (a *app) printResult(value any, format string, values ...any) error {
 	return err
 }
 
-// flushOutput fails if stdout is a file that has lost a write, which NFS may report only when a descriptor is closed.
-func (a *app) flushOutput() error {
-	if file, isFile := a.stdout.(*os.File); isFile {
+// flushOutput fails if output is a file that has lost a write, which NFS may report only when a descriptor is closed.
+func flushOutput(output io.Writer) error {
+	if file, isFile := output.(*os.File); isFile {
 		return atomicfile.Flush(file)
 	}
 	return nil

@@ -52,7 +52,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		err, isUsageValid = a.flushOutput(), true
+		err, isUsageValid = flushOutput(a.stdout), true
 	}
 	defer signals.stop(err == nil && isService(command))
 	if err == nil {

@@ -68,7 +68,7 @@ func (a *app) printDelivery(localPath string) error {
 		Event string `json:"event"`
 		pathReport
 	}{"delivered", newPathReport(localPath)}, "Delivered %s", localPath)
-	return cmp.Or(err, a.flushOutput()) // the stored position then passes this output
+	return cmp.Or(err, flushOutput(a.stdout)) // the stored position then passes this output
 }
 
 // printSubscriptionNotice ignores --quiet, because a subscription has no exit code by which to report an omission.

@@ -82,27 +82,32 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 		if options.Follow {
 			return e.followTree(ctx, t)
 		}
-		// The listing below advances at the speed of the download, so totals need their own.
-		var counter sync.WaitGroup
-		defer counter.Wait()
-		countCtx, stopCounting := context.WithCancel(ctx)
-		defer stopCounting()
-		counter.Go(func() {
-			if wait.Sleep(countCtx, countDelay) == nil {
-				t.countTotals(e.catalog.listTree(countCtx, remotePath, t.GetPatterns(), false))
-			}
-		})
-
-		listOptions := t.GetPatterns()
-		listOptions.OnRoot, listOptions.OnUnfinished = func(root listing.Entry) { t.listedRoot = root }, t.recordMarks
-		err := e.addTree(ctx, t, e.catalog.listTree(ctx, remotePath, listOptions, true))
-		if isAbsent := connect.CodeOf(err) == connect.CodeNotFound && t.directory == ""; err == nil || isAbsent {
-			if isStaged, stagedErr := e.addStagedTrees(ctx, t); isStaged || !isAbsent {
-				return stagedErr
-			}
-		}
-		return err
+		return e.addRemoteTree(ctx, t)
 	})
+}
+
+// addRemoteTree adds what is saved at the remote root, and with Options.Partial what is staged for it.
+func (e *Engine) addRemoteTree(ctx context.Context, t *treeDownload) error {
+	// The listing below advances at the speed of the download, so totals need their own.
+	var counter sync.WaitGroup
+	defer counter.Wait()
+	countCtx, stopCounting := context.WithCancel(ctx)
+	defer stopCounting()
+	counter.Go(func() {
+		if wait.Sleep(countCtx, countDelay) == nil {
+			t.countTotals(e.catalog.listTree(countCtx, t.remoteRoot, t.GetPatterns(), false))
+		}
+	})
+
+	listOptions := t.GetPatterns()
+	listOptions.OnRoot, listOptions.OnUnfinished = func(root listing.Entry) { t.listedRoot = root }, t.recordMarks
+	err := e.addTree(ctx, t, e.catalog.listTree(ctx, t.remoteRoot, listOptions, true))
+	if isAbsent := connect.CodeOf(err) == connect.CodeNotFound && t.directory == ""; err == nil || isAbsent {
+		if isStaged, stagedErr := e.addStagedTrees(ctx, t); isStaged || !isAbsent {
+			return stagedErr
+		}
+	}
+	return err
 }
 
 // restartSuperseded downloads the new content of files that were replaced after they were listed.

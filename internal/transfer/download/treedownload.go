@@ -56,6 +56,8 @@ type treeDownload struct {
 	parentDirectory string
 	// tree stays nil in a dry run whose destination does not exist.
 	tree *destination.Tree
+	// archive, if set, gets the entries instead of tree.
+	archive *tarArchive
 	// rootName is the name of remoteRoot in tree.
 	rootName string
 	// childPrefix precedes the names of the entries below remoteRoot. If tree is the parent of a file's
@@ -124,7 +126,10 @@ func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 }
 
 func (t *treeDownload) writeEntry(ctx context.Context, node exnode.ExNode, isSelected bool, onFileResult func(error)) {
-	if t.options.OnDryRun != nil {
+	if t.archive != nil {
+		t.archive.queueEntry(ctx, node, isSelected)
+		return
+	} else if t.options.OnDryRun != nil {
 		if isSelected && node.Type != exnode.TypeDirectory {
 			t.previewEntry(ctx, node)
 		}
@@ -159,6 +164,9 @@ func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoide
 
 // openDestination does nothing after its first call.
 func (t *treeDownload) openDestination(first exnode.File) (err error) {
+	if t.archive != nil {
+		t.directory = t.localPath
+	}
 	if t.directory != "" {
 		return nil
 	}
