@@ -190,15 +190,13 @@ func (n *Node) changeMember(ctx context.Context, change memberChange) error {
 
 // waitUntil returns once value satisfies condition. Meanwhile it behaves like sendToLeader.
 func waitUntil[T any](ctx context.Context, n *Node, value *observable[T], send func(*eventLoop), condition func(T) bool) error {
-	for {
-		current, changed := value.watch()
-		if condition(current) {
-			return nil
-		}
-		if _, err := sendToLeader(ctx, n, changed, send); err != nil {
-			return err
-		}
+	if condition(value.load()) {
+		return nil
 	}
+	satisfied, stop := value.watchCondition(condition)
+	defer stop()
+	_, err := sendToLeader(ctx, n, satisfied, send)
+	return err
 }
 
 // sendToLeader waits for result. It runs send, unless that is nil, on the event

@@ -10,6 +10,7 @@ type observable[T any] struct {
 	mutex   sync.Mutex
 	value   T
 	changed chan struct{}
+	waiters map[chan struct{}]func(T) bool // each channel is closed once the value satisfies its condition
 }
 
 func (o *observable[T]) load() T {
@@ -28,10 +29,37 @@ func (o *observable[T]) watch() (T, <-chan struct{}) {
 	return o.value, o.changed
 }
 
+// watchCondition returns a channel that is closed once the value satisfies condition, which must not block.
+// Unlike with watch, thousands of waiting requests do not all wake at each store.
+func (o *observable[T]) watchCondition(condition func(T) bool) (satisfied <-chan struct{}, stop func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	waiter := make(chan struct{})
+	if o.waiters == nil {
+		o.waiters = map[chan struct{}]func(T) bool{}
+	}
+	if condition(o.value) {
+		close(waiter)
+	} else {
+		o.waiters[waiter] = condition
+	}
+	return waiter, func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		delete(o.waiters, waiter)
+	}
+}
+
 func (o *observable[T]) store(value T) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.value = value
+	for waiter, condition := range o.waiters {
+		if condition(value) {
+			close(waiter)
+			delete(o.waiters, waiter)
+		}
+	}
 	if o.changed != nil {
 		close(o.changed)
 		o.changed = nil
