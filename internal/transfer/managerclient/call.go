@@ -108,7 +108,7 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 	current := c.client.listEndpoints()[index]
 	searchCtx, stopSearch := context.WithCancel(retryCtx)
 	defer stopSearch()
-	defer time.AfterFunc(probeInterval, func() {
+	defer time.AfterFunc(max(probeInterval, c.client.getBusyTimeout()), func() {
 		for ; searchCtx.Err() == nil; _ = wait.Sleep(searchCtx, c.getProbeDelay()) {
 			if successor, isFound := c.client.findSuccessor(searchCtx, index, moveCount); isFound {
 				cancel(moveError{successor})
@@ -140,7 +140,7 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 
 // getProbeDelay grows with the time for which the call is overdue, so that the probes of a queue of calls do not lengthen it.
 func (c call) getProbeDelay() time.Duration {
-	return min(max(probeInterval, time.Since(c.dueAt)/probeDelayDivisor), maxProbeDelay)
+	return min(max(probeInterval, time.Since(c.dueAt)/probeDelayDivisor, c.client.getBusyTimeout()), maxProbeDelay)
 }
 
 // computeRetryDelay is random, so that the clients of a group that has been unavailable do not return at once.

@@ -57,6 +57,7 @@ type Client struct {
 	preferred  atomic.Int64                // index of the endpoint at which calls start
 
 	reportedAt atomic.Pointer[time.Time] // of the last wait
+	busyProbe  atomic.Pointer[probe]     // the last slow probe that no other manager has bettered
 
 	renewalSlots chan struct{}
 	failedAt     atomic.Pointer[time.Time] // of the last call that no manager answered

@@ -19,6 +19,10 @@ const (
 	// of another's. Each move of the call doubles both, up to maxSilenceExponent times, so a slow request ends somewhere.
 	latencyFactor      = 2
 	maxSilenceExponent = 4
+	// A search that has found all managers slow is not repeated for busyPeriodFactor times the latency that it saw.
+	busyPeriodFactor = 10
+	// The delay before a search probes one more manager grows by staggerFactor, up to maxStaggerDelay.
+	staggerFactor, maxStaggerDelay = 4, 2 * time.Second
 )
 
 // readiness is the result of a probe. Higher is better.
@@ -117,22 +121,30 @@ func (c *Client) findSuccessor(ctx context.Context, index, moveCount int) (succe
 		return 0, false
 	}
 	own := c.listEndpoints()[index].startProbe()
-	if own.waitForResult(ctx, probeTimeout/2) == ready {
+	if own.waitForResult(ctx, max(probeTimeout/2, c.getBusyTimeout())) == ready {
 		return 0, false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	managerCount := len(c.listEndpoints())
 	successors := make(chan int, managerCount)
-	for offset := range managerCount - 1 {
-		go func() {
-			other := (index + 1 + offset) % managerCount
-			// Each first probe costs a handshake, so they start one after another.
-			if wait.Sleep(ctx, time.Duration(offset)*probeInterval/2) == nil && c.listEndpoints()[other].waitUntilBetter(ctx, own, moveCount) {
-				successors <- other
+	go func() {
+		// Each first probe costs a handshake, and one manager that is ready is enough for the comparison.
+		for offset, delay := 1, probeInterval/2; offset < managerCount && ctx.Err() == nil; offset++ {
+			other := (index + offset) % managerCount
+			first := c.listEndpoints()[other].startProbe()
+			go func() {
+				if c.listEndpoints()[other].waitUntilBetter(ctx, own, moveCount) {
+					successors <- other
+				}
+			}()
+			if first.waitForResult(ctx, delay) == ready {
+				return
+			} else if !first.isDone() {
+				delay = min(staggerFactor*delay, maxStaggerDelay)
 			}
-		}()
-	}
+		}
+	}()
 	go func() {
 		if own.waitForResult(ctx, time.Since(own.silentSince)+maxProbeTime) != ready {
 			_ = wait.Sleep(ctx, time.Duration(managerCount)*probeInterval) // lets every other manager answer
@@ -149,8 +161,20 @@ func (c *Client) findSuccessor(ctx context.Context, index, moveCount int) (succe
 		}
 		return successor, true
 	case <-ctx.Done():
+		if own.isDone() && own.result == ready {
+			c.busyProbe.Store(own)
+		}
 		return 0, false
 	}
+}
+
+// getBusyTimeout returns the silence that is normal for a group that a recent search has found slow, or else zero.
+func (c *Client) getBusyTimeout() time.Duration {
+	busy := c.busyProbe.Load()
+	if busy == nil || time.Since(busy.endedAt) > busyPeriodFactor*min(busy.latency, maxProbeDelay) {
+		return 0
+	}
+	return min(latencyFactor*busy.latency, maxProbeTime/2)
 }
 
 // waitUntilBetter probes the manager until its result exceeds that of rival. It returns false if ctx ends first.
