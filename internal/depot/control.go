@@ -74,7 +74,7 @@ func (s controlService) Probe(_ context.Context, request *pb.ProbeRequest) (*pb.
 func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, stream *connect.ServerStream[pb.VerifyResponse]) error {
 	receivedAt := time.Now()
 	ids, err := deriveIDs[exnode.ReadKey](request.ReadKeys)
-	if err := cmp.Or(err, validateDuration("max_age_nanos", request.MaxAgeNanos)); err != nil {
+	if err != nil {
 		return err
 	}
 	transfer := s.traffic.beginTransfer(ctx, request.Background, s.metrics.readBytes)
@@ -83,11 +83,11 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	reader := s.store.NewReader()
 	defer reader.Close()
 	reader.Requester = transfer.newDiskRequester()
-	if reader.Requester.Class = diskqueue.ClassVerification; request.Idle {
+	if request.Idle {
 		reader.Requester.Class = diskqueue.ClassIdle
 		defer platform.EnterIdleIOPriority()()
 	}
-	allocations, err := s.verifyAllocations(reader, ids, time.Duration(request.MaxAgeNanos), transfer)
+	allocations, err := s.verifyAllocations(reader, ids, transfer)
 	stop()
 	if err != nil {
 		return err
@@ -95,11 +95,10 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	return stream.Send(&pb.VerifyResponse{Allocations: encodeAllocations(allocations, receivedAt)})
 }
 
-func (s *Server) verifyAllocations(reader *store.Reader, ids []exnode.AllocationID, maxAge time.Duration, transfer *transfer,
-) ([]store.Allocation, error) {
+func (s *Server) verifyAllocations(reader *store.Reader, ids []exnode.AllocationID, transfer *transfer) ([]store.Allocation, error) {
 	failures := make([]error, len(ids))
 	for index, id := range ids {
-		err := reader.Verify(id, maxAge, transfer.recordBytes)
+		err := reader.Verify(id, transfer.recordBytes)
 		if err := transfer.ctx.Err(); err != nil {
 			return nil, err
 		}

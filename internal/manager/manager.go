@@ -71,6 +71,7 @@ type manager struct {
 	renewer               *renewal.Renewer
 	auditor               *audit.Auditor
 	lateRepair            reconcile.LateRepairTable
+	reconciler            *reconcile.Reconciler
 	recoverer             inventory.Recoverer
 	prober                reachability.Service
 	watcher               *reachability.Watcher
@@ -160,8 +161,12 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		ChooseRelays: func() []*pb.Depot { return directory.ChooseRelays(m.listDepots()) },
 	}
 	m.uploads = uploadservice.New(uploadservice.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: registry})
+	m.reconciler = reconcile.New(reconcile.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: registry,
+		ListSilentSites: m.prober.SilentSites.List, Adoptions: m.recoverer.Adoptions, LateRepair: &m.lateRepair,
+	})
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
-		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
+		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow, ReplaceReplicas: m.reconciler.ReplaceReplicas,
 		GetProjectedMiss: func(ctx context.Context) *pb.GetProjectedMissResponse { return m.queryProjectedMiss(ctx, peerClient) },
 	})
 	return m
@@ -176,10 +181,6 @@ func (m *manager) listDepots() []*pb.DepotInfo {
 // runComponents returns once every component has stopped. The first failure stops the others.
 func (m *manager) runComponents(ctx context.Context, config Config) error {
 	logger := slog.Default()
-	reconciler := reconcile.New(reconcile.Config{
-		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
-		ListSilentSites: m.prober.SilentSites.List, Adoptions: m.recoverer.Adoptions, LateRepair: &m.lateRepair,
-	})
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{
 		Group: m.node, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
@@ -218,7 +219,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.auditor.Run,
 		m.maintenance.Run,
 		m.uploads.Run,
-		reconciler.Run,
+		m.reconciler.Run,
 		monitor.Run,
 		m.watcher.Run,
 		m.referrer.Run,

@@ -30,13 +30,7 @@ type CallOptions struct {
 // Verify is like Probe, but the depot first reads each allocation from its
 // disk. The result is ErrCorrupt unless the bytes match the reported digest.
 func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, options CallOptions) ([]Allocation, error) {
-	return c.VerifyOlderThan(ctx, depot, keys, 0, options)
-}
-
-// VerifyOlderThan is like Verify, but of an allocation that the depot wrote or
-// verified less than maxAge ago, it checks only that the file is unchanged.
-func (c *Client) VerifyOlderThan(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, maxAge time.Duration, options CallOptions) ([]Allocation, error) {
-	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, Idle: options.Idle, MaxAgeNanos: int64(maxAge)}
+	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, Idle: options.Idle}
 	sentAt := time.Now()
 	procedure := newProcedure[pb.VerifyRequest, pb.VerifyResponse](c, depot, pbconnect.DepotServiceVerifyProcedure)
 	response, err := callWithProgress(ctx, procedure, request, (*pb.VerifyResponse).GetProgress, options)

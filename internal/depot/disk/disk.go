@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 )
 
 // ErrLocked means that another process holds a lock.
@@ -58,9 +57,8 @@ type FileID struct{ Device, Inode uint64 }
 
 // Info describes a file or a directory.
 type Info struct {
-	ID      FileID
-	Size    int64
-	ModTime time.Time
+	ID   FileID
+	Size int64
 }
 
 // ReadAll returns the content of an open file.

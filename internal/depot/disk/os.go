@@ -73,5 +73,5 @@ func convertInfo(info fs.FileInfo, err error) (Info, error) {
 	}
 	stat := info.Sys().(*syscall.Stat_t)
 	id := FileID{Device: uint64(stat.Dev), Inode: stat.Ino} //nolint:unconvert // Dev is an int32 on macOS.
-	return Info{ID: id, Size: info.Size(), ModTime: info.ModTime()}, nil
+	return Info{ID: id, Size: info.Size()}, nil
 }

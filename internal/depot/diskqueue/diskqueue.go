@@ -43,17 +43,16 @@ type Class int
 
 // These are the classes.
 const (
-	ClassUser         Class = iota
-	ClassUrgent             // repair that is late, or is for a last replica
-	ClassBackground         // other repair, rebalancing and compaction
-	ClassVerification       // verification that a caller waits for
-	ClassIdle               // the periodic audit, and writes of the site cache
+	ClassUser       Class = iota
+	ClassUrgent           // repair that is late, or is for a last replica
+	ClassBackground       // other repair, rebalancing and compaction
+	ClassIdle             // the periodic audit, and writes of the site cache
 	classSmall
 	classCount
 )
 
 // weights are the shares of the classes while all of them wait.
-var weights = [classCount]int64{ClassUser: 32, ClassUrgent: 96, ClassBackground: 8, ClassVerification: 4, ClassIdle: 1, classSmall: 32}
+var weights = [classCount]int64{ClassUser: 32, ClassUrgent: 96, ClassBackground: 8, ClassIdle: 1, classSmall: 32}
 
 // Requester says for whom the disk works. The zero value is an anonymous user who cannot cancel.
 type Requester struct {

@@ -105,7 +105,7 @@ func TestUsersGetEqualSharesHoweverManyRequestsTheyHave(t *testing.T) {
 }
 
 func TestEachClassGetsItsShareBesideUsers(t *testing.T) {
-	ratios := map[Class]float64{ClassUrgent: 3, ClassBackground: 0.25, ClassVerification: 0.125, ClassIdle: 1.0 / 32}
+	ratios := map[Class]float64{ClassUrgent: 3, ClassBackground: 0.25, ClassIdle: 1.0 / 32}
 	for class, expectedRatio := range ratios {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			var users []*atomic.Int64

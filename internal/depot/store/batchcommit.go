@@ -155,7 +155,7 @@ func (c *commit) listItemsLocked() {
 	for _, item := range c.items {
 		s.releaseReservationLocked(item)
 		if item.err == nil {
-			item.deadline, item.verifiedAt = end, now
+			item.deadline = end
 			item.err = s.mergeLocked(item.entry, now)
 			item.isListed = item.err == nil
 		}

@@ -39,22 +39,22 @@ func (s *Store) syncJournal() error {
 	s.mutex.Lock()
 	requiredCount := s.recordCount
 	s.mutex.Unlock()
-	if err := s.syncRecords(requiredCount); err != nil {
+	return s.syncRecords(requiredCount)
+}
+
+// syncRecords makes the first requiredCount records durable.
+func (s *Store) syncRecords(requiredCount uint64) (err error) {
+	if s.syncedCount.Load() < requiredCount {
+		s.journalMutex.Lock()
+		if s.syncedCount.Load() < requiredCount {
+			err = s.writeJournal(false)
+		}
+		s.journalMutex.Unlock()
+	}
+	if err != nil {
 		return err
 	}
 	return s.ensureMetadata()
-}
-
-func (s *Store) syncRecords(requiredCount uint64) error {
-	if s.syncedCount.Load() >= requiredCount {
-		return nil
-	}
-	s.journalMutex.Lock()
-	defer s.journalMutex.Unlock()
-	if s.syncedCount.Load() >= requiredCount {
-		return nil
-	}
-	return s.writeJournal(false)
 }
 
 // writeJournal appends the unwritten records, or writes a snapshot if it must.

@@ -94,7 +94,7 @@ func (s *Store) indexCopies(copies []relocation) {
 	for _, moved := range copies {
 		// The allocation may have been refreshed, removed, found corrupt or stored again meanwhile.
 		if position, current := s.index.find(moved.id); current != nil && current.location == moved.origin {
-			moved.deadline, moved.condition, moved.verifiedAt = current.deadline, current.condition, 0 // the copy is not verified
+			moved.deadline, moved.condition = current.deadline, current.condition
 			s.releaseSpaceLocked(current)
 			s.putLocked(position, moved.entry)
 		}

@@ -72,7 +72,7 @@ func (s *Store) recordReadError(seen *entry, err error) (isCurrent bool) {
 	if current.condition == noKnownDamage {
 		s.damage = Damage{Count: s.damage.getRecent().Count + 1, LastAt: time.Now()}
 	}
-	current.condition, current.verifiedAt = found, 0
+	current.condition = found
 	s.requestFileScan() // files are seldom lost one at a time
 	return true
 }
@@ -88,11 +88,11 @@ func (s *Store) ReportUnreadable(ids []exnode.AllocationID, allocations []Alloca
 	}
 }
 
-// recordVerification notes that the bytes of seen matched their digest at verifiedAt.
-func (s *Store) recordVerification(seen *entry, verifiedAt leaseTime) {
+// recordVerification notes that the bytes of seen matched their digest.
+func (s *Store) recordVerification(seen *entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current := s.findUnmovedLocked(seen); current != nil {
-		current.condition, current.verifiedAt = noKnownDamage, verifiedAt
+		current.condition = noKnownDamage
 	}
 }

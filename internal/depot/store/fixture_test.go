@@ -120,7 +120,7 @@ func (s *testStore) storeAllocations(count, length int, lease time.Duration) []t
 func (s *testStore) readAllocation(id exnode.AllocationID) ([]byte, error) {
 	reader := s.NewReader()
 	defer reader.Close()
-	if err := reader.Verify(id, 0, func(int) error { return nil }); err != nil {
+	if err := reader.Verify(id, func(int) error { return nil }); err != nil {
 		return nil, err
 	}
 	content, err := reader.Open(id)

@@ -30,10 +30,10 @@ type entry struct {
 	id       exnode.AllocationID
 	digest   exnode.Digest
 	deadline leaseTime
-	// verifiedAt is when the bytes were last written or verified. It is not journaled; zero means unknown.
-	verifiedAt leaseTime
-	tag        uint64 // chosen by the creator; zero for none
-	length     uint32 // zero marks a vacant slot
+	// recordNumber is Store.recordCount after the last change to the entry, or zero if that was in an earlier process.
+	recordNumber uint64
+	tag          uint64 // chosen by the creator; zero for none
+	length       uint32 // zero marks a vacant slot
 	location
 	condition condition // not journaled
 }

@@ -61,10 +61,11 @@ func (s *Store) mergeLocked(added entry, now leaseTime) error {
 
 // putLocked fills a slot. The space of an entry that it replaces must have been released.
 func (s *Store) putLocked(position slot, added entry) {
+	s.recordCount++
+	added.recordNumber = s.recordCount
 	s.index.put(position, added)
 	s.addUsageLocked(&added, 1)
 	s.unwritten = appendPutRecord(s.unwritten, position, &added)
-	s.recordCount++
 	if added.deadline < s.nextExpiry {
 		s.nextExpiry = added.deadline
 		wait.Notify(s.wakeMaintenance)
@@ -76,11 +77,11 @@ func (s *Store) extendLocked(slots []slot, deadline leaseTime) {
 	if len(slots) == 0 {
 		return
 	}
+	s.recordCount++
 	for _, position := range slots {
-		s.index.entries[position].deadline = deadline
+		s.index.entries[position].deadline, s.index.entries[position].recordNumber = deadline, s.recordCount
 	}
 	s.unwritten = appendExtendRecord(s.unwritten, deadline, slots)
-	s.recordCount++
 }
 
 // removeLocked delists entries. Slots may repeat.

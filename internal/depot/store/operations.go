@@ -66,30 +66,39 @@ func (s *Store) Refresh(ids []exnode.AllocationID, lease time.Duration, onExcept
 	return s.clock.toTime(deadline), s.syncJournal()
 }
 
-// Probe describes allocations, and returns once what it reports is durable. An allocation
-// is corrupt if its file is missing or truncated, or if it failed its last verification.
+// Probe describes allocations, and returns once what it reports is durable. It does not wait for changes to other allocations,
+// which a slow disk may always have. An allocation is corrupt if its file is missing or truncated, or failed its last verification.
 func (s *Store) Probe(ids []exnode.AllocationID) ([]Allocation, error) {
-	allocations := s.Describe(ids)
+	allocations, requiredCount := s.describeAllocations(ids)
 	s.newFileChecker(time.Time{}).checkIDs(ids, func(index int) {
 		allocations[index].Err = cmp.Or(allocations[index].Err, depoterr.ErrCorrupt)
 	})
-	return allocations, s.syncJournal()
+	return allocations, s.syncRecords(requiredCount)
 }
 
 // Describe is Probe from the index alone, without the promise of durability. It works on a disk that refuses writes.
 func (s *Store) Describe(ids []exnode.AllocationID) []Allocation {
-	allocations := make([]Allocation, len(ids))
+	allocations, _ := s.describeAllocations(ids)
+	return allocations
+}
+
+// describeAllocations also returns the number of journal records on which its answer depends.
+func (s *Store) describeAllocations(ids []exnode.AllocationID) (allocations []Allocation, requiredCount uint64) {
+	allocations = make([]Allocation, len(ids))
 	s.mutex.Lock()
 	now := s.clock.getTime()
 	for index, id := range ids {
 		_, found := s.findLocked(id, now)
 		if found != nil {
 			allocations[index] = Allocation{Length: int64(found.length), Digest: found.digest, Deadline: s.clock.toTime(found.deadline)}
+			requiredCount = max(requiredCount, found.recordNumber)
+		} else {
+			requiredCount = s.recordCount
 		}
 		allocations[index].Err = checkStored(found)
 	}
 	s.mutex.Unlock()
-	return allocations
+	return allocations, requiredCount
 }
 
 // Free removes allocations, and ignores absent ones.

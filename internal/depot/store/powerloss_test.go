@@ -164,7 +164,7 @@ func checkImage(t *testing.T, image crashImage) {
 	var listed []exnode.AllocationID
 	store.List(0, maxAllocations, func(item InventoryItem) { listed = append(listed, item.ID) })
 	for _, id := range listed { // even an unacknowledged allocation must be whole if it is listed
-		if err := reader.Verify(id, 0, func(int) error { return nil }); err != nil {
+		if err := reader.Verify(id, func(int) error { return nil }); err != nil {
 			t.Fatalf("%s: a listed allocation is unreadable: %v", image.cause, err)
 		}
 	}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/diskqueue"
@@ -17,34 +15,20 @@ import (
 // Verify reads an allocation from disk, and returns depoterr.ErrCorrupt if its
 // bytes or its block hashes do not match its digest. An I/O error is returned as it
 // is. Verify calls onRead after each read, and stops if that returns an error.
-//
-// It reads nothing if this process wrote or verified the allocation less than
-// maxAge ago, and its file has not been deleted, truncated or modified since.
-func (r *Reader) Verify(id exnode.AllocationID, maxAge time.Duration, onRead func(byteCount int) error) error {
+func (r *Reader) Verify(id exnode.AllocationID, onRead func(byteCount int) error) error {
 	content, err := r.openCurrent(id)
 	if err != nil {
 		return err
 	}
-	verifiedAt := content.data.verifiedAt
-	if age := time.Duration(r.store.clock.getTime() - verifiedAt); verifiedAt != 0 && age < maxAge && content.data.isUnchangedFor(age) {
-		return nil
-	}
 	return content.verify(r.Requester, onRead)
-}
-
-// isUnchangedFor reports whether the file covers the allocation, and was last modified at least age ago.
-func (f *dataFile) isUnchangedFor(age time.Duration) bool {
-	info, err := f.file.Stat()
-	return err == nil && info.Size >= int64(f.offset)+f.getStoredSize() && clock.Wall().Sub(info.ModTime) >= age
 }
 
 // verify reads the allocation, and records the result in the index.
 func (c Content) verify(requester diskqueue.Requester, onRead func(byteCount int) error) error {
 	store := c.data.store
-	startedAt := store.clock.getTime()
 	err := c.verifyBytes(requester, onRead)
 	if err == nil {
-		store.recordVerification(&c.data.entry, startedAt)
+		store.recordVerification(&c.data.entry)
 	} else if errors.Is(err, depoterr.ErrCorrupt) {
 		store.recordReadError(&c.data.entry, err)
 	}

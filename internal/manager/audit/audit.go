@@ -79,19 +79,13 @@ func (a *Auditor) Run(ctx context.Context) {
 // VerifyExtents has each replica of the extents re-read on its depot. It returns
 // the extents, in order, with the state and lease that each depot reported.
 func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, background bool) []exnode.Extent {
-	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{Background: background}, 0))
+	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{Background: background}))
 }
 
 // VerifyUnlessStalled is like VerifyExtents in the background, but does not wait
 // for a stalled disk: a depot that neither reads nor queues for stallTimeout is reported as unreachable.
 func (a *Auditor) VerifyUnlessStalled(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, stallTimeout time.Duration) []exnode.Extent {
 	return a.checkExtents(ctx, depots, extents, a.newBoundedVerifyQuery(stallTimeout))
-}
-
-// VerifyOlderThan is like VerifyExtents, but a depot skips the read of a
-// replica that it wrote or verified less than maxAge ago, if its file is unchanged.
-func (a *Auditor) VerifyOlderThan(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, maxAge time.Duration) []exnode.Extent {
-	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{}, maxAge))
 }
 
 // RefreshExtents is like VerifyExtents, but renews each lease and reads nothing.

@@ -29,21 +29,18 @@ func classifyResult(err error) exnode.ReplicaState {
 }
 
 // newVerifyQuery returns the query in which a depot re-reads its own disk.
-func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Duration) query {
+func (a *Auditor) newVerifyQuery(options depotclient.CallOptions) query {
 	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
 		options := options // queries run concurrently
 		options.StallTimeout = timeout
 		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
-			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, listReadKeys(batch), maxAge, options)
+			allocations, err := a.config.Depots.Verify(ctx, depot, listReadKeys(batch), options)
 			if err != nil {
 				return err
 			}
 			for index, allocation := range allocations {
 				answered := batch[index]
 				answered.state, answered.deadline = classifyResult(allocation.Check(answered.extent.Length, answered.extent.Digest)), allocation.Deadline
-				if maxAge > 0 && answered.state == exnode.StateVerified {
-					answered.state = answered.stored.State // the depot may have read nothing, which clears no suspicion
-				}
 			}
 		}
 		return nil
@@ -52,7 +49,7 @@ func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Du
 
 // newIdleVerifyQuery returns a verify query that yields to users, and to other programs on the depot's machine.
 func (a *Auditor) newIdleVerifyQuery() query {
-	return a.newVerifyQuery(depotclient.CallOptions{Background: true, Idle: true}, 0)
+	return a.newVerifyQuery(depotclient.CallOptions{Background: true, Idle: true})
 }
 
 // probeReplicas is the query in which a depot checks that each allocation's file is complete, and reads nothing.
@@ -93,7 +90,7 @@ func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
 				reportProgress()
 			}
 		}}
-		return a.newVerifyQuery(options, 0)(depotclient.WithQueueHandler(ctx, reportProgress), depot, checks, 2*stallTimeout)
+		return a.newVerifyQuery(options)(depotclient.WithQueueHandler(ctx, reportProgress), depot, checks, 2*stallTimeout)
 	}
 }
 

@@ -23,14 +23,18 @@ const (
 	sweepTimeout = 2 * time.Second
 )
 
-// VerifyFiles has the replicas of one page re-read.
+// VerifyFiles has the replicas of one page re-read. The caller of a check by content IDs needs only k good replicas of each extent,
+// so a copy may stand in for one on a slow depot.
 func (s *Service) VerifyFiles(ctx context.Context, request *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error) {
 	page, err := s.readCheckPage(ctx, request, maxVerifiedBytesPerDepot)
 	if err != nil {
 		return nil, err
 	}
 	return s.observePage(ctx, page, func(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent) []exnode.Extent {
-		return s.config.Auditor.VerifyOlderThan(ctx, depots, extents, max(0, time.Duration(request.GetMaxAgeNanos())))
+		if len(request.GetPath()) > 0 {
+			return s.config.Auditor.VerifyExtents(ctx, depots, extents, false)
+		}
+		return s.config.Auditor.VerifyOrReplace(ctx, depots, extents, s.config.ReplaceReplicas)
 	})
 }
 

@@ -19,6 +19,8 @@ type Config struct {
 	Auditor  *audit.Auditor
 	// SweepDepot brings what the managers know about a depot's leases up to date.
 	SweepDepot func(context.Context, catalog.Depot)
+	// ReplaceReplicas hedges the re-read of a slow depot.
+	ReplaceReplicas audit.ReplaceFunc
 	// GetProjectedMiss, if set, returns the leader's projection, or nil.
 	GetProjectedMiss func(context.Context) *pb.GetProjectedMissResponse
 }

@@ -19,7 +19,7 @@ func TestCommitDoesNotCountAReplicaWhoseLastReadFailed(t *testing.T) {
 	update := f.storeExtent("/file", 0, 1, 2, 3)
 	f.depots[3].FailReads(1 << 20)
 	key := f.deriveKey("/file", update.Extents[0].Replicas[2]).ReadKey()
-	allocations, err := f.service.depots.VerifyOlderThan(f.ctx, f.depots[3].Depot, []exnode.ReadKey{key}, 0, depotclient.CallOptions{})
+	allocations, err := f.service.depots.Verify(f.ctx, f.depots[3].Depot, []exnode.ReadKey{key}, depotclient.CallOptions{})
 	require.NoError(t, err)
 	require.ErrorIs(t, allocations[0].Err, depotclient.ErrIO)
 

@@ -731,13 +731,10 @@ func (x *ProbeResponse) GetAllocations() []*AllocationInfo {
 }
 
 type VerifyRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ReadKeys   []byte                 `protobuf:"bytes,1,opt,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
-	Background bool                   `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
-	// If set, the depot does not read an allocation that it wrote or verified less
-	// than this long ago, and whose file it finds unchanged since.
-	MaxAgeNanos   int64 `protobuf:"varint,3,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
-	Idle          bool  `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"` // read at the operating system's idle I/O priority
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadKeys      []byte                 `protobuf:"bytes,1,opt,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	Background    bool                   `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
+	Idle          bool                   `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"` // read at the operating system's idle I/O priority
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,13 +781,6 @@ func (x *VerifyRequest) GetBackground() bool {
 		return x.Background
 	}
 	return false
-}
-
-func (x *VerifyRequest) GetMaxAgeNanos() int64 {
-	if x != nil {
-		return x.MaxAgeNanos
-	}
-	return 0
 }
 
 func (x *VerifyRequest) GetIdle() bool {
@@ -2379,14 +2369,13 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\"M\n" +
 	"\rProbeResponse\x12<\n" +
-	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"\x84\x01\n" +
+	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"f\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
-	"background\x12\"\n" +
-	"\rmax_age_nanos\x18\x03 \x01(\x03R\vmaxAgeNanos\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\x85\x01\n" +
+	"background\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idleJ\x04\b\x03\x10\x04\"\x85\x01\n" +
 	"\x0eVerifyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x12<\n" +
 	"\vallocations\x18\x02 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\".\n" +

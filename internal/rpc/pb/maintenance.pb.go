@@ -627,7 +627,6 @@ type CheckFilesRequest struct {
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	ContentIds     []uint64               `protobuf:"varint,2,rep,packed,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	Cursor         *ExtentCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	MaxAgeNanos    int64                  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // for VerifyFiles; as in the depot's VerifyRequest
 	MaxBytes       int64                  `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`                   // if set, the page ends once its extents have this total length
 	IncludePending bool                   `protobuf:"varint,6,opt,name=include_pending,json=includePending,proto3" json:"include_pending,omitempty"` // content_ids may name the files of an open upload
 	unknownFields  protoimpl.UnknownFields
@@ -683,13 +682,6 @@ func (x *CheckFilesRequest) GetCursor() *ExtentCursor {
 		return x.Cursor
 	}
 	return nil
-}
-
-func (x *CheckFilesRequest) GetMaxAgeNanos() int64 {
-	if x != nil {
-		return x.MaxAgeNanos
-	}
-	return 0
 }
 
 func (x *CheckFilesRequest) GetMaxBytes() int64 {
@@ -1827,15 +1819,14 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xe4\x01\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xc6\x01\n" +
 	"\x11CheckFilesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vcontent_ids\x18\x02 \x03(\x04R\n" +
 	"contentIds\x120\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12'\n" +
-	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePending\"\x93\x04\n" +
+	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePendingJ\x04\b\x04\x10\x05\"\x93\x04\n" +
 	"\x12CheckFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

@@ -26,7 +26,7 @@ func (f *file) readInfo() (disk.Info, error) {
 	}
 	var size [8]byte
 	err = ignoreEOF(f.memory.ReadAt(size[:], 0))
-	return disk.Info{Size: int64(binary.BigEndian.Uint64(size[:])), ModTime: info.ModTime()}, err
+	return disk.Info{Size: int64(binary.BigEndian.Uint64(size[:]))}, err
 }
 
 // setSize fills any growth with zeros.

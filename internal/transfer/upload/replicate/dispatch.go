@@ -202,7 +202,8 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 				return h.isLate && (h.target.ID == id ||
 					isSiteSuspect && (s.isHopStalled(b, h, now) || s.isWaitingAtUnpinnedWriterSite(b, h)))
 			})
-			isTooSlow := worstCondition == link.Healthy && s.isSiteTooSlow(now, s.known[id].Site, request.Count)
+			isTooSlow := worstCondition == link.Healthy && (s.isSiteTooSlow(now, s.known[id].Site, request.Count) ||
+				s.isUnconfirmedAt(b, s.known[id].Site))
 			return !isLate && !isTooSlow && s.health.GetCondition(s.known[id].Depot) <= worstCondition
 		}
 		if target, err = s.pool.ChooseTarget(now, request); err == nil {
@@ -226,6 +227,13 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 // which its replacement would otherwise prefer again.
 func (s *Scheduler) isWaitingAtUnpinnedWriterSite(b *batch, h *hop) bool {
 	return h.isLocal && h.receivedBytes == b.byteCount && !slices.Contains(s.config.Policy.PinnedSites, h.target.Site)
+}
+
+// isUnconfirmedAt reports whether b replaces a replica that a manager could not confirm at an unpinned site. The other depots there
+// may be as slow, and each attempt at them would cost the manager's whole timeout.
+func (s *Scheduler) isUnconfirmedAt(b *batch, site exnode.Site) bool {
+	isUnconfirmed := func(source exnode.Replica) bool { return source.Depot.Site == site && source.State == exnode.StateUnreachable }
+	return slices.ContainsFunc(b.extents[0].Sources, isUnconfirmed) && !slices.Contains(s.config.Policy.PinnedSites, site)
 }
 
 // chooseDespiteExclusions reaches k with excluded sites, as repair does, once b is at all the others.

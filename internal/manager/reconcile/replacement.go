@@ -1,0 +1,109 @@
+package reconcile
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// ReplaceReplicas is an [audit.ReplaceFunc], and runs on any manager. The replicas on slowDepots stay listed.
+// The leader removes the surplus once it has re-read the survivors.
+func (r *Reconciler) ReplaceReplicas(ctx context.Context, extents []catalog.ExtentID, slowDepots []catalog.DepotNumber) bool {
+	batches, err := r.planReplacements(ctx, extents, slowDepots)
+	if err != nil {
+		return false
+	}
+	var hasFailed atomic.Bool
+	var copies sync.WaitGroup
+	for _, batch := range batches {
+		copies.Go(func() {
+			transfer := r.transferBatch(ctx, batch, depotclient.CallOptions{StallTimeout: depotclient.DefaultStallTimeout})
+			finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmTimeout)
+			defer cancel()
+			if len(transfer.copied) < len(batch.items) {
+				hasFailed.Store(true)
+				_ = r.config.Depots.Free(finishCtx, batch.target.Depot, listTargetKeys(batch.items)) // or they expire
+			} else if confirmErr, commitErr := r.listCopies(finishCtx, finishCtx, batch, batch.items); confirmErr != nil || commitErr != nil ||
+				finishCtx.Err() != nil {
+				hasFailed.Store(true)
+			}
+		})
+	}
+	copies.Wait()
+	return !hasFailed.Load()
+}
+
+func (r *Reconciler) planReplacements(ctx context.Context, extents []catalog.ExtentID, slowDepots []catalog.DepotNumber,
+) (batches []*copyBatch, err error) {
+	view, err := r.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	pool := placement.NewPool(listCandidates(view, r.config.Resolver.ListDepots(view)), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	openBatches := map[exnode.DepotID]*copyBatch{}
+	for _, id := range extents {
+		content, extent, found, err := view.GetLiveExtent(id)
+		if err != nil {
+			return nil, err
+		}
+		item, sites := newReplacementItem(view.Depots(), extent, slowDepots)
+		if !found || len(sites) >= content.Policy.MinReplicas {
+			continue
+		}
+		target, err := chooseReplacementTarget(pool, view.Depots(), extent, slices.Concat(sites, content.Policy.ExcludedSites))
+		if err != nil || len(sites) == 0 {
+			return nil, placement.ErrTooFewSites
+		}
+		batch := openBatches[target.ID]
+		if batch == nil || len(batch.items) == maxBatchItems || batch.byteCount+extent.Length > wire.MaxFillBytes {
+			// A copy with the longest lease never looks extended, so the leader, which does not know this batch, cannot reclaim it.
+			batch = &copyBatch{target: target, lease: target.MaxLease}
+			openBatches[target.ID], batches = batch, append(batches, batch)
+		}
+		batch.items, batch.byteCount = append(batch.items, item), batch.byteCount+extent.Length
+		pool.StartTransfer(target.ID, extent.Length)
+	}
+	return batches, nil
+}
+
+// newReplacementItem returns a copy from the verified replicas of extent that are not on slowDepots, and their sites.
+func newReplacementItem(depots *catalog.DepotTable, extent catalog.Extent, slowDepots []catalog.DepotNumber) (copyItem, []exnode.Site) {
+	extent.Replicas = slices.DeleteFunc(slices.Clone(extent.Replicas), func(replica catalog.Replica) bool {
+		return replica.State != exnode.StateVerified || slices.Contains(slowDepots, replica.Depot)
+	})
+	item := copyItem{extent: extent, targetKey: exnode.NewManageKey(), isDroppedByTrim: true}
+	var sites []exnode.Site
+	for _, replica := range extent.Replicas {
+		depot, _ := depots.Get(replica.Depot)
+		item.sources, sites = append(item.sources, exnode.Replica{Depot: depot.Depot, ReadKey: replica.Key.ReadKey()}), append(sites, depot.Site)
+	}
+	return item, listDistinctSites(sites)
+}
+
+// chooseReplacementTarget prefers a site without any replica of extent, because the depots of a site may share the slow storage.
+func chooseReplacementTarget(pool *placement.Pool, depots *catalog.DepotTable, extent catalog.Extent, excludedSites []exnode.Site,
+) (placement.Candidate, error) {
+	var holders []exnode.DepotID
+	request := placement.Request{Count: 1, Length: extent.Length, ExcludedSites: excludedSites}
+	for _, replica := range extent.Replicas {
+		depot, _ := depots.Get(replica.Depot)
+		holders, request.ExcludedSites = append(holders, depot.ID), append(slices.Clip(request.ExcludedSites), depot.Site)
+	}
+	if !pool.CanChoose(request) {
+		request.ExcludedSites, request.IsUsable = excludedSites, func(id exnode.DepotID) bool { return !slices.Contains(holders, id) }
+	}
+	chosen, err := pool.Choose(request)
+	if err != nil {
+		return placement.Candidate{}, err
+	}
+	return chosen[0], nil
+}
