@@ -7,7 +7,7 @@
 
 ## Design
 
-[Architecture](../docs/architecture.md#disks) has the rules. The reasons:
+[Architecture](../internal/depot/diskqueue/README.md) has the rules. The reasons:
 
 - **The page cache is the buffer.** A turn only prefetches or writes back, so no peer can hold it, and the queue owns no memory. Its waiters are bounded by the limit on requests.
   `O_DIRECT` with buffers of the depot's own was not built: followers read a fill's blocks from the page cache, and thirty readers would need 480 MiB.

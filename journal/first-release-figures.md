@@ -383,7 +383,7 @@ In the next runs, one of the 12 depots was silent from the start, and a site wit
 | Lossy | 85% (65%) | 85% in the worst | no |
 | Unequal | 45% (45%) | 85% in the worst | no |
 
-Short commands ran on the same kind of machines, without loss, and with [network hints](../docs/architecture.md#round-trips) from an earlier command.
+Short commands ran on the same kind of machines, without loss, and with [network hints](../internal/transfer/hints/README.md) from an earlier command.
 
 | Work | Result | First release | Target | Met |
 |---|---|---|---|---|

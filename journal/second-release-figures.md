@@ -41,7 +41,7 @@ With one of the 12 depots silent from the start, and a site with its manager fro
 | Lossy | 99 (96) | 100 (98) |
 | Unequal | 92 (91) | 99 (98) |
 
-Short commands ran six times each on 11 depots, at 1 Gbit/s without loss, and with [network hints](../docs/architecture.md#round-trips) from an earlier command.
+Short commands ran six times each on 11 depots, at 1 Gbit/s without loss, and with [network hints](../internal/transfer/hints/README.md) from an earlier command.
 
 | Work of a new process | `put`, s | `get`, s |
 |---|---|---|

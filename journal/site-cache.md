@@ -3,7 +3,7 @@
 ## Problem
 
 Eight readers of one run at one site took 9.2 times the link time of one copy, although the site lent depots. The aim was 1.3 times,
-no link use for a later reader, and no cost for a lone one. [The site cache](../docs/architecture.md#site-cache) describes the result.
+no link use for a later reader, and no cost for a lone one. [The site cache](../internal/depot/cache/README.md) describes the result.
 
 ## Decisions
 

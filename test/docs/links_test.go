@@ -29,24 +29,30 @@ func readAnchors(t *testing.T, path string) (anchors []string) {
 	return anchors
 }
 
-func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"../../*.md", "../../*/*.md"} {
-		pages, err := filepath.Glob(pattern)
+// listPages returns the Markdown files of the root and its directories, and the notes of packages.
+func listPages(t *testing.T) (pages []string) {
+	for _, pattern := range []string{"*.md", "*/*.md", "internal/*/README.md", "internal/*/*/README.md", "internal/*/*/*/README.md"} {
+		matches, err := filepath.Glob("../../" + pattern)
 		require.NoError(t, err)
-		require.NotEmpty(t, pages)
-		for _, page := range pages {
-			text, err := os.ReadFile(page)
-			require.NoError(t, err)
-			for _, match := range linkPattern.FindAllStringSubmatch(string(text), -1) {
-				relativePath, anchor, hasAnchor := strings.Cut(match[1], "#")
-				target := page
-				if relativePath != "" {
-					target = filepath.Join(filepath.Dir(page), relativePath)
-				}
-				_, err := os.Stat(target)
-				if assert.NoError(t, err, "linked from %s", page) && hasAnchor {
-					assert.Contains(t, readAnchors(t, target), anchor, "%s links to %s", page, match[1])
-				}
+		require.NotEmpty(t, matches, pattern)
+		pages = append(pages, matches...)
+	}
+	return pages
+}
+
+func TestRelativeLinksResolve(t *testing.T) {
+	for _, page := range listPages(t) {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, match := range linkPattern.FindAllStringSubmatch(string(text), -1) {
+			relativePath, anchor, hasAnchor := strings.Cut(match[1], "#")
+			target := page
+			if relativePath != "" {
+				target = filepath.Join(filepath.Dir(page), relativePath)
+			}
+			_, err := os.Stat(target)
+			if assert.NoError(t, err, "linked from %s", page) && hasAnchor {
+				assert.Contains(t, readAnchors(t, target), anchor, "%s links to %s", page, match[1])
 			}
 		}
 	}
