@@ -45,6 +45,7 @@ type Client struct {
 	managers         *managerclient.Client
 	files            pbconnect.FileServiceClient
 	maintenance      pbconnect.MaintenanceServiceClient
+	tasks            pbconnect.TaskServiceClient
 	uploadService    pbconnect.UploadServiceClient
 	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
@@ -77,6 +78,7 @@ func New(config Config) (*Client, error) {
 	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	c.tasks = managerclient.NewService(c.managers, pbconnect.NewTaskServiceClient)
 	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient, observeCalls)
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}

@@ -4,54 +4,48 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
-
-const drainPollInterval = 250 * time.Millisecond
 
 // SetDraining starts or stops moving every replica off a depot, given by its
 // name, ID or address, or off all the depots of a site. It needs the admin role. Each replica is
 // copied before it is removed, so no extent drops below k.
 func (c *Client) SetDraining(ctx context.Context, depotOrSite string, draining bool) error {
-	depots, err := c.selectDepots(ctx, depotOrSite)
-	if err != nil {
-		return err
-	}
-	_, err = c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{
-		RequestId: managerclient.NewRequestID(), Depots: depots, Draining: draining,
-	})
-	return classifyError(err)
+	_, err := c.setDraining(ctx, depotOrSite, draining)
+	return err
 }
 
-// WaitUntilDrained returns once no replica is listed on a depot or site.
+// StartDrain is SetDraining with true, and returns the ID of the drain's [Task], which may have been running already.
+func (c *Client) StartDrain(ctx context.Context, depotOrSite string) (taskID uint64, _ error) {
+	return c.setDraining(ctx, depotOrSite, true)
+}
+
+func (c *Client) setDraining(ctx context.Context, depotOrSite string, draining bool) (taskID uint64, _ error) {
+	depots, err := c.selectDepots(ctx, depotOrSite)
+	if err != nil {
+		return 0, err
+	}
+	response, err := c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{RequestId: managerclient.NewRequestID(), Depots: depots, Draining: draining})
+	return response.GetTaskId(), classifyError(err)
+}
+
+// WaitUntilDrained is StartDrain, but returns once no replica is listed on the depot or site.
 // onProgress, if set, receives the number that remain whenever it changes.
 func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onProgress func(replicaCount int64)) error {
-	depots, err := c.selectDepots(ctx, depotOrSite)
+	taskID, err := c.StartDrain(ctx, depotOrSite)
 	if err != nil {
 		return err
 	}
 	var replicaCount int64
-	for progressAt := time.Now(); time.Since(progressAt) < c.config.Timeout; {
-		response, err := c.maintenance.GetDrainProgress(ctx, &pb.GetDrainProgressRequest{Depots: depots})
-		if err != nil || response.GetReplicas() == 0 {
-			return classifyError(err)
+	_, err = c.waitWhileAdvancing(ctx, taskID, func(task Task) {
+		if task.RemainingReplicas != replicaCount && task.RemainingReplicas > 0 && onProgress != nil {
+			onProgress(task.RemainingReplicas)
 		}
-		if response.GetReplicas() != replicaCount {
-			replicaCount, progressAt = response.GetReplicas(), time.Now()
-			if onProgress != nil {
-				onProgress(replicaCount)
-			}
-		}
-		if wait.Sleep(ctx, drainPollInterval) != nil {
-			return ctx.Err()
-		}
-	}
-	return fmt.Errorf("%d replicas on %s did not move for %v; draining continues, and needs other sites with free space. "+
-		`A lost file cannot move until "depotfs rm" has removed it`, replicaCount, depotOrSite, c.config.Timeout)
+		replicaCount = task.RemainingReplicas
+	})
+	return err
 }
 
 func (c *Client) selectDepots(ctx context.Context, depotOrSite string) (*pb.DepotSelection, error) {

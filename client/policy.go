@@ -1,14 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -25,6 +20,8 @@ type PolicyOptions struct {
 	Sites []exnode.Site
 	// IfVersion is a condition; see the package documentation.
 	IfVersion *exnode.Version
+	// NoWait returns once the change has been checked and accepted. [Client.WaitForTask] waits for the rest.
+	NoWait bool
 	// OnProgress, if set, is called after each step.
 	OnProgress func(PolicyProgress)
 }
@@ -32,130 +29,57 @@ type PolicyOptions struct {
 // PolicyProgress is the state of an augment or trim. The totals grow while the files are counted.
 type PolicyProgress struct {
 	Files, TotalFiles int64 // Files have the new policy
-	Bytes, TotalBytes int64 // the replicas of Bytes follow it
+	Bytes, TotalBytes int64 // of the replicas to copy or to remove
 }
 
-// PolicyResult describes a completed augment or trim.
+// PolicyResult describes an augment or trim. With NoWait, only TaskID is final.
 type PolicyResult struct {
+	TaskID       uint64
 	Files, Bytes int64
 	// Version is the highest version of the files, once their replicas had followed the change.
 	Version exnode.Version
 }
 
-// Augment adds replicas to a file or tree by depot-to-depot copy, and waits
-// for them. It fails with [ErrRefused] if there are too few sites or too little
-// space, and with [ErrConflict] if a concurrent change or move supersedes it. Once
-// accepted, the change continues even if the call stops waiting. Extents with
-// no readable replica are named by a [*MissingExtentsError] after the others are done.
+// Augment adds replicas to a file or tree by depot-to-depot copy, and waits for them. It fails with [ErrRefused] if there are too
+// few sites or too little space, and with [ErrConflict] if a concurrent change supersedes it. It runs as a [Task], which continues
+// even if the call stops waiting. A [*MissingExtentsError] names the first extents with no readable replica, after the others are done.
 func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
-	return walkTree(ctx, c, remotePath, func(root string) (PolicyResult, error) {
-		return c.changePolicy(ctx, root, &pb.PolicyChange{}, options)
-	})
+	return c.changeReplicas(ctx, pb.TaskKind_TASK_KIND_AUGMENT, remotePath, options)
 }
 
-// Trim removes replicas from a file or tree, and waits until they are gone. A
-// replica that is needed for k is moved to another site instead. It fails with
-// [ErrConflict] if the target is below k or a concurrent change or move supersedes it.
+// Trim removes replicas from a file or tree, and waits until they are gone. A replica that is needed for k is moved to
+// another site instead. It fails with [ErrConflict] if the target is below k or a concurrent change supersedes it.
 func (c *Client) Trim(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
-	hasStarted := false
-	trim := func(root string) (PolicyResult, error) {
-		hasStarted = true
-		return c.changePolicy(ctx, root, &pb.PolicyChange{Trim: true}, options)
-	}
-	result, err := walkTree(ctx, c, remotePath, trim)
-	if hasStarted || !errors.Is(err, ErrPermission) {
-		return result, err
-	}
-	// The caller may not list the directory, but may have added replicas in it before.
-	root, err := c.ResolvePath(ctx, remotePath)
-	if err != nil {
-		return result, err
-	}
-	return trim(root)
+	return c.changeReplicas(ctx, pb.TaskKind_TASK_KIND_TRIM, remotePath, options)
 }
 
-func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb.PolicyChange, options PolicyOptions) (PolicyResult, error) {
+func (c *Client) changeReplicas(ctx context.Context, kind pb.TaskKind, remotePath string, options PolicyOptions) (PolicyResult, error) {
 	if options.Replicas < 0 || options.Replicas > math.MaxInt32 {
 		return PolicyResult{}, fmt.Errorf("%w: replica count %d is out of range", ErrInvalid, options.Replicas)
 	}
-	change.Replicas = uint32(options.Replicas)
-	change.Sites = pbconv.ConvertStrings[string](options.Sites)
-	change.IfVersion = (*uint64)(options.IfVersion)
-
-	if options.OnProgress == nil {
-		options.OnProgress = func(PolicyProgress) {}
-	}
-
-	// The dry run keeps a tree from being changed in part when a later page would be refused.
-	var progress PolicyProgress
-	dryRun := &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}
-	err := c.submitPolicyPages(ctx, dryRun, func(page *pb.ChangePolicyResponse) {
-		progress.TotalFiles += page.GetFiles()
-		progress.TotalBytes += page.GetBytes()
-		options.OnProgress(progress)
-	})
-	if err != nil {
-		return PolicyResult{}, err
-	}
-	var result PolicyResult
-	wait := &pb.WaitForPolicyRequest{Path: []byte(remotePath), Change: change}
-	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, Cost: dryRun.GetCost()}, func(page *pb.ChangePolicyResponse) {
-		wait.Revision = cmp.Or(wait.Revision, page.GetRevision())
-		progress.Files += page.GetFiles()
-		result.Files, result.Bytes = progress.Files, result.Bytes+page.GetBytes()
-		options.OnProgress(progress)
-	})
-	if errors.Is(err, ErrRefused) && progress.Files > 0 {
-		// A concurrent request has taken the space. ErrRefused would say that nothing changed.
-		err = fmt.Errorf("only %d of %d files have the new policy: %s", progress.Files, progress.TotalFiles, err.Error())
-	}
-	if err != nil {
-		return result, err
-	}
-	result.Version, err = c.waitForPolicy(ctx, wait, func(doneBytes int64) {
-		progress.Bytes = doneBytes
-		options.OnProgress(progress)
-	})
-	return result, err
+	task, err := c.runPolicyTask(ctx, remotePath, options, &pb.StartTaskRequest{Kind: kind, Change: &pb.PolicyChange{
+		Trim: kind == pb.TaskKind_TASK_KIND_TRIM, Replicas: uint32(options.Replicas),
+		Sites: pbconv.ConvertStrings[string](options.Sites), IfVersion: (*uint64)(options.IfVersion),
+	}})
+	return PolicyResult{Files: task.Files, Bytes: task.Bytes, Version: task.Version, TaskID: task.ID}, err
 }
 
-func (c *Client) submitPolicyPages(ctx context.Context, request *pb.ChangePolicyRequest, onPage func(*pb.ChangePolicyResponse)) error {
-	for request.Cursor = (&pb.ExtentCursor{}); request.Cursor != nil; {
-		request.RequestId = managerclient.NewRequestID()
-		page, err := c.maintenance.ChangePolicy(ctx, request)
-		if err != nil {
-			return classifyError(err)
-		}
-		onPage(page)
-		request.Cursor, request.Cost = page.GetNextCursor(), page.GetCost()
+// runPolicyTask starts a task on remotePath, and waits as the NoWait and OnProgress of options say.
+func (c *Client) runPolicyTask(ctx context.Context, remotePath string, options PolicyOptions, request *pb.StartTaskRequest) (Task, error) {
+	root, err := c.ResolvePath(ctx, remotePath)
+	if err != nil {
+		return Task{}, err
 	}
-	return nil
-}
-
-func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyRequest, reportProgress func(doneBytes int64)) (exnode.Version, error) {
-	var version exnode.Version
-	var doneBytes int64
-	var lost []*pb.LostExtent
-	var previous *pb.WaitForPolicyResponse
-	for progressAt := time.Now(); time.Since(progressAt) < c.config.Timeout; {
-		response, err := c.maintenance.WaitForPolicy(managerclient.WithServerTime(ctx, time.Second), request)
-		if err != nil {
-			return 0, classifyError(err)
-		}
-		version, doneBytes = max(version, exnode.Version(response.GetVersion())), doneBytes+response.GetBytes()
-		reportProgress(doneBytes)
-		lost = append(lost, response.GetLostExtents()...)
-		if response.GetNextCursor() == nil {
-			return version, reportLostExtents(lost)
-		}
-		if response.GetVersion() != previous.GetVersion() || !proto.Equal(response.GetNextCursor(), request.Cursor) {
-			progressAt = time.Now()
-		}
-		previous, request.Cursor = response, response.GetNextCursor()
+	request.RequestId, request.Path = managerclient.NewRequestID(), []byte(root)
+	started, err := c.tasks.StartTask(ctx, request)
+	if err != nil {
+		return Task{}, classifyError(err)
+	} else if options.NoWait {
+		return c.waitForTaskState(ctx, started.GetId(), pb.TaskState_TASK_STATE_APPLYING, func(Task) error { return nil })
 	}
-	err := fmt.Errorf("the replicas of %q did not change for %v; the new policy stays in effect", request.Cursor.GetPath(), c.config.Timeout)
-	if reason := previous.GetBlockedReason(); reason != "" {
-		err = fmt.Errorf("%s: %w", reason, err)
-	}
-	return 0, err
+	return c.waitWhileAdvancing(ctx, started.GetId(), func(task Task) {
+		if options.OnProgress != nil {
+			options.OnProgress(task.GetProgress())
+		}
+	})
 }

@@ -29,6 +29,8 @@ type ClusterStatus struct {
 	UnderReplicatedExtents int64 // with verified replicas at fewer than k sites, lost ones included
 	LostExtents            int64 // with no verified replica on a reachable depot
 	RepairBacklogBytes     int64 // to copy until every readable extent is at k
+	OpenTasks              int64
+	TaskBacklogBytes       int64 // that the open tasks have left to copy
 	DamagedFileCount       int64
 	DamagedFiles           []DamagedFile // the worst few
 	// Extensive damage is counted in the background. The counts above are then DamageAge old,
@@ -111,6 +113,8 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		UnderReplicatedExtents: response.GetUnderReplicatedExtents(),
 		LostExtents:            response.GetLostExtents(),
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
+		OpenTasks:              response.GetOpenTasks(),
+		TaskBacklogBytes:       response.GetTaskBacklogBytes(),
 		DamagedFiles:           decodeDamagedFiles(response.GetDamagedFiles()),
 		DamagedFileCount:       response.GetDamagedFileCount(),
 		DamageAge:              time.Duration(response.GetDamageAgeNanos()),

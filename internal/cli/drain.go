@@ -10,7 +10,7 @@ import (
 )
 
 func (a *app) newDrainCommand() *cobra.Command {
-	var cancel bool
+	var cancel, noWait bool
 	command := &cobra.Command{
 		Use:   "drain DEPOT|SITE",
 		Short: "Move every replica off a depot or a site",
@@ -22,10 +22,12 @@ Each replica is copied before it is removed. The depots take no new replicas unt
 		Example: "  depotfs drain site-04\n  depotfs drain --cancel site-04",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			if err := c.SetDraining(ctx, arguments[0], !cancel); err != nil {
-				return err
-			}
-			if cancel {
+			if noWait {
+				return a.printStartedTask(c.StartDrain(ctx, arguments[0]))
+			} else if cancel {
+				if err := c.SetDraining(ctx, arguments[0], false); err != nil {
+					return err
+				}
 				return a.printResult(jsonObject{"drained": false}, "%s takes new replicas again", arguments[0])
 			}
 			err := c.WaitUntilDrained(ctx, arguments[0], func(replicaCount int64) {
@@ -38,5 +40,7 @@ Each replica is copied before it is removed. The depots take no new replicas unt
 		}),
 	}
 	command.Flags().BoolVar(&cancel, "cancel", false, "stop draining")
+	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
+	command.MarkFlagsMutuallyExclusive("cancel", "no-wait")
 	return command
 }

@@ -17,7 +17,8 @@ func (a *app) newAugmentCommand() *cobra.Command {
 		Short: "Add replicas to a file or tree",
 		Long: `Add replicas to a file or tree, by depot-to-depot copy, and wait for them.
 
-With no flag, one replica is added. The copying continues if the command is interrupted.`,
+With no flag, one replica is added. The managers do the work as a task, which continues
+if the command is interrupted; see "depotfs tasks".`,
 		Example: "  depotfs augment /runs/42 --replicas 5\n  depotfs augment /runs/42 --site site-04",
 	})
 }
@@ -37,6 +38,7 @@ that is needed for k is moved to another site instead of being removed.`,
 type policyFunc func(*client.Client, context.Context, string, client.PolicyOptions) (client.PolicyResult, error)
 
 type policyReport struct {
+	TaskID  uint64         `json:"task"`
 	Files   int64          `json:"files"`
 	Bytes   int64          `json:"bytes"`
 	Version exnode.Version `json:"version,omitempty"`
@@ -47,6 +49,7 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 	replicaCount := flags.Int("replicas", 0, "the target replica `count`")
 	sites := flags.StringArray("site", nil, siteUsage)
 	ifVersion := flags.Uint64("if-version", 0, "fail if the content or policy changed after this `version`")
+	noWait := flags.Bool("no-wait", false, noWaitUsage)
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if flags.Changed("replicas") && *replicaCount < 1 {
 			return newUsageError("--replicas is %d, expected at least 1", *replicaCount)
@@ -58,6 +61,7 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 		options := client.PolicyOptions{
 			Replicas:   *replicaCount,
 			Sites:      pbconv.ConvertStrings[exnode.Site](*sites),
+			NoWait:     *noWait,
 			OnProgress: func(progress client.PolicyProgress) { bar.Update(terminal.Progress(progress)) },
 		}
 		if flags.Changed("if-version") {
@@ -65,8 +69,8 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 		}
 		result, err := changePolicy(c, ctx, arguments[0], options)
 		bar.Stop()
-		if err != nil {
-			return err
+		if err != nil || *noWait {
+			return a.printStartedTask(result.TaskID, err)
 		}
 		return a.printResult(policyReport(result), "%s %s, %s", resultVerb, terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
 	})

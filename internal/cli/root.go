@@ -124,6 +124,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newAugmentCommand(),
 		a.newTrimCommand(),
 		a.newDrainCommand(),
+		a.newTasksCommand(),
 	)
 
 	addCommandGroup(root, "Local cluster", a.newDemoCommand(), a.newClusterCommand())

@@ -85,6 +85,8 @@ type statusReport struct {
 	UnderReplicatedExtents   int64               `json:"under_replicated_extents"`
 	LostExtents              int64               `json:"lost_extents"`
 	RepairBacklogBytes       int64               `json:"repair_backlog_bytes"`
+	OpenTasks                int64               `json:"open_tasks"`
+	TaskBacklogBytes         int64               `json:"task_backlog_bytes"`
 	LapsedLeases             int64               `json:"lapsed_leases"`
 	MinLeaseRemainingSeconds float64             `json:"min_lease_remaining_seconds"`
 	Stale                    bool                `json:"stale"`
@@ -133,6 +135,8 @@ func newStatusReport(status client.ClusterStatus, group client.ManagerGroup) sta
 		UnderReplicatedExtents:   status.UnderReplicatedExtents,
 		LostExtents:              status.LostExtents,
 		RepairBacklogBytes:       status.RepairBacklogBytes,
+		OpenTasks:                status.OpenTasks,
+		TaskBacklogBytes:         status.TaskBacklogBytes,
 		LapsedLeases:             status.LapsedLeases,
 		MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(),
 		Held:                     status.Held,
@@ -183,6 +187,9 @@ func (a *app) printStatus(status client.ClusterStatus, group client.ManagerGroup
 	addRow("Leases:", "%s", describeLeases(status, group.Renewal))
 	addRow("Extents:", "%d at risk, %d lost%s", status.UnderReplicatedExtents-status.LostExtents, status.LostExtents, describeDamageAge(status))
 	addRow("Repair:", "%s left to copy", terminal.FormatSize(status.RepairBacklogBytes))
+	if status.OpenTasks > 0 {
+		addRow("Tasks:", `%d open, with %s left to copy; "depotfs tasks ls" lists them`, status.OpenTasks, terminal.FormatSize(status.TaskBacklogBytes))
+	}
 	addRepairRows(addRow, status.Repair)
 	for _, file := range status.DamagedFiles {
 		if file.LostExtents > 0 {

@@ -30,6 +30,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/reachability"
 	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/taskservice"
 	"github.com/suvela/depotfs/internal/manager/uploadservice"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -220,6 +221,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.maintenance.Run,
 		m.uploads.Run,
 		m.reconciler.Run,
+		(&taskservice.Runner{Catalog: m.catalog, Resolver: m.resolver, Logger: logger, IsRepairing: m.reconciler.IsRepairing}).Run,
 		monitor.Run,
 		m.watcher.Run,
 		m.referrer.Run,

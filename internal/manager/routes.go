@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
 	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/taskservice"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -51,6 +52,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	})
 	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
+	mountForUsers(pbconnect.NewTaskServiceHandler(taskservice.Service{Catalog: m.catalog}, small))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, ListDepots: m.listDepots, GetMinLease: m.getMinLease, Stopping: stopping,

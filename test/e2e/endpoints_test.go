@@ -53,6 +53,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"ConfirmModes":        {identity.RoleManager, adminsOnly}, // an empty request confirms the modes of all users
 	"RetirementService":   {identity.RoleManager, []identity.Role{identity.RoleDepot}},
 	"MaintenanceService":  {identity.RoleManager, usersOnly},
+	"TaskService":         {identity.RoleManager, usersOnly},
 	"SetDraining":         {identity.RoleManager, adminsOnly},
 	"UploadService":       {identity.RoleManager, usersOnly},
 	"DepotService":        {identity.RoleDepot, identity.AllRoles},

@@ -16,9 +16,6 @@ import (
 type treeWalk func(root string, onPage func()) error
 
 func listTreeWalks(ctx context.Context, c *client.Client) map[string]treeWalk {
-	newPolicyOptions := func(onPage func()) client.PolicyOptions {
-		return client.PolicyOptions{Replicas: 3, OnProgress: func(client.PolicyProgress) { onPage() }}
-	}
 	return map[string]treeWalk{
 		"list": func(root string, onPage func()) (err error) {
 			for _, err = range c.List(ctx, root, client.ListOptions{Recursive: true, PageSize: 1, FailOnMove: true}) {
@@ -31,12 +28,6 @@ func listTreeWalks(ctx context.Context, c *client.Client) map[string]treeWalk {
 		},
 		"refresh": func(root string, onPage func()) error {
 			return discardResult(c.Refresh(ctx, root, func(client.CheckResult) { onPage() }))
-		},
-		"augment": func(root string, onPage func()) error {
-			return discardResult(c.Augment(ctx, root, newPolicyOptions(onPage)))
-		},
-		"trim": func(root string, onPage func()) error {
-			return discardResult(c.Trim(ctx, root, newPolicyOptions(onPage)))
 		},
 	}
 }

@@ -103,7 +103,17 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_ReassessExtents:
 		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
 	case *pb.Command_SetDraining:
-		return &pb.CommandResult{}, t.setDraining(operation.SetDraining)
+		id, err := t.setDraining(operation.SetDraining)
+		return &pb.CommandResult{TaskId: id}, err
+	case *pb.Command_StartTask:
+		id, err := t.startRequestedTask(operation.StartTask)
+		return &pb.CommandResult{TaskId: id}, err
+	case *pb.Command_CancelTask:
+		return &pb.CommandResult{}, t.cancelTask(operation.CancelTask)
+	case *pb.Command_AdvanceTask:
+		return &pb.CommandResult{}, t.advanceTask(operation.AdvanceTask)
+	case *pb.Command_UpdateTask:
+		return &pb.CommandResult{}, t.updateTask(operation.UpdateTask)
 	case *pb.Command_ForgetDepots:
 		t.forgetDepots(operation.ForgetDepots)
 		return &pb.CommandResult{}, nil

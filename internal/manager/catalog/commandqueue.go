@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -41,13 +42,18 @@ func isBulkCommand(command *pb.Command, encodedSize int) bool {
 	switch operation := command.GetOperation().(type) {
 	case *pb.Command_CollectEntries, *pb.Command_CollectGarbage, *pb.Command_ExpireFiles, *pb.Command_PurgeTrash,
 		*pb.Command_FinishRestore, *pb.Command_ReleasePaths,
-		*pb.Command_EmptyTrash, *pb.Command_AbortUploads, *pb.Command_ChangePolicy, *pb.Command_ReassessExtents:
+		*pb.Command_EmptyTrash, *pb.Command_AbortUploads, *pb.Command_ChangePolicy, *pb.Command_ReassessExtents, *pb.Command_AdvanceTask:
 		return true
 	case *pb.Command_ChangeAccess:
 		return operation.ChangeAccess.GetRecursive()
 	default:
 		return encodedSize >= minBulkCommandBytes
 	}
+}
+
+// getQueueUser returns the user whose turn a command takes, or "" for the managers' own work.
+func getQueueUser(command *pb.Command) string {
+	return cmp.Or(command.GetCaller().GetName(), command.GetAdvanceTask().GetOwner())
 }
 
 type userActivity struct {
@@ -75,7 +81,7 @@ func computeMinCost(encodedSize int) time.Duration {
 
 // proposeInTurn appends an encoded command to the log once its flow's turn has come.
 func (c *Catalog) proposeInTurn(ctx context.Context, command *pb.Command, encoded []byte) (consensus.Result, error) {
-	flow := commandFlow{user: command.GetCaller().GetName(), isBulk: isBulkCommand(command, len(encoded))}
+	flow := commandFlow{user: getQueueUser(command), isBulk: isBulkCommand(command, len(encoded))}
 	cost := computeMinCost(len(encoded))
 	if flow.isBulk {
 		var delay time.Duration
@@ -166,7 +172,7 @@ func (p *bulkPacer) recordBulkCommand(command *pb.Command, encodedSize int, appl
 func (p *bulkPacer) scheduleCommand(command *pb.Command, encodedSize int, now time.Time) (delay, cost time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	user, rate := command.GetCaller().GetName(), p.rates[reflect.TypeOf(command.GetOperation())]
+	user, rate := getQueueUser(command), p.rates[reflect.TypeOf(command.GetOperation())]
 	cost = max(computeMinCost(encodedSize), time.Duration(rate.nanoseconds*float64(encodedSize)/max(1, rate.byteCount)))
 	other := p.recent[0]
 	if other.user == user {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,11 +16,32 @@ const maxExpiredRowsPerTick = 8 * BatchLimit
 
 const deadlineSize = 8
 
-func (t *transaction) setExpiringRow(rowKey key, message proto.Message, deadline Time) {
+// noDeadline is that of a row which has none in tableDeadline.
+const noDeadline = Time(math.MaxInt64)
+
+func (t *transaction) encodeExpiringRow(message proto.Message, deadline Time) []byte {
 	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(appendInt64(nil, int64(deadline)), message)
 	t.writeErr = cmp.Or(t.writeErr, err)
-	t.setRow(rowKey, value)
-	t.setRow(newKey(tableDeadline).withUint64(uint64(deadline)).withBytes(rowKey), nil)
+	return value
+}
+
+func encodeDeadlineKey(deadline Time, rowKey key) key {
+	return newKey(tableDeadline).withUint64(uint64(deadline)).withBytes(rowKey)
+}
+
+func (t *transaction) setExpiringRow(rowKey key, message proto.Message, deadline Time) {
+	t.setRow(rowKey, t.encodeExpiringRow(message, deadline))
+	t.setRow(encodeDeadlineKey(deadline, rowKey), nil)
+}
+
+// deleteExpiringRow deletes a row before its deadline, if it exists.
+func (t *transaction) deleteExpiringRow(rowKey key) error {
+	deadline, found, err := rowstore.Get(&t.rows, rowKey, decodeInt64Value)
+	if found {
+		t.deleteRow(rowKey)
+		t.deleteRow(encodeDeadlineKey(Time(deadline), rowKey))
+	}
+	return err
 }
 
 func decodeExpiringRow[M any, P interface {

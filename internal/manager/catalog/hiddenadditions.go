@@ -11,12 +11,12 @@ func (e PolicyEditor) withdrawsHiddenAdditions() bool {
 
 // scanFilesToChange is [Access.ScanFiles], but also yields the unreadable files that a trim changes.
 // It enters an unreadable directory only if the caller is charged for data in it, and then skips the other files there.
-func (e PolicyEditor) scanFilesToChange(root Entry, firstPath string) Scan[File] {
+func (e PolicyEditor) scanFilesToChange(root Entry, walk Walk) Scan[File] {
 	if !e.withdrawsHiddenAdditions() {
-		return e.access.ScanFiles(root, firstPath)
+		return e.reader.scanSelectedFiles(root, walk, func(entry Entry) (bool, error) { return true, e.access.CheckRead(entry) })
 	}
 	var hiddenRoot Entry // the last unreadable entry in a directory that the caller can list
-	return e.reader.scanSelectedFiles(root, firstPath, func(entry Entry) (bool, error) {
+	return e.reader.scanSelectedFiles(root, walk, func(entry Entry) (bool, error) {
 		isHidden := hiddenRoot.IsDirectory() && exnode.IsWithin(entry.Path, hiddenRoot.Path)
 		if !isHidden && e.access.MayRead(entry) {
 			return true, nil
@@ -40,12 +40,4 @@ func (e PolicyEditor) isChargedFor(entry Entry) (bool, error) {
 	}
 	content, err := e.reader.RequireContent(entry.Content)
 	return content.getAddition(e.caller.GetName()).Replicas > 0, err
-}
-
-// ScanFilesToAwait is [Access.ScanFiles], but skips what only scanFilesToChange could read.
-func (e PolicyEditor) ScanFilesToAwait(root Entry, firstPath string) Scan[File] {
-	if !e.withdrawsHiddenAdditions() {
-		return e.access.ScanFiles(root, firstPath)
-	}
-	return e.reader.scanSelectedFiles(root, firstPath, func(entry Entry) (bool, error) { return e.access.MayRead(entry), e.access.groupsErr })
 }

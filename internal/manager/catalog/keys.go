@@ -9,6 +9,8 @@ import (
 // The first byte of a key selects a table. Integers in keys are big-endian,
 // so byte order is numeric order.
 const (
+	tableTask         = '3' // see tasks.go
+	tableTaskContent  = '4' // task, content -> ReplicaAddition
 	tableAuditBacklog = 'A' // depot -> earliest period that the audit has missed
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID

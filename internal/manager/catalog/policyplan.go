@@ -19,11 +19,14 @@ type PolicyEditor struct {
 	caller *pb.Caller
 	access *Access
 	change PolicyChange
+
+	ifVersion *uint64
 }
 
 // NewPolicyEditor returns the editor for a change. A nil caller is a manager, which may change any file.
 func (r *reader) NewPolicyEditor(caller *pb.Caller, change *pb.PolicyChange) PolicyEditor {
-	return PolicyEditor{reader: r, caller: caller, access: r.NewAccess(caller), change: DecodePolicyChange(change)}
+	ifVersion := cmp.Or(change, &pb.PolicyChange{}).IfVersion
+	return PolicyEditor{reader: r, caller: caller, access: r.NewAccess(caller), change: DecodePolicyChange(change), ifVersion: ifVersion}
 }
 
 func (e PolicyEditor) mayWrite(file File) bool {
@@ -68,35 +71,6 @@ func (e PolicyEditor) editFile(file File, onlineSites []exnode.Site) (_ Content,
 	return content, err
 }
 
-// PlanPolicyChange returns the result of a caller's command, and the contents that it would change,
-// with their new policies. It fails unless the whole change fits space and the caller's quota.
-func (r *reader) PlanPolicyChange(command *pb.ChangePolicyCommand, caller *pb.Caller, space *pb.ClusterSpace) (*pb.ChangePolicyResponse, []Content, error) {
-	request := command.GetRequest()
-	response, changed, err := r.planPolicyPage(command, caller)
-	if err != nil {
-		return nil, nil, err
-	}
-	var pageCharges charges
-	for _, content := range changed {
-		pageCharges.replaceCharge(&content, content.getCharge())
-	}
-	page := policyCost{pageCharges.space.live, pageCharges.accounts[caller.GetName()].dataBytes}
-	whole := policyCost{decodeDemand(request.GetCost().GetSpace()), request.GetCost().GetQuotaBytes()}
-	if request.GetDryRun() {
-		whole = whole.add(page)
-		response.Cost = whole.encode()
-	} else {
-		response.Cost = whole.add(policyCost{page.space.Negate(), -page.quotaBytes}).encode()
-	}
-	// The page is checked by itself too, because the cost of the whole comes from the client.
-	for _, cost := range []policyCost{whole, page} {
-		if err := cmp.Or(r.checkQuota(caller.GetName(), account{dataBytes: cost.quotaBytes}), r.admitChange(space, cost.space)); err != nil {
-			return nil, nil, err
-		}
-	}
-	return response, changed, nil
-}
-
 // policyCost is what a change of policy adds to the ledger and to its caller's usage.
 type policyCost struct {
 	space      admission.Demand
@@ -111,46 +85,76 @@ func (c policyCost) encode() *pb.PolicyCost {
 	return &pb.PolicyCost{Space: encodeDemand(c.space), QuotaBytes: c.quotaBytes}
 }
 
-func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Caller) (*pb.ChangePolicyResponse, []Content, error) {
-	request := command.GetRequest()
-	access := r.NewAccess(caller)
-	root, err := access.RequireEntry(string(request.GetPath()))
-	if err != nil {
-		return nil, nil, err
+func decodePolicyCost(message *pb.PolicyCost) policyCost {
+	return policyCost{decodeDemand(message.GetSpace()), message.GetQuotaBytes()}
+}
+
+// admitPolicyCost fails unless cost fits space and the quota of user.
+func (r *reader) admitPolicyCost(user string, space *pb.ClusterSpace, cost policyCost) error {
+	return cmp.Or(r.checkQuota(user, account{dataBytes: cost.quotaBytes}), r.admitChange(space, cost.space))
+}
+
+// policyEdit is a change as applied to one file.
+type policyEdit struct {
+	before, after Content
+	isChanged     bool
+}
+
+// policyPage is a change as applied to the files that one command can take.
+type policyPage struct {
+	edits      []policyEdit
+	cost       policyCost
+	nextCursor string // empty on the last page
+}
+
+func (p policyPage) listChanged() (contents []Content) {
+	for _, edit := range p.edits {
+		if edit.isChanged {
+			contents = append(contents, edit.after)
+		}
 	}
-	editor, onlineSites := r.NewPolicyEditor(caller, request.GetChange()), pbconv.ConvertStrings[exnode.Site](command.GetOnlineSites())
-	response := &pb.ChangePolicyResponse{Revision: uint64(r.revision)}
-	var changed []Content
+	return contents
+}
+
+func (e PolicyEditor) planPage(files Scan[File], onlineSiteNames []string) (page policyPage, _ error) {
+	onlineSites := pbconv.ConvertStrings[exnode.Site](onlineSiteNames)
 	var rowCount int64
-	for file, err := range editor.scanFilesToChange(root, string(request.GetCursor().GetPath())) {
+	for file, err := range files {
 		if err != nil {
-			return nil, nil, err
+			return page, err
 		}
 		if rowCount >= policyBatchSize {
-			response.NextCursor = &pb.ExtentCursor{Path: []byte(file.Path)}
+			page.nextCursor = file.Path
 			break
 		}
-		if change := request.GetChange(); change != nil && change.IfVersion != nil {
-			if err := r.checkVersionCondition(file.Path, file.PolicyVersion, exnode.Version(change.GetIfVersion())); err != nil {
-				return nil, nil, err
-			}
-		}
-		content, err := editor.editFile(file, onlineSites)
-		if err != nil && !access.Permits(RightReach, file.Entry) { // the message has its path
-			err = access.CheckRead(file.Entry)
-		}
+		edit, err := e.planFile(file, onlineSites)
 		if err != nil {
-			return nil, nil, err
+			return page, err
 		}
-		rowCount += 1 + file.ExtentCount
-		response.Files++
-		response.Bytes += file.Size
-		hasSamePins := len(content.getAddition(caller.GetName()).PinnedSites) == len(file.getAddition(caller.GetName()).PinnedSites)
-		if !isSamePlacement(content.Policy, file.Policy) || !hasSamePins && !r.predatesFormat(4) {
-			changed = append(changed, content)
+		rowCount, page.edits = rowCount+1+file.ExtentCount, append(page.edits, edit)
+	}
+	var pageCharges charges
+	for _, content := range page.listChanged() {
+		pageCharges.replaceCharge(&content, content.getCharge())
+	}
+	page.cost = policyCost{pageCharges.space.live, pageCharges.accounts[e.caller.GetName()].dataBytes}
+	return page, nil
+}
+
+func (e PolicyEditor) planFile(file File, onlineSites []exnode.Site) (policyEdit, error) {
+	if e.ifVersion != nil {
+		if err := e.reader.checkVersionCondition(file.Path, file.PolicyVersion, exnode.Version(*e.ifVersion)); err != nil {
+			return policyEdit{}, err
 		}
 	}
-	return response, changed, nil
+	content, err := e.editFile(file, onlineSites)
+	if err != nil && !e.access.Permits(RightReach, file.Entry) { // the message has its path
+		err = e.access.CheckRead(file.Entry)
+	}
+	user := e.caller.GetName()
+	hasSamePins := len(content.getAddition(user).PinnedSites) == len(file.getAddition(user).PinnedSites)
+	isChanged := !isSamePlacement(content.Policy, file.Policy) || !hasSamePins && !e.reader.predatesFormat(4)
+	return policyEdit{before: file.Content, after: content, isChanged: isChanged}, err
 }
 
 func isSamePlacement(a, b exnode.Policy) bool {
@@ -176,18 +180,35 @@ func (r *reader) sampleSites(content exnode.ContentID) (usedSites, completeSites
 	return usedSites, completeSites, err
 }
 
+// changePolicy applies one page that a client has asked for. Only the logs of formats 1 to 4 have such commands; see taskpages.go.
 func (t *transaction) changePolicy(command *pb.ChangePolicyCommand) (*pb.CommandResult, error) {
-	caller := t.caller
+	request, caller := command.GetRequest(), t.caller
 	if t.space == nil {
 		caller = nil // catalog format 1 had neither permissions nor charges for policies
 	}
-	response, changed, err := t.PlanPolicyChange(command, caller, t.space)
+	editor := t.NewPolicyEditor(caller, request.GetChange())
+	root, err := editor.access.RequireEntry(string(request.GetPath()))
 	if err != nil {
 		return nil, err
 	}
-	for _, content := range changed {
+	page, err := editor.planPage(editor.scanFilesToChange(root, Walk{Start: string(request.GetCursor().GetPath())}), command.GetOnlineSites())
+	whole, user := decodePolicyCost(request.GetCost()), caller.GetName()
+	if err := cmp.Or(err, t.admitPolicyCost(user, t.space, whole), t.admitPolicyCost(user, t.space, page.cost)); err != nil {
+		return nil, err
+	}
+	totals, rest := page.addToTotals(nil), whole.add(policyCost{page.cost.space.Negate(), -page.cost.quotaBytes})
+	response := &pb.ChangePolicyResponse{Revision: uint64(t.revision), Files: totals.GetFiles(), Bytes: totals.GetBytes(), Cost: rest.encode()}
+	if page.nextCursor != "" {
+		response.NextCursor = &pb.ExtentCursor{Path: []byte(page.nextCursor)}
+	}
+	return &pb.CommandResult{Value: &pb.CommandResult_ChangePolicy{ChangePolicy: response}}, t.writePolicies(page.listChanged())
+}
+
+// writePolicies stores contents whose policy has changed.
+func (t *transaction) writePolicies(contents []Content) error {
+	for _, content := range contents {
 		content.Version, content.PolicyVersion = t.revision, t.revision
 		t.writeContent(&content)
 	}
-	return &pb.CommandResult{Value: &pb.CommandResult_ChangePolicy{ChangePolicy: response}}, t.reassessChanged(changed)
+	return t.reassessChanged(contents)
 }

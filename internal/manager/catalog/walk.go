@@ -156,15 +156,16 @@ func NewFile(entry Entry, content Content) File {
 // ScanFiles iterates in path order over the regular files at or below root, starting at
 // firstPath. It fails at a file that the caller may not read, or a directory that it may not list.
 func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
-	return a.reader.scanSelectedFiles(root, firstPath, func(entry Entry) (bool, error) { return true, a.CheckRead(entry) })
+	return a.reader.scanSelectedFiles(root, Walk{Start: firstPath}, func(entry Entry) (bool, error) { return true, a.CheckRead(entry) })
 }
 
 // scanSelectedFiles is ScanFiles for the files and directories that isSelected accepts.
-func (r *reader) scanSelectedFiles(root Entry, firstPath string, isSelected func(Entry) (bool, error)) Scan[File] {
+func (r *reader) scanSelectedFiles(root Entry, walk Walk, isSelected func(Entry) (bool, error)) Scan[File] {
+	walk.Descend = isSelected
 	return func(yield func(File, error) bool) {
 		contents := r.NewExtentReader()
 		defer contents.Close()
-		for entry, err := range r.scanTree(root, Walk{Start: firstPath, Descend: isSelected}) {
+		for entry, err := range r.scanTree(root, walk) {
 			isYielded := false
 			if err == nil && entry.IsFile() {
 				isYielded, err = isSelected(entry)

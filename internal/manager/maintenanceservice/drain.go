@@ -19,8 +19,8 @@ func (s *Service) SetDraining(ctx context.Context, request *pb.SetDrainingReques
 			return nil, err
 		}
 	}
-	_, err = s.config.Catalog.Propose(ctx, command)
-	return &pb.SetDrainingResponse{}, err
+	result, err := s.config.Catalog.Propose(ctx, command)
+	return &pb.SetDrainingResponse{TaskId: result.GetTaskId()}, err
 }
 
 // estimateSpaceWithout returns nil if the selected depots add no space, because draining them then needs no admission.
@@ -35,19 +35,6 @@ func (s *Service) estimateSpaceWithout(ctx context.Context, selection *pb.DepotS
 		return nil, nil
 	}
 	return s.config.Resolver.EstimateSpace(view, depots...), s.config.Resolver.CheckDirectoryKnown(view)
-}
-
-// GetDrainProgress counts the replicas that are listed on depots.
-func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
-	view, err := s.config.Catalog.OpenView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	depots, err := view.Depots().Select(request.GetDepots())
-	response := &pb.GetDrainProgressResponse{}
-	response.Replicas, response.Bytes = sumUsage(view, depots)
-	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
 }
 
 func selectOwnDepots(ctx context.Context) *pb.DepotSelection {
@@ -78,19 +65,11 @@ func (s *Service) GetRetirement(ctx context.Context, request *pb.GetRetirementRe
 		return nil, err
 	}
 	response.IsDiscarded = uint64(lastKept) < request.GetRevision()
-	response.Replicas, response.Bytes = sumUsage(view, depots)
+	response.Replicas, response.Bytes = view.SumDepotUsage(depots)
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
 	response.Shortage = describeError(pool.CheckPlacement())
 	if !response.GetRetiring() || response.GetIsDiscarded() { // the depot must repeat a discarded request before an admin can cancel it
 		return response, err
 	}
-	return response, cmp.Or(err, checkDrainVerifiable(view, response.GetReplicas()))
-}
-
-func sumUsage(view *catalog.View, depots []catalog.Depot) (replicaCount, byteCount int64) {
-	for _, depot := range depots {
-		usage := view.GetDepotUsage(depot.Number)
-		replicaCount, byteCount = replicaCount+usage.Replicas, byteCount+usage.Bytes
-	}
-	return replicaCount, byteCount
+	return response, cmp.Or(err, view.CheckDrainVerifiable(response.GetReplicas()))
 }

@@ -1,5 +1,5 @@
 // Package maintenanceservice implements MaintenanceService: cluster status,
-// on-demand checks of replicas, changes of policy, and draining.
+// on-demand checks of replicas, and draining.
 package maintenanceservice
 
 import (

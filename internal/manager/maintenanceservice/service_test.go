@@ -71,41 +71,6 @@ func TestFileRemovedDuringACheckIsNotLost(t *testing.T) {
 	require.Len(t, response.GetUnsavedContentIds(), 1)
 }
 
-func TestWaitEndsWhenTheChangeIsSuperseded(t *testing.T) {
-	service, c := startService(t, 1<<20)
-	augment := &pb.PolicyChange{Sites: []string{"site-05"}}
-	changed, err := service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run"), Change: augment})
-	require.NoError(t, err)
-	c.SaveFile("/run/0-added-later", 1, 1, 2, 3)
-	c.StopDepot(5)
-	request := &pb.WaitForPolicyRequest{Path: []byte("/run"), Change: augment, Revision: changed.GetRevision()}
-	waited, err := service.WaitForPolicy(t.Context(), request)
-	require.NoError(t, err)
-	require.EqualValues(t, "/run/a", waited.GetNextCursor().GetPath())
-	require.Contains(t, waited.GetBlockedReason(), "site-05")
-
-	_, err = service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run/a"), Change: &pb.PolicyChange{Trim: true, Sites: augment.GetSites()}})
-	require.NoError(t, err)
-
-	_, err = service.WaitForPolicy(t.Context(), request)
-	require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
-}
-
-func TestAugmentThatCannotFitChangesNothing(t *testing.T) {
-	service, c := startService(t, 5*audittest.ExtentLength)
-	c.SaveFile("/filler", 1, 5)
-	for number := range c.Depots {
-		c.SendHeartbeat(number)
-	}
-
-	_, err := service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run"), Change: &pb.PolicyChange{Replicas: 5}})
-
-	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-	content, err := c.Catalog.GetView().RequireContent(c.ListExtents("/run/a")[0].Content)
-	require.NoError(t, err)
-	require.Equal(t, 3, content.Policy.TargetReplicas)
-}
-
 func TestDrainingNeedsAnAdmin(t *testing.T) {
 	service, _ := startService(t, 1<<20)
 	_, err := service.SetDraining(catalogtest.WithUser(t.Context(), "alice"), &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-01"}, Draining: true})

@@ -59,6 +59,16 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	for _, depot := range s.config.Resolver.ListDepots(view) {
 		addDepot(status, depot)
 	}
+	for task, err := range view.ScanTasks(0, true) {
+		if err != nil {
+			return nil, err
+		} else if catalog.HasTaskEnded(task) {
+			continue
+		}
+		if status.OpenTasks++; !task.GetChange().GetTrim() && task.GetState() != pb.TaskState_TASK_STATE_CANCELLING {
+			status.TaskBacklogBytes += task.GetProgress().GetRemainingBytes()
+		}
+	}
 	if status.Held, err = view.IsHeld(); err != nil {
 		return nil, err
 	}

@@ -19,11 +19,9 @@ const roundDelay = 10 * time.Millisecond
 // run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events       chan func()
-	backlogBytes atomic.Int64 // of repair, as last scanned
-	jobs         sync.WaitGroup
-	// repairedAt is the Unix time in nanoseconds at which a round last had a repair that was advancing.
-	repairedAt    atomic.Int64
+	events        chan func()
+	backlogBytes  atomic.Int64 // of repair, as last scanned
+	jobs          sync.WaitGroup
 	shortages     shortageTable
 	displacements displacementTable
 	peers         *peerTable

@@ -63,6 +63,9 @@ type Reconciler struct {
 	// commitSlots keeps the queue of the log short, in which users' commands wait too.
 	commitSlots *semaphore.Weighted
 
+	// repairedAt is the Unix time in nanoseconds at which a round last had a repair that was advancing.
+	repairedAt atomic.Int64
+
 	queueLength       atomic.Int64
 	copiedBytes       prometheus.Counter
 	failedCopies      prometheus.Counter
@@ -91,6 +94,11 @@ func New(config Config) *Reconciler {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "depotfs_reconcile_queued_extents", Help: "Extents that wait for a copy or a removal."},
 		func() float64 { return float64(r.queueLength.Load()) })
 	return r
+}
+
+// IsRepairing reports whether this manager is directing copies of extents below k.
+func (r *Reconciler) IsRepairing() bool {
+	return time.Since(time.Unix(0, r.repairedAt.Load())) < averagingTime
 }
 
 // Run reconciles whenever this manager leads, until ctx ends.

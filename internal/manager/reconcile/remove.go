@@ -61,7 +61,7 @@ func (b *removalBatch) isFull() bool {
 // frees no space, and its re-reads of the survivors would more than double the repair's work on the disks.
 func (d *dispatcher) postponesRemoval(extent *extentState, work plan) bool {
 	isReachable := func(index int) bool { return extent.conditions[extent.Replicas[index].Depot] != conditionFailed }
-	return time.Since(time.Unix(0, d.repairedAt.Load())) < averagingTime && d.backlogBytes.Load() > 0 && !extent.isDisplaced() &&
+	return d.IsRepairing() && d.backlogBytes.Load() > 0 && !extent.isDisplaced() &&
 		!slices.ContainsFunc(work.surplus, isReachable)
 }
 

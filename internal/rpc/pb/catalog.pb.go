@@ -64,6 +64,10 @@ type Command struct {
 	//	*Command_SetDraining
 	//	*Command_ForgetDepots
 	//	*Command_SetAuditBacklogs
+	//	*Command_StartTask
+	//	*Command_CancelTask
+	//	*Command_AdvanceTask
+	//	*Command_UpdateTask
 	//	*Command_AddRule
 	//	*Command_RemoveRule
 	//	*Command_AdvanceRule
@@ -444,6 +448,42 @@ func (x *Command) GetSetAuditBacklogs() *SetAuditBacklogsCommand {
 	return nil
 }
 
+func (x *Command) GetStartTask() *StartTaskRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartTask); ok {
+			return x.StartTask
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancelTask() *CancelTaskRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CancelTask); ok {
+			return x.CancelTask
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdvanceTask() *AdvanceTaskCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AdvanceTask); ok {
+			return x.AdvanceTask
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateTask() *UpdateTaskCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateTask); ok {
+			return x.UpdateTask
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddRule() *AddRuleRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddRule); ok {
@@ -711,6 +751,22 @@ type Command_SetAuditBacklogs struct {
 	SetAuditBacklogs *SetAuditBacklogsCommand `protobuf:"bytes,47,opt,name=set_audit_backlogs,json=setAuditBacklogs,proto3,oneof"`
 }
 
+type Command_StartTask struct {
+	StartTask *StartTaskRequest `protobuf:"bytes,310,opt,name=start_task,json=startTask,proto3,oneof"`
+}
+
+type Command_CancelTask struct {
+	CancelTask *CancelTaskRequest `protobuf:"bytes,311,opt,name=cancel_task,json=cancelTask,proto3,oneof"`
+}
+
+type Command_AdvanceTask struct {
+	AdvanceTask *AdvanceTaskCommand `protobuf:"bytes,312,opt,name=advance_task,json=advanceTask,proto3,oneof"`
+}
+
+type Command_UpdateTask struct {
+	UpdateTask *UpdateTaskCommand `protobuf:"bytes,313,opt,name=update_task,json=updateTask,proto3,oneof"`
+}
+
 type Command_AddRule struct {
 	AddRule *AddRuleRequest `protobuf:"bytes,300,opt,name=add_rule,json=addRule,proto3,oneof"`
 }
@@ -835,6 +891,14 @@ func (*Command_ForgetDepots) isCommand_Operation() {}
 
 func (*Command_SetAuditBacklogs) isCommand_Operation() {}
 
+func (*Command_StartTask) isCommand_Operation() {}
+
+func (*Command_CancelTask) isCommand_Operation() {}
+
+func (*Command_AdvanceTask) isCommand_Operation() {}
+
+func (*Command_UpdateTask) isCommand_Operation() {}
+
 func (*Command_AddRule) isCommand_Operation() {}
 
 func (*Command_RemoveRule) isCommand_Operation() {}
@@ -872,6 +936,7 @@ type CommandResult struct {
 	Replayed     bool                   `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`                    // an earlier log entry produced this result
 	ErrorCode    uint32                 `protobuf:"varint,3,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a Connect code; zero unless the command was rejected
 	ErrorMessage string                 `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	TaskId       uint64                 `protobuf:"varint,310,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"` // of the task that the command has started
 	// Types that are valid to be assigned to Value:
 	//
 	//	*CommandResult_CollectGarbage
@@ -954,6 +1019,13 @@ func (x *CommandResult) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *CommandResult) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
 }
 
 func (x *CommandResult) GetValue() isCommandResult_Value {
@@ -4667,7 +4739,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xc0\x1b\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xcc\x1d\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4714,7 +4786,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
 	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12F\n" +
 	"\rforget_depots\x18. \x01(\v2\x1f.depotfs.v1.ForgetDepotsCommandH\x00R\fforgetDepots\x12S\n" +
-	"\x12set_audit_backlogs\x18/ \x01(\v2#.depotfs.v1.SetAuditBacklogsCommandH\x00R\x10setAuditBacklogs\x128\n" +
+	"\x12set_audit_backlogs\x18/ \x01(\v2#.depotfs.v1.SetAuditBacklogsCommandH\x00R\x10setAuditBacklogs\x12>\n" +
+	"\n" +
+	"start_task\x18\xb6\x02 \x01(\v2\x1c.depotfs.v1.StartTaskRequestH\x00R\tstartTask\x12A\n" +
+	"\vcancel_task\x18\xb7\x02 \x01(\v2\x1d.depotfs.v1.CancelTaskRequestH\x00R\n" +
+	"cancelTask\x12D\n" +
+	"\fadvance_task\x18\xb8\x02 \x01(\v2\x1e.depotfs.v1.AdvanceTaskCommandH\x00R\vadvanceTask\x12A\n" +
+	"\vupdate_task\x18\xb9\x02 \x01(\v2\x1d.depotfs.v1.UpdateTaskCommandH\x00R\n" +
+	"updateTask\x128\n" +
 	"\badd_rule\x18\xac\x02 \x01(\v2\x1a.depotfs.v1.AddRuleRequestH\x00R\aaddRule\x12A\n" +
 	"\vremove_rule\x18\xad\x02 \x01(\v2\x1d.depotfs.v1.RemoveRuleRequestH\x00R\n" +
 	"removeRule\x12D\n" +
@@ -4731,13 +4810,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePaths\x12G\n" +
 	"\rconfirm_modes\x18\xa0\x01 \x01(\v2\x1f.depotfs.v1.ConfirmModesRequestH\x00R\fconfirmModes\x12V\n" +
 	"\x12repeat_revocations\x18\xa1\x01 \x01(\v2$.depotfs.v1.RepeatRevocationsCommandH\x00R\x11repeatRevocationsB\v\n" +
-	"\toperation\"\x88\v\n" +
+	"\toperation\"\xa2\v\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12K\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12\x18\n" +
+	"\atask_id\x18\xb6\x02 \x01(\x04R\x06taskId\x12K\n" +
 	"\x0fcollect_garbage\x18\r \x01(\v2 .depotfs.v1.CollectGarbageResultH\x00R\x0ecollectGarbage\x12?\n" +
 	"\vpurge_trash\x18\x10 \x01(\v2\x1c.depotfs.v1.PurgeTrashResultH\x00R\n" +
 	"purgeTrash\x12J\n" +
@@ -5150,57 +5230,61 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*ChangePolicyCommand)(nil),               // 61: depotfs.v1.ChangePolicyCommand
 	(*ReassessExtentsCommand)(nil),            // 62: depotfs.v1.ReassessExtentsCommand
 	(*SetDrainingRequest)(nil),                // 63: depotfs.v1.SetDrainingRequest
-	(*AddRuleRequest)(nil),                    // 64: depotfs.v1.AddRuleRequest
-	(*RemoveRuleRequest)(nil),                 // 65: depotfs.v1.RemoveRuleRequest
-	(*AdvanceRuleCommand)(nil),                // 66: depotfs.v1.AdvanceRuleCommand
-	(*Principal)(nil),                         // 67: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 68: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 69: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 70: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 71: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 72: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),                // 73: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 74: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 75: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 76: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 77: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 78: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 79: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 80: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 81: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 82: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 83: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 84: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 85: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 86: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 87: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 88: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 89: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 90: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 91: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 92: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 93: depotfs.v1.ChangePolicyResponse
-	(*RuleInfo)(nil),                          // 94: depotfs.v1.RuleInfo
-	(*OpenUploadRequest)(nil),                 // 95: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),               // 96: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                       // 97: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                        // 98: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                      // 99: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                  // 100: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),                // 101: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                            // 102: depotfs.v1.Demand
-	(*Depot)(nil),                             // 103: depotfs.v1.Depot
-	(*Attributes)(nil),                        // 104: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                      // 105: depotfs.v1.OutputRecord
-	(*Policy)(nil),                            // 106: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 107: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 108: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 109: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 110: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 111: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 112: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 113: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 114: depotfs.v1.TreeRestore
+	(*StartTaskRequest)(nil),                  // 64: depotfs.v1.StartTaskRequest
+	(*CancelTaskRequest)(nil),                 // 65: depotfs.v1.CancelTaskRequest
+	(*AdvanceTaskCommand)(nil),                // 66: depotfs.v1.AdvanceTaskCommand
+	(*UpdateTaskCommand)(nil),                 // 67: depotfs.v1.UpdateTaskCommand
+	(*AddRuleRequest)(nil),                    // 68: depotfs.v1.AddRuleRequest
+	(*RemoveRuleRequest)(nil),                 // 69: depotfs.v1.RemoveRuleRequest
+	(*AdvanceRuleCommand)(nil),                // 70: depotfs.v1.AdvanceRuleCommand
+	(*Principal)(nil),                         // 71: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 72: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 73: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 74: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 75: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 76: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),                // 77: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 78: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 79: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 80: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 81: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 82: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 83: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 84: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 85: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 86: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 87: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 88: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 89: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 90: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 91: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 92: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 93: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 94: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 95: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 96: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 97: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 98: depotfs.v1.RuleInfo
+	(*OpenUploadRequest)(nil),                 // 99: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 100: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 101: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 102: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 103: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 104: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 105: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 106: depotfs.v1.Demand
+	(*Depot)(nil),                             // 107: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 108: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 109: depotfs.v1.OutputRecord
+	(*Policy)(nil),                            // 110: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 111: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 112: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 113: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 114: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 115: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 116: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 117: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 118: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -5237,95 +5321,99 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	63,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	64,  // 34: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
-	65,  // 35: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
-	66,  // 36: depotfs.v1.Command.advance_rule:type_name -> depotfs.v1.AdvanceRuleCommand
-	67,  // 37: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	68,  // 38: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	69,  // 39: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	70,  // 40: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	71,  // 41: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	72,  // 42: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	73,  // 43: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	74,  // 44: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	75,  // 45: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	76,  // 46: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	77,  // 47: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	78,  // 48: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
-	8,   // 49: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 50: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	79,  // 51: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	80,  // 52: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	81,  // 53: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	82,  // 54: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	83,  // 55: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	84,  // 56: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	85,  // 57: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	86,  // 58: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	87,  // 59: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	88,  // 60: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	89,  // 61: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	90,  // 62: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	91,  // 63: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	92,  // 64: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	93,  // 65: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	94,  // 66: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
-	67,  // 67: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24,  // 68: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 69: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 70: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 71: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 72: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	41,  // 73: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	95,  // 74: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 75: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	96,  // 76: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 77: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	42,  // 78: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	97,  // 79: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	98,  // 80: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	99,  // 81: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	100, // 82: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	101, // 83: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	99,  // 84: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	46,  // 85: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 86: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	102, // 87: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	102, // 88: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	103, // 89: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	104, // 90: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	105, // 91: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 92: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 93: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 94: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	102, // 95: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 96: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	45,  // 97: depotfs.v1.Summary.rule_pins:type_name -> depotfs.v1.Summary.RulePins
-	33,  // 98: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 99: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 100: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 101: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 102: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	106, // 103: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	107, // 104: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 105: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	108, // 106: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	109, // 107: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	97,  // 108: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	106, // 109: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	110, // 110: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	111, // 111: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 112: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	112, // 113: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	113, // 114: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	114, // 115: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	97,  // 116: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	111, // 117: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	64,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
+	65,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
+	66,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
+	67,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
+	68,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
+	69,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
+	70,  // 40: depotfs.v1.Command.advance_rule:type_name -> depotfs.v1.AdvanceRuleCommand
+	71,  // 41: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	72,  // 42: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	73,  // 43: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	74,  // 44: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	75,  // 45: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	76,  // 46: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	77,  // 47: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	78,  // 48: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	79,  // 49: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	80,  // 50: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	81,  // 51: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	82,  // 52: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 53: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 54: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	83,  // 55: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	84,  // 56: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	85,  // 57: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	86,  // 58: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	87,  // 59: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	88,  // 60: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	89,  // 61: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	90,  // 62: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	91,  // 63: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	92,  // 64: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	93,  // 65: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	94,  // 66: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	95,  // 67: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	96,  // 68: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	97,  // 69: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	98,  // 70: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	71,  // 71: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 72: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 73: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 74: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 75: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 76: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 77: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	99,  // 78: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 79: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	100, // 80: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 81: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 82: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	101, // 83: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	102, // 84: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	103, // 85: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	104, // 86: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	105, // 87: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	103, // 88: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	46,  // 89: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 90: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	106, // 91: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	106, // 92: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	107, // 93: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	108, // 94: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	109, // 95: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 96: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 97: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 98: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	106, // 99: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 100: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	45,  // 101: depotfs.v1.Summary.rule_pins:type_name -> depotfs.v1.Summary.RulePins
+	33,  // 102: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 103: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 104: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 105: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 106: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	110, // 107: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	111, // 108: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 109: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	112, // 110: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	113, // 111: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	101, // 112: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	110, // 113: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	114, // 114: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	115, // 115: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 116: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	116, // 117: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	117, // 118: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	118, // 119: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	101, // 120: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	115, // 121: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5342,6 +5430,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	file_depotfs_v1_replicas_proto_init()
 	file_depotfs_v1_rules_proto_init()
 	file_depotfs_v1_space_proto_init()
+	file_depotfs_v1_tasks_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_init()
 	file_depotfs_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
@@ -5377,6 +5466,10 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_SetDraining)(nil),
 		(*Command_ForgetDepots)(nil),
 		(*Command_SetAuditBacklogs)(nil),
+		(*Command_StartTask)(nil),
+		(*Command_CancelTask)(nil),
+		(*Command_AdvanceTask)(nil),
+		(*Command_UpdateTask)(nil),
 		(*Command_AddRule)(nil),
 		(*Command_RemoveRule)(nil),
 		(*Command_AdvanceRule)(nil),

@@ -86,10 +86,12 @@ type GetStatusResponse struct {
 	UnusableDepots         int64                  `protobuf:"varint,40,opt,name=unusable_depots,json=unusableDepots,proto3" json:"unusable_depots,omitempty"` // running, but unable to take uploads
 	// Extensive damage is counted in the background. The counts are then this old, or,
 	// until the first survey since the last change of a depot has finished, only lower bounds.
-	DamageAgeNanos  int64 `protobuf:"varint,31,opt,name=damage_age_nanos,json=damageAgeNanos,proto3" json:"damage_age_nanos,omitempty"`
-	DamageIsPartial bool  `protobuf:"varint,32,opt,name=damage_is_partial,json=damageIsPartial,proto3" json:"damage_is_partial,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	DamageAgeNanos   int64 `protobuf:"varint,31,opt,name=damage_age_nanos,json=damageAgeNanos,proto3" json:"damage_age_nanos,omitempty"`
+	DamageIsPartial  bool  `protobuf:"varint,32,opt,name=damage_is_partial,json=damageIsPartial,proto3" json:"damage_is_partial,omitempty"`
+	OpenTasks        int64 `protobuf:"varint,310,opt,name=open_tasks,json=openTasks,proto3" json:"open_tasks,omitempty"`
+	TaskBacklogBytes int64 `protobuf:"varint,311,opt,name=task_backlog_bytes,json=taskBacklogBytes,proto3" json:"task_backlog_bytes,omitempty"` // that they have left to copy
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -253,6 +255,20 @@ func (x *GetStatusResponse) GetDamageIsPartial() bool {
 		return x.DamageIsPartial
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetOpenTasks() int64 {
+	if x != nil {
+		return x.OpenTasks
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetTaskBacklogBytes() int64 {
+	if x != nil {
+		return x.TaskBacklogBytes
+	}
+	return 0
 }
 
 type DamagedFile struct {
@@ -1194,6 +1210,7 @@ func (x *PolicyChange) GetIfVersion() uint64 {
 	return 0
 }
 
+// ChangePolicyRequest is one page of a change, in the log entries of catalog formats 1 to 4.
 type ChangePolicyRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RequestId         []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1363,150 +1380,6 @@ func (x *ChangePolicyResponse) GetNextCursor() *ExtentCursor {
 	return nil
 }
 
-type WaitForPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Change        *PolicyChange          `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"` // from the first ChangePolicyResponse
-	Cursor        *ExtentCursor          `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WaitForPolicyRequest) Reset() {
-	*x = WaitForPolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WaitForPolicyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WaitForPolicyRequest) ProtoMessage() {}
-
-func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WaitForPolicyRequest.ProtoReflect.Descriptor instead.
-func (*WaitForPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *WaitForPolicyRequest) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
-func (x *WaitForPolicyRequest) GetChange() *PolicyChange {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *WaitForPolicyRequest) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *WaitForPolicyRequest) GetCursor() *ExtentCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-type WaitForPolicyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`                                     // of the extents between cursor and next_cursor, which follow their policy
-	NextCursor    *ExtentCursor          `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`          // unset once every extent does
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                                 // the highest of the files examined; it rises while there is progress
-	BlockedReason string                 `protobuf:"bytes,4,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"` // set if the extent at next_cursor has no depot to be copied to
-	LostExtents   []*LostExtent          `protobuf:"bytes,5,rep,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`       // passed over, because they have no replica to copy or re-read
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WaitForPolicyResponse) Reset() {
-	*x = WaitForPolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WaitForPolicyResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WaitForPolicyResponse) ProtoMessage() {}
-
-func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WaitForPolicyResponse.ProtoReflect.Descriptor instead.
-func (*WaitForPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *WaitForPolicyResponse) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *WaitForPolicyResponse) GetNextCursor() *ExtentCursor {
-	if x != nil {
-		return x.NextCursor
-	}
-	return nil
-}
-
-func (x *WaitForPolicyResponse) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *WaitForPolicyResponse) GetBlockedReason() string {
-	if x != nil {
-		return x.BlockedReason
-	}
-	return ""
-}
-
-func (x *WaitForPolicyResponse) GetLostExtents() []*LostExtent {
-	if x != nil {
-		return x.LostExtents
-	}
-	return nil
-}
-
 // DepotSelection names the depots of a site or a node, or one depot.
 type DepotSelection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1519,7 +1392,7 @@ type DepotSelection struct {
 
 func (x *DepotSelection) Reset() {
 	*x = DepotSelection{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1404,7 @@ func (x *DepotSelection) String() string {
 func (*DepotSelection) ProtoMessage() {}
 
 func (x *DepotSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1417,7 @@ func (x *DepotSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSelection.ProtoReflect.Descriptor instead.
 func (*DepotSelection) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepotSelection) GetSite() string {
@@ -1579,7 +1452,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1464,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1477,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetDrainingRequest) GetRequestId() []byte {
@@ -1630,13 +1503,14 @@ func (x *SetDrainingRequest) GetDraining() bool {
 
 type SetDrainingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        uint64                 `protobuf:"varint,310,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"` // set if the depots are draining
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1522,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,101 +1535,12 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
-type GetDrainProgressRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depots        *DepotSelection        `protobuf:"bytes,1,opt,name=depots,proto3" json:"depots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDrainProgressRequest) Reset() {
-	*x = GetDrainProgressRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDrainProgressRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDrainProgressRequest) ProtoMessage() {}
-
-func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[24]
+func (x *SetDrainingResponse) GetTaskId() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDrainProgressRequest.ProtoReflect.Descriptor instead.
-func (*GetDrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *GetDrainProgressRequest) GetDepots() *DepotSelection {
-	if x != nil {
-		return x.Depots
-	}
-	return nil
-}
-
-type GetDrainProgressResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      int64                  `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"` // still listed on the depots
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`       // their total length
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDrainProgressResponse) Reset() {
-	*x = GetDrainProgressResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDrainProgressResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDrainProgressResponse) ProtoMessage() {}
-
-func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDrainProgressResponse.ProtoReflect.Descriptor instead.
-func (*GetDrainProgressResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *GetDrainProgressResponse) GetReplicas() int64 {
-	if x != nil {
-		return x.Replicas
-	}
-	return 0
-}
-
-func (x *GetDrainProgressResponse) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
+		return x.TaskId
 	}
 	return 0
 }
@@ -1768,7 +1553,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xc3\x06\n" +
+	"allowStale\"\x92\a\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1790,7 +1575,10 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repair\x12'\n" +
 	"\x0funusable_depots\x18( \x01(\x03R\x0eunusableDepots\x12(\n" +
 	"\x10damage_age_nanos\x18\x1f \x01(\x03R\x0edamageAgeNanos\x12*\n" +
-	"\x11damage_is_partial\x18  \x01(\bR\x0fdamageIsPartialB\x1c\n" +
+	"\x11damage_is_partial\x18  \x01(\bR\x0fdamageIsPartial\x12\x1e\n" +
+	"\n" +
+	"open_tasks\x18\xb6\x02 \x01(\x03R\topenTasks\x12-\n" +
+	"\x12task_backlog_bytes\x18\xb7\x02 \x01(\x03R\x10taskBacklogBytesB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"\x9d\x01\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
@@ -1882,19 +1670,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04cost\x18\x06 \x01(\v2\x16.depotfs.v1.PolicyCostR\x04cost\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x129\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
-	"nextCursorJ\x04\b\x03\x10\x04\"\xaa\x01\n" +
-	"\x14WaitForPolicyRequest\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\x120\n" +
-	"\x06change\x18\x02 \x01(\v2\x18.depotfs.v1.PolicyChangeR\x06change\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\x120\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\"\xe4\x01\n" +
-	"\x15WaitForPolicyResponse\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x129\n" +
-	"\vnext_cursor\x18\x02 \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
-	"nextCursor\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
-	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x129\n" +
-	"\flost_extents\x18\x05 \x03(\v2\x16.depotfs.v1.LostExtentR\vlostExtents\"\\\n" +
+	"nextCursorJ\x04\b\x03\x10\x04\"\\\n" +
 	"\x0eDepotSelection\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\fR\adepotId\x12\x1b\n" +
@@ -1903,13 +1679,9 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x122\n" +
 	"\x06depots\x18\x02 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x15\n" +
-	"\x13SetDrainingResponse\"M\n" +
-	"\x17GetDrainProgressRequest\x122\n" +
-	"\x06depots\x18\x01 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\"L\n" +
-	"\x18GetDrainProgressResponse\x12\x1a\n" +
-	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes2\xd8\x06\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\"/\n" +
+	"\x13SetDrainingResponse\x12\x18\n" +
+	"\atask_id\x18\xb6\x02 \x01(\x04R\x06taskId2\xd0\x04\n" +
 	"\x12MaintenanceService\x12H\n" +
 	"\tGetStatus\x12\x1c.depotfs.v1.GetStatusRequest\x1a\x1d.depotfs.v1.GetStatusResponse\x12]\n" +
 	"\x10ListDamagedFiles\x12#.depotfs.v1.ListDamagedFilesRequest\x1a$.depotfs.v1.ListDamagedFilesResponse\x12K\n" +
@@ -1917,11 +1689,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"ListDepots\x12\x1d.depotfs.v1.ListDepotsRequest\x1a\x1e.depotfs.v1.ListDepotsResponse\x12M\n" +
 	"\fRefreshFiles\x12\x1d.depotfs.v1.CheckFilesRequest\x1a\x1e.depotfs.v1.CheckFilesResponse\x12L\n" +
 	"\vVerifyFiles\x12\x1d.depotfs.v1.CheckFilesRequest\x1a\x1e.depotfs.v1.CheckFilesResponse\x12W\n" +
-	"\x0eReportReplicas\x12!.depotfs.v1.ReportReplicasRequest\x1a\".depotfs.v1.ReportReplicasResponse\x12Q\n" +
-	"\fChangePolicy\x12\x1f.depotfs.v1.ChangePolicyRequest\x1a .depotfs.v1.ChangePolicyResponse\x12T\n" +
-	"\rWaitForPolicy\x12 .depotfs.v1.WaitForPolicyRequest\x1a!.depotfs.v1.WaitForPolicyResponse\x12N\n" +
-	"\vSetDraining\x12\x1e.depotfs.v1.SetDrainingRequest\x1a\x1f.depotfs.v1.SetDrainingResponse\x12]\n" +
-	"\x10GetDrainProgress\x12#.depotfs.v1.GetDrainProgressRequest\x1a$.depotfs.v1.GetDrainProgressResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x0eReportReplicas\x12!.depotfs.v1.ReportReplicasRequest\x1a\".depotfs.v1.ReportReplicasResponse\x12N\n" +
+	"\vSetDraining\x12\x1e.depotfs.v1.SetDrainingRequest\x1a\x1f.depotfs.v1.SetDrainingResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_maintenance_proto_rawDescOnce sync.Once
@@ -1935,7 +1704,7 @@ func file_depotfs_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_maintenance_proto_rawDescData
 }
 
-var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: depotfs.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: depotfs.v1.GetStatusResponse
@@ -1956,70 +1725,55 @@ var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*PolicyChange)(nil),             // 16: depotfs.v1.PolicyChange
 	(*ChangePolicyRequest)(nil),      // 17: depotfs.v1.ChangePolicyRequest
 	(*ChangePolicyResponse)(nil),     // 18: depotfs.v1.ChangePolicyResponse
-	(*WaitForPolicyRequest)(nil),     // 19: depotfs.v1.WaitForPolicyRequest
-	(*WaitForPolicyResponse)(nil),    // 20: depotfs.v1.WaitForPolicyResponse
-	(*DepotSelection)(nil),           // 21: depotfs.v1.DepotSelection
-	(*SetDrainingRequest)(nil),       // 22: depotfs.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 23: depotfs.v1.SetDrainingResponse
-	(*GetDrainProgressRequest)(nil),  // 24: depotfs.v1.GetDrainProgressRequest
-	(*GetDrainProgressResponse)(nil), // 25: depotfs.v1.GetDrainProgressResponse
-	(*Settings)(nil),                 // 26: depotfs.v1.Settings
-	(*RepairStatus)(nil),             // 27: depotfs.v1.RepairStatus
-	(*DepotInfo)(nil),                // 28: depotfs.v1.DepotInfo
-	(*Depot)(nil),                    // 29: depotfs.v1.Depot
-	(*PolicyCost)(nil),               // 30: depotfs.v1.PolicyCost
+	(*DepotSelection)(nil),           // 19: depotfs.v1.DepotSelection
+	(*SetDrainingRequest)(nil),       // 20: depotfs.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 21: depotfs.v1.SetDrainingResponse
+	(*Settings)(nil),                 // 22: depotfs.v1.Settings
+	(*RepairStatus)(nil),             // 23: depotfs.v1.RepairStatus
+	(*DepotInfo)(nil),                // 24: depotfs.v1.DepotInfo
+	(*Depot)(nil),                    // 25: depotfs.v1.Depot
+	(*PolicyCost)(nil),               // 26: depotfs.v1.PolicyCost
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
-	26, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
+	22, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	27, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
+	23, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
 	2,  // 3: depotfs.v1.ListDamagedFilesRequest.after:type_name -> depotfs.v1.DamagedFile
 	2,  // 4: depotfs.v1.ListDamagedFilesResponse.files:type_name -> depotfs.v1.DamagedFile
-	28, // 5: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	26, // 6: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	24, // 5: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	22, // 6: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
 	7,  // 7: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
 	12, // 8: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
 	7,  // 9: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
 	10, // 10: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
 	11, // 11: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
-	29, // 12: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	25, // 12: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
 	14, // 13: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
 	16, // 14: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
 	7,  // 15: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	30, // 16: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
-	30, // 17: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
+	26, // 16: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
+	26, // 17: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
 	7,  // 18: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	16, // 19: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	7,  // 20: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	7,  // 21: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	12, // 22: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	21, // 23: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	21, // 24: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 25: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 26: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
-	5,  // 27: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	8,  // 28: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	8,  // 29: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	13, // 30: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	17, // 31: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	19, // 32: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	22, // 33: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	24, // 34: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 35: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 36: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
-	6,  // 37: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	9,  // 38: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	9,  // 39: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	15, // 40: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	18, // 41: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	20, // 42: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	23, // 43: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	25, // 44: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	35, // [35:45] is the sub-list for method output_type
-	25, // [25:35] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 19: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 20: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 21: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
+	5,  // 22: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	8,  // 23: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	8,  // 24: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	13, // 25: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	20, // 26: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	1,  // 27: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 28: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
+	6,  // 29: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	9,  // 30: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	9,  // 31: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	15, // 32: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	21, // 33: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -2038,7 +1792,7 @@ func file_depotfs_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_maintenance_proto_rawDesc), len(file_depotfs_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,18 +51,9 @@ const (
 	// MaintenanceServiceReportReplicasProcedure is the fully-qualified name of the MaintenanceService's
 	// ReportReplicas RPC.
 	MaintenanceServiceReportReplicasProcedure = "/depotfs.v1.MaintenanceService/ReportReplicas"
-	// MaintenanceServiceChangePolicyProcedure is the fully-qualified name of the MaintenanceService's
-	// ChangePolicy RPC.
-	MaintenanceServiceChangePolicyProcedure = "/depotfs.v1.MaintenanceService/ChangePolicy"
-	// MaintenanceServiceWaitForPolicyProcedure is the fully-qualified name of the MaintenanceService's
-	// WaitForPolicy RPC.
-	MaintenanceServiceWaitForPolicyProcedure = "/depotfs.v1.MaintenanceService/WaitForPolicy"
 	// MaintenanceServiceSetDrainingProcedure is the fully-qualified name of the MaintenanceService's
 	// SetDraining RPC.
 	MaintenanceServiceSetDrainingProcedure = "/depotfs.v1.MaintenanceService/SetDraining"
-	// MaintenanceServiceGetDrainProgressProcedure is the fully-qualified name of the
-	// MaintenanceService's GetDrainProgress RPC.
-	MaintenanceServiceGetDrainProgressProcedure = "/depotfs.v1.MaintenanceService/GetDrainProgress"
 )
 
 // MaintenanceServiceClient is a client for the depotfs.v1.MaintenanceService service.
@@ -76,15 +67,8 @@ type MaintenanceServiceClient interface {
 	VerifyFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 	// ReportReplicas asks the manager to check replicas that failed a read. It does not wait.
 	ReportReplicas(context.Context, *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error)
-	// ChangePolicy changes one page of files atomically. It fails with aborted on a
-	// version mismatch or a trim below k, and with resource_exhausted if an augment cannot fit.
-	ChangePolicy(context.Context, *pb.ChangePolicyRequest) (*pb.ChangePolicyResponse, error)
-	// WaitForPolicy waits briefly for the replicas to follow a change. It fails
-	// with aborted if a later change has superseded it.
-	WaitForPolicy(context.Context, *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error)
 	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
-	GetDrainProgress(context.Context, *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error)
 }
 
 // NewMaintenanceServiceClient constructs a client for the depotfs.v1.MaintenanceService service. By
@@ -134,28 +118,10 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("ReportReplicas")),
 			connect.WithClientOptions(opts...),
 		),
-		changePolicy: connect.NewClient[pb.ChangePolicyRequest, pb.ChangePolicyResponse](
-			httpClient,
-			baseURL+MaintenanceServiceChangePolicyProcedure,
-			connect.WithSchema(maintenanceServiceMethods.ByName("ChangePolicy")),
-			connect.WithClientOptions(opts...),
-		),
-		waitForPolicy: connect.NewClient[pb.WaitForPolicyRequest, pb.WaitForPolicyResponse](
-			httpClient,
-			baseURL+MaintenanceServiceWaitForPolicyProcedure,
-			connect.WithSchema(maintenanceServiceMethods.ByName("WaitForPolicy")),
-			connect.WithClientOptions(opts...),
-		),
 		setDraining: connect.NewClient[pb.SetDrainingRequest, pb.SetDrainingResponse](
 			httpClient,
 			baseURL+MaintenanceServiceSetDrainingProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("SetDraining")),
-			connect.WithClientOptions(opts...),
-		),
-		getDrainProgress: connect.NewClient[pb.GetDrainProgressRequest, pb.GetDrainProgressResponse](
-			httpClient,
-			baseURL+MaintenanceServiceGetDrainProgressProcedure,
-			connect.WithSchema(maintenanceServiceMethods.ByName("GetDrainProgress")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -169,10 +135,7 @@ type maintenanceServiceClient struct {
 	refreshFiles     *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
 	verifyFiles      *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
 	reportReplicas   *connect.Client[pb.ReportReplicasRequest, pb.ReportReplicasResponse]
-	changePolicy     *connect.Client[pb.ChangePolicyRequest, pb.ChangePolicyResponse]
-	waitForPolicy    *connect.Client[pb.WaitForPolicyRequest, pb.WaitForPolicyResponse]
 	setDraining      *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
-	getDrainProgress *connect.Client[pb.GetDrainProgressRequest, pb.GetDrainProgressResponse]
 }
 
 // GetStatus calls depotfs.v1.MaintenanceService.GetStatus.
@@ -229,36 +192,9 @@ func (c *maintenanceServiceClient) ReportReplicas(ctx context.Context, req *pb.R
 	return nil, err
 }
 
-// ChangePolicy calls depotfs.v1.MaintenanceService.ChangePolicy.
-func (c *maintenanceServiceClient) ChangePolicy(ctx context.Context, req *pb.ChangePolicyRequest) (*pb.ChangePolicyResponse, error) {
-	response, err := c.changePolicy.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// WaitForPolicy calls depotfs.v1.MaintenanceService.WaitForPolicy.
-func (c *maintenanceServiceClient) WaitForPolicy(ctx context.Context, req *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error) {
-	response, err := c.waitForPolicy.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // SetDraining calls depotfs.v1.MaintenanceService.SetDraining.
 func (c *maintenanceServiceClient) SetDraining(ctx context.Context, req *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
 	response, err := c.setDraining.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// GetDrainProgress calls depotfs.v1.MaintenanceService.GetDrainProgress.
-func (c *maintenanceServiceClient) GetDrainProgress(ctx context.Context, req *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
-	response, err := c.getDrainProgress.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -276,15 +212,8 @@ type MaintenanceServiceHandler interface {
 	VerifyFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 	// ReportReplicas asks the manager to check replicas that failed a read. It does not wait.
 	ReportReplicas(context.Context, *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error)
-	// ChangePolicy changes one page of files atomically. It fails with aborted on a
-	// version mismatch or a trim below k, and with resource_exhausted if an augment cannot fit.
-	ChangePolicy(context.Context, *pb.ChangePolicyRequest) (*pb.ChangePolicyResponse, error)
-	// WaitForPolicy waits briefly for the replicas to follow a change. It fails
-	// with aborted if a later change has superseded it.
-	WaitForPolicy(context.Context, *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error)
 	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
-	GetDrainProgress(context.Context, *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error)
 }
 
 // NewMaintenanceServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -330,28 +259,10 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		connect.WithSchema(maintenanceServiceMethods.ByName("ReportReplicas")),
 		connect.WithHandlerOptions(opts...),
 	)
-	maintenanceServiceChangePolicyHandler := connect.NewUnaryHandlerSimple(
-		MaintenanceServiceChangePolicyProcedure,
-		svc.ChangePolicy,
-		connect.WithSchema(maintenanceServiceMethods.ByName("ChangePolicy")),
-		connect.WithHandlerOptions(opts...),
-	)
-	maintenanceServiceWaitForPolicyHandler := connect.NewUnaryHandlerSimple(
-		MaintenanceServiceWaitForPolicyProcedure,
-		svc.WaitForPolicy,
-		connect.WithSchema(maintenanceServiceMethods.ByName("WaitForPolicy")),
-		connect.WithHandlerOptions(opts...),
-	)
 	maintenanceServiceSetDrainingHandler := connect.NewUnaryHandlerSimple(
 		MaintenanceServiceSetDrainingProcedure,
 		svc.SetDraining,
 		connect.WithSchema(maintenanceServiceMethods.ByName("SetDraining")),
-		connect.WithHandlerOptions(opts...),
-	)
-	maintenanceServiceGetDrainProgressHandler := connect.NewUnaryHandlerSimple(
-		MaintenanceServiceGetDrainProgressProcedure,
-		svc.GetDrainProgress,
-		connect.WithSchema(maintenanceServiceMethods.ByName("GetDrainProgress")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/depotfs.v1.MaintenanceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -368,14 +279,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceVerifyFilesHandler.ServeHTTP(w, r)
 		case MaintenanceServiceReportReplicasProcedure:
 			maintenanceServiceReportReplicasHandler.ServeHTTP(w, r)
-		case MaintenanceServiceChangePolicyProcedure:
-			maintenanceServiceChangePolicyHandler.ServeHTTP(w, r)
-		case MaintenanceServiceWaitForPolicyProcedure:
-			maintenanceServiceWaitForPolicyHandler.ServeHTTP(w, r)
 		case MaintenanceServiceSetDrainingProcedure:
 			maintenanceServiceSetDrainingHandler.ServeHTTP(w, r)
-		case MaintenanceServiceGetDrainProgressProcedure:
-			maintenanceServiceGetDrainProgressHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -409,18 +314,6 @@ func (UnimplementedMaintenanceServiceHandler) ReportReplicas(context.Context, *p
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.ReportReplicas is not implemented"))
 }
 
-func (UnimplementedMaintenanceServiceHandler) ChangePolicy(context.Context, *pb.ChangePolicyRequest) (*pb.ChangePolicyResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.ChangePolicy is not implemented"))
-}
-
-func (UnimplementedMaintenanceServiceHandler) WaitForPolicy(context.Context, *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.WaitForPolicy is not implemented"))
-}
-
 func (UnimplementedMaintenanceServiceHandler) SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.SetDraining is not implemented"))
-}
-
-func (UnimplementedMaintenanceServiceHandler) GetDrainProgress(context.Context, *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.GetDrainProgress is not implemented"))
 }

@@ -1,4 +1,4 @@
-package maintenanceservice
+package taskservice
 
 import (
 	"testing"
@@ -15,6 +15,6 @@ func TestSiteCanBeTrimmedAfterItsDepotsAreForgotten(t *testing.T) {
 	depots := c.Catalog.GetView().Depots()
 	require.Len(t, depots.List(), 1)
 
-	require.NoError(t, checkTrimmedSites(depots, &pb.PolicyChange{Trim: true, Sites: []string{"site-02"}}))
-	require.Error(t, checkTrimmedSites(depots, &pb.PolicyChange{Trim: true, Sites: []string{"site-03"}}))
+	require.NoError(t, checkSites(depots, &pb.PolicyChange{Trim: true, Sites: []string{"site-02"}}))
+	require.Error(t, checkSites(depots, &pb.PolicyChange{Trim: true, Sites: []string{"site-03"}}))
 }

@@ -1,0 +1,262 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// An open task has a row for each file that it has visited, with what it added to that file. So it changes
+// no file twice, follows its files wherever they move, and can withdraw exactly its own additions.
+
+// maxTaskWalks bounds the walks over a tree in which entries keep being moved.
+const maxTaskWalks = 4
+
+func encodeTaskContentKey(taskID uint64, content exnode.ContentID) key {
+	return newKey(tableTaskContent).withUint64(taskID).withContent(content)
+}
+
+// taskContent is a row of tableTaskContent.
+type taskContent struct {
+	id    exnode.ContentID
+	added *pb.ReplicaAddition
+}
+
+func (r *reader) scanTaskContents(taskID uint64, first exnode.ContentID) Scan[taskContent] {
+	keys := rowstore.WithPrefix(newKey(tableTaskContent).withUint64(taskID)).StartAt(encodeTaskContentKey(taskID, first))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, value []byte) (taskContent, error) {
+		added, err := rowstore.DecodeMessage[pb.ReplicaAddition](suffix, value)
+		return taskContent{decodeContentID(suffix[8:]), added}, err
+	})
+}
+
+// ScanTaskContents iterates in order over the contents of a task's files, from first on. For one that has been replaced or
+// removed, it yields only the ID. It fails with CodeAborted at a file whose policy no longer includes the task's change.
+func (r *reader) ScanTaskContents(task *pb.TaskRecord, first exnode.ContentID) Scan[Content] {
+	return func(yield func(Content, error) bool) {
+		contents := rowstore.NewCursor(&r.rows, decodeContent)
+		defer contents.Close()
+		editor, access := r.NewPolicyEditor(GetTaskOwner(task), task.GetChange()), r.NewAccess(nil)
+		readContent := func(id exnode.ContentID) (Content, error) {
+			content, isLive, err := contents.Get(newKey(tableContent).withContent(id))
+			if isLive {
+				_, isLive, err = r.GetContentPath(content)
+			}
+			if !isLive {
+				return Content{ID: id}, err
+			} else if IsRuleTask(task) || editor.change.IsInEffect(content.Policy) {
+				return content, nil
+			}
+			entry, err := access.requireEntryOf(content)
+			if err != nil || editor.IsInEffect(NewFile(entry, content)) {
+				return content, err
+			}
+			path, err := editor.access.DescribeContent(content)
+			return content, cmp.Or(err, reject(connect.CodeAborted, "superseded: %q was changed again at version %d", path, content.PolicyVersion))
+		}
+		for row, err := range r.scanTaskContents(task.GetId(), first) {
+			var content Content
+			if err == nil {
+				content, err = readContent(row.id)
+			}
+			if !yield(content, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// RequireTaskRoot returns the entry that a task was started on, wherever it is now, or else the one that has replaced a file.
+func (r *reader) RequireTaskRoot(task *pb.TaskRecord) (Entry, error) {
+	path, err := r.findTaskRootPath(task)
+	if err != nil {
+		return Entry{}, err
+	}
+	access := r.NewAccess(GetTaskOwner(task))
+	if isVisible, err := access.MaySeePath(path, string(task.GetPath())); !isVisible && path != string(task.GetPath()) {
+		return Entry{}, cmp.Or(err, reject(connect.CodePermissionDenied, "%q has been moved into a private directory", task.GetPath()))
+	}
+	return access.RequireEntry(path)
+}
+
+func (r *reader) findTaskRootPath(task *pb.TaskRecord) (string, error) {
+	id := DirectoryID(task.GetDirectoryId())
+	if id == 0 {
+		file, err := r.NewAccess(nil).RequireFile(exnode.ContentID(task.GetContentId()))
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return string(task.GetPath()), nil
+		}
+		return file.Path, err
+	}
+	path := ""
+	for id > lastReservedDirectory { // unlike getDirectoryPath, this allows for directories that have been purged
+		directory, found, err := rowstore.Get(&r.rows, encodeDirectoryKey(id), decodeDirectory)
+		if err != nil {
+			return "", err
+		} else if !found {
+			break
+		}
+		id, path = directory.parent, "/"+directory.name+path
+	}
+	if id != rootDirectory {
+		return "", reject(connect.CodeNotFound, "%q has been removed or replaced", task.GetPath())
+	}
+	return cmp.Or(path, rootPath), nil
+}
+
+// planTaskPage returns the page of a task's tree that starts at cursor.
+func (r *reader) planTaskPage(task *pb.TaskRecord, root Entry, cursor []byte, onlineSites []string) (policyPage, error) {
+	var nextKey string
+	entryCount := 0
+	walk := Walk{Start: root.SortKey() + string(cursor), Seek: func(sortKey string) (string, bool) {
+		if entryCount++; entryCount > 2*policyBatchSize { // directories and skipped files count too
+			nextKey = sortKey
+		}
+		return sortKey, nextKey == ""
+	}}
+	editor := r.NewPolicyEditor(GetTaskOwner(task), task.GetChange())
+	page, err := editor.planPage(func(yield func(File, error) bool) {
+		for file, err := range editor.scanFilesToChange(root, walk) {
+			isVisited := false
+			if err == nil && task.GetWalkCount() > 0 {
+				_, isVisited, err = rowstore.Get(&r.rows, encodeTaskContentKey(task.GetId(), file.ID), rowstore.DecodeKeySuffix)
+			}
+			if !isVisited && !yield(file, err) {
+				return
+			}
+		}
+	}, onlineSites)
+	page.nextCursor = strings.TrimPrefix(cmp.Or(page.nextCursor, nextKey), root.SortKey())
+	return page, err
+}
+
+// CheckTaskPage adds the page at cursor to the totals and the cost in command, and returns the next cursor, which is empty
+// after the last page. It fails if the change of the pages so far would be refused.
+func (r *reader) CheckTaskPage(task *pb.TaskRecord, command *pb.AdvanceTaskCommand, cursor []byte, space *pb.ClusterSpace) ([]byte, error) {
+	root, err := r.RequireTaskRoot(task)
+	if err != nil {
+		return nil, err
+	}
+	page, err := r.planTaskPage(task, root, cursor, command.GetOnlineSites())
+	if err != nil {
+		return nil, err
+	}
+	cost := decodePolicyCost(command.GetCost()).add(page.cost)
+	command.Cost, command.Checked = cost.encode(), page.addToTotals(command.GetChecked())
+	return []byte(page.nextCursor), r.admitPolicyCost(task.GetOwner(), space, cost)
+}
+
+func (p policyPage) addToTotals(totals *pb.TaskTotals) *pb.TaskTotals {
+	totals = cmp.Or(totals, &pb.TaskTotals{})
+	for _, edit := range p.edits {
+		totals.Files, totals.Bytes = totals.GetFiles()+1, totals.GetBytes()+edit.before.Size
+		if edit.isChanged {
+			totals.ChangedFiles, totals.ChangedBytes = totals.GetChangedFiles()+1, totals.GetChangedBytes()+edit.before.Size
+		}
+	}
+	return totals
+}
+
+func (t *transaction) advanceTask(command *pb.AdvanceTaskCommand) error {
+	task, err := t.RequireTask(command.GetId())
+	isOpen, openErr := t.IsTaskOpen(command.GetId())
+	switch {
+	case !isOpen || task.GetState() == pb.TaskState_TASK_STATE_RUNNING:
+		return cmp.Or(err, openErr)
+	case task.GetState() >= pb.TaskState_TASK_STATE_CANCELLING:
+		return t.forgetTaskContents(task)
+	case task.GetState() == pb.TaskState_TASK_STATE_CHECKING:
+		task.State, task.Checked = pb.TaskState_TASK_STATE_APPLYING, command.GetChecked()
+		err = t.admitPolicyCost(task.GetOwner(), t.space, decodePolicyCost(command.GetCost()))
+	}
+	principal, _, getErr := t.GetPrincipal(task.GetOwner())
+	if err = cmp.Or(getErr, err); err != nil {
+		return err
+	} else if principal.GetRevoked() && !task.GetChange().GetTrim() {
+		return reject(connect.CodePermissionDenied, "%s is revoked", task.GetOwner())
+	}
+	return t.applyTaskPage(task, command.GetOnlineSites())
+}
+
+func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) error {
+	root, err := t.RequireTaskRoot(task)
+	if err != nil {
+		return err
+	}
+	page, err := t.planTaskPage(task, root, task.GetCursor(), onlineSites)
+	if err = cmp.Or(err, t.admitPolicyCost(task.GetOwner(), t.space, page.cost)); err != nil {
+		return err
+	}
+	if len(task.GetCursor()) == 0 {
+		task.WalkRevision, task.WalkCount = uint64(t.revision), task.GetWalkCount()+1
+	}
+	progress := task.GetProgress()
+	for _, edit := range page.edits {
+		before, after := edit.before.getAddition(task.GetOwner()), edit.after.getAddition(task.GetOwner())
+		added := ReplicaAddition{Replicas: max(0, after.Replicas-before.Replicas), PinnedSites: exnode.SubtractSites(after.PinnedSites, before.PinnedSites)}
+		t.setMessage(encodeTaskContentKey(task.GetId(), edit.after.ID), encodeAdditions([]ReplicaAddition{added})[0])
+		addedCount := edit.after.Policy.TargetReplicas - edit.before.Policy.TargetReplicas
+		progress.TotalBytes += edit.after.Size * int64(max(addedCount, -addedCount))
+	}
+	progress.RemainingBytes, progress.WaitReason = progress.GetTotalBytes(), ""
+	task.Cursor, task.Applied = []byte(page.nextCursor), page.addToTotals(task.GetApplied())
+	if page.nextCursor == "" {
+		tree, err := t.GetTree(root)
+		if err != nil {
+			return err
+		} else if IsRuleTask(task) || tree.LastMove <= Revision(task.GetWalkRevision()) {
+			task.State = pb.TaskState_TASK_STATE_RUNNING
+		} else if task.GetWalkCount() == maxTaskWalks {
+			return reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
+		}
+	}
+	t.writeTask(task)
+	return t.writePolicies(page.listChanged())
+}
+
+// forgetTaskContents deletes one page of a task's rows, and stores the task. If that is being cancelled, it withdraws their additions.
+func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
+	rows, hasMore, err := Collect(t.scanTaskContents(task.GetId(), exnode.ContentID(task.GetNextContentId())), policyBatchSize)
+	if err != nil {
+		return err
+	}
+	var changed []Content
+	for _, row := range rows {
+		t.deleteRow(encodeTaskContentKey(task.GetId(), row.id))
+		if added := decodeAdditions([]*pb.ReplicaAddition{row.added})[0]; !HasTaskEnded(task) && added.Replicas+len(added.PinnedSites) > 0 {
+			content, found, err := t.GetContent(row.id)
+			if err != nil {
+				return err
+			} else if found {
+				content.withdrawTaskAddition(task.GetOwner(), added)
+				changed = append(changed, content)
+			}
+		}
+	}
+	switch err := t.writePolicies(changed); {
+	case err != nil:
+		return err
+	case hasMore:
+		task.NextContentId = uint64(rows[len(rows)-1].id) + 1
+		t.writeTask(task)
+		return nil
+	case !HasTaskEnded(task):
+		return t.endTask(task, pb.TaskState_TASK_STATE_CANCELLED)
+	default:
+		return t.closeTask(task)
+	}
+}
+
+// withdrawTaskAddition takes back as much of added as user is still credited with. The target stays at k or above.
+func (c *Content) withdrawTaskAddition(user string, added ReplicaAddition) {
+	policy, own := c.Policy, c.getAddition(user)
+	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, intersectSites(added.PinnedSites, own.PinnedSites))
+	policy.TargetReplicas = slices.Max([]int{policy.TargetReplicas - min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites)})
+	c.setSharedPolicy(policy, user, PolicyChange{IsTrim: true})
+}
