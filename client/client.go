@@ -46,6 +46,7 @@ type Client struct {
 	files            pbconnect.FileServiceClient
 	maintenance      pbconnect.MaintenanceServiceClient
 	tasks            pbconnect.TaskServiceClient
+	rules            pbconnect.RuleServiceClient
 	uploadService    pbconnect.UploadServiceClient
 	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
@@ -79,6 +80,7 @@ func New(config Config) (*Client, error) {
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
 	c.tasks = managerclient.NewService(c.managers, pbconnect.NewTaskServiceClient)
+	c.rules = managerclient.NewService(c.managers, pbconnect.NewRuleServiceClient)
 	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient, observeCalls)
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -18,6 +19,8 @@ type PolicyOptions struct {
 	Replicas int
 	// Sites must hold a replica after Augment, and none after Trim.
 	Sites []exnode.Site
+	// Lifetime, if set, makes Augment pin Sites only for that long, as a [Rule] that omits future files.
+	Lifetime time.Duration
 	// IfVersion is a condition; see the package documentation.
 	IfVersion *exnode.Version
 	// NoWait returns once the change has been checked and accepted. [Client.WaitForTask] waits for the rest.
@@ -44,6 +47,9 @@ type PolicyResult struct {
 // few sites or too little space, and with [ErrConflict] if a concurrent change supersedes it. It runs as a [Task], which continues
 // even if the call stops waiting. A [*MissingExtentsError] names the first extents with no readable replica, after the others are done.
 func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
+	if options.Lifetime != 0 {
+		return c.augmentForLifetime(ctx, remotePath, options)
+	}
 	return c.changeReplicas(ctx, pb.TaskKind_TASK_KIND_AUGMENT, remotePath, options)
 }
 
@@ -56,6 +62,8 @@ func (c *Client) Trim(ctx context.Context, remotePath string, options PolicyOpti
 func (c *Client) changeReplicas(ctx context.Context, kind pb.TaskKind, remotePath string, options PolicyOptions) (PolicyResult, error) {
 	if options.Replicas < 0 || options.Replicas > math.MaxInt32 {
 		return PolicyResult{}, fmt.Errorf("%w: replica count %d is out of range", ErrInvalid, options.Replicas)
+	} else if options.Lifetime != 0 {
+		return PolicyResult{}, fmt.Errorf("%w: a trim has no lifetime", ErrInvalid)
 	}
 	task, err := c.runPolicyTask(ctx, remotePath, options, &pb.StartTaskRequest{Kind: kind, Change: &pb.PolicyChange{
 		Trim: kind == pb.TaskKind_TASK_KIND_TRIM, Replicas: uint32(options.Replicas),
@@ -77,9 +85,11 @@ func (c *Client) runPolicyTask(ctx context.Context, remotePath string, options P
 	} else if options.NoWait {
 		return c.waitForTaskState(ctx, started.GetId(), pb.TaskState_TASK_STATE_APPLYING, func(Task) error { return nil })
 	}
-	return c.waitWhileAdvancing(ctx, started.GetId(), func(task Task) {
-		if options.OnProgress != nil {
-			options.OnProgress(task.GetProgress())
-		}
-	})
+	return c.waitWhileAdvancing(ctx, started.GetId(), options.reportTask)
+}
+
+func (o PolicyOptions) reportTask(task Task) {
+	if o.OnProgress != nil {
+		o.OnProgress(task.GetProgress())
+	}
 }

@@ -50,6 +50,7 @@ type entryReport struct {
 	MinReplicas      int                     `json:"min_replicas"`
 	TargetReplicas   int                     `json:"target_replicas"`
 	PinnedSites      []exnode.Site           `json:"pinned_sites,omitempty"`
+	RuleSites        []exnode.Site           `json:"rule_sites,omitempty"`
 	ExcludedSites    []exnode.Site           `json:"excluded_sites,omitempty"`
 	RetentionSeconds float64                 `json:"retention_remaining_seconds,omitempty"`
 	Unreadable       bool                    `json:"unreadable,omitempty"`
@@ -76,7 +77,7 @@ func newEntryReport(file exnode.File) entryReport {
 	return entryReport{
 		pathReport: newPathReport(file.Path), Type: file.Type, Size: file.Size, Version: file.Version, Owner: file.Owner,
 		Mode: fmt.Sprintf("%04o", pbconv.EncodeMode(file.Mode)), ModTime: file.ModTime.UTC().Format(time.RFC3339Nano), LinkTarget: file.LinkTarget,
-		MinReplicas: file.Policy.MinReplicas, TargetReplicas: file.Policy.TargetReplicas,
+		MinReplicas: file.Policy.MinReplicas, TargetReplicas: file.Policy.TargetReplicas, RuleSites: file.Policy.RuleSites,
 		PinnedSites: file.Policy.PinnedSites, ExcludedSites: file.Policy.ExcludedSites, RetentionSeconds: file.Policy.Retention.Seconds(),
 		Group: file.Group, Unreadable: file.Unreadable, Unfinished: file.Tree.Unfinished,
 	}
@@ -217,6 +218,9 @@ func formatPolicy(policy exnode.Policy) string {
 	text := fmt.Sprintf("%d replicas (minimum %d)", policy.TargetReplicas, policy.MinReplicas)
 	if len(policy.PinnedSites) > 0 {
 		text += fmt.Sprintf(", pinned to %v", policy.PinnedSites)
+	}
+	if len(policy.RuleSites) > 0 {
+		text += fmt.Sprintf(" (%v by rules)", policy.RuleSites)
 	}
 	if len(policy.ExcludedSites) > 0 {
 		text += fmt.Sprintf(", excluded from %v", policy.ExcludedSites)

@@ -52,6 +52,7 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	})
 	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
+	mountForUsers(pbconnect.NewRuleServiceHandler(m.maintenance, small))
 	mountForUsers(pbconnect.NewTaskServiceHandler(taskservice.Service{Catalog: m.catalog}, small))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{

@@ -54,6 +54,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"RetirementService":   {identity.RoleManager, []identity.Role{identity.RoleDepot}},
 	"MaintenanceService":  {identity.RoleManager, usersOnly},
 	"TaskService":         {identity.RoleManager, usersOnly},
+	"RuleService":         {identity.RoleManager, usersOnly},
 	"SetDraining":         {identity.RoleManager, adminsOnly},
 	"UploadService":       {identity.RoleManager, usersOnly},
 	"DepotService":        {identity.RoleDepot, identity.AllRoles},

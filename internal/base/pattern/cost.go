@@ -59,5 +59,13 @@ func measureGlob(glob string) (byteCount int) {
 
 // CanMatchQuickly reports whether the time that the other methods take for name is short even in the worst case.
 func (f *Filter) CanMatchQuickly(name string) bool {
-	return f.expandedBytes*len(name)*(1+strings.Count(name, "/")) <= maxQuickMatchSteps
+	return f.EstimateMatchSteps(name) <= maxQuickMatchSteps
 }
+
+// EstimateMatchSteps returns an upper bound of the comparisons that the other methods make for name.
+func (f *Filter) EstimateMatchSteps(name string) int {
+	return f.expandedBytes * len(name) * (1 + strings.Count(name, "/"))
+}
+
+// GetExpandedBytes returns the size of the patterns once their alternatives are expanded.
+func (f *Filter) GetExpandedBytes() int { return f.expandedBytes }

@@ -28,7 +28,7 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_RegisterDepots:
 		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
 	case *pb.Command_AdvanceTime:
-		return &pb.CommandResult{}, t.advanceTime(operation.AdvanceTime)
+		return &pb.CommandResult{}, cmp.Or(t.advanceTime(operation.AdvanceTime), t.reviewRules())
 	case *pb.Command_ExpireFiles:
 		return &pb.CommandResult{}, t.expireFiles(operation.ExpireFiles)
 	case *pb.Command_CollectGarbage:
@@ -100,6 +100,12 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.removeReplicas(operation.RemoveReplicas)
 	case *pb.Command_ChangePolicy:
 		return t.changePolicy(operation.ChangePolicy)
+	case *pb.Command_AddRule:
+		value, err := t.addRule(operation.AddRule)
+		return &pb.CommandResult{Value: &pb.CommandResult_AddRule{AddRule: value}}, err
+	case *pb.Command_RemoveRule:
+		taskID, err := t.removeRule(operation.RemoveRule.GetId())
+		return &pb.CommandResult{Value: &pb.CommandResult_RemoveRule{RemoveRule: &pb.RemoveRuleResponse{TaskId: taskID}}}, err
 	case *pb.Command_ReassessExtents:
 		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
 	case *pb.Command_SetDraining:
@@ -186,6 +192,9 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		}
 		return result, err
 	})
+	if err == nil {
+		err = t.applyRules()
+	}
 	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}

@@ -115,7 +115,8 @@ func (t *transaction) getReplacedContent(existing *Entry) (Content, error) {
 	if existing == nil || !existing.IsFile() || t.isFormat1Command {
 		return Content{}, nil
 	}
-	return t.RequireContent(existing.Content)
+	content, err := t.RequireContent(existing.Content)
+	return content.withoutRulePins(), err
 }
 
 // inheritPolicy gives a pending content the policy of existing, which may be nil, and returns the content of that.

@@ -51,6 +51,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 		if index == 0 && request.GetKeepsMinReplicas() && source.Policy.MinReplicas < replaced.Policy.MinReplicas {
 			return nil, reject(connect.CodeAborted, "%q has k = %d, but its first source has k = %d", path, replaced.Policy.MinReplicas, source.Policy.MinReplicas)
 		} else if index == 0 {
+			source.Policy = source.Policy.WithoutRules()
 			content.Policy = source.Policy
 			content.Policy.Retention = 0 // that of a source only collects abandoned parts
 			// The parts have too few replicas to inherit a higher k, but repair reaches that many.

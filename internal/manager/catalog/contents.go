@@ -27,10 +27,13 @@ type Content struct {
 	// Additions says who asked for the replicas above k. The owner is charged for any others.
 	Additions []ReplicaAddition
 	Checksums *pb.Checksums // nil if none is known
+	// FormerRuleSites have lost a rule's pin, so their replicas are the first to be trimmed.
+	FormerRuleSites []exnode.Site
 
 	directory   DirectoryID // of a saved content's entry
 	name        string
 	tailOrigin  tailOrigin
+	rulePins    []*pb.RulePin // see rulepins.go; they are never modified
 	pendingMode uint32        // the mode that a pending content's file will have
 	piece       *pb.Piece     // set if a pending content is a shard's whole share of its file
 	charged     contentCharge // as of the stored record; writeContent charges the difference
@@ -58,8 +61,10 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		name:          string(record.GetName()),
 		pendingMode:   record.GetPendingMode(),
 		piece:         record.GetPiece(),
+		rulePins:      record.GetRulePins(),
 		tailOrigin:    tailOrigin{record.GetTailOffset(), exnode.ContentID(record.GetTailContentId())},
 	}
+	content.FormerRuleSites = pbconv.ConvertStrings[exnode.Site](record.GetFormerRuleSites())
 	content.charged = content.getCharge()
 	return content, err
 }
@@ -118,6 +123,8 @@ func (t *transaction) writeContent(content *Content) {
 		Name:          []byte(content.name),
 		TailOffset:    content.tailOrigin.offset,
 		TailContentId: uint64(content.tailOrigin.content),
+
+		RulePins: content.rulePins, FormerRuleSites: pbconv.ConvertStrings[string](content.FormerRuleSites),
 	}
 	if content.IsPending() {
 		record.Path, record.PendingMode, record.Piece = []byte(content.Path), content.pendingMode, content.piece

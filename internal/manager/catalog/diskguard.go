@@ -33,7 +33,7 @@ func (g *diskGuard) isSpaceLow() bool {
 
 func enlargesCatalog(command *pb.Command) bool {
 	switch command.GetOperation().(type) {
-	case *pb.Command_MakeDirectory, *pb.Command_OpenUpload, *pb.Command_SaveFiles, *pb.Command_Concatenate:
+	case *pb.Command_MakeDirectory, *pb.Command_OpenUpload, *pb.Command_SaveFiles, *pb.Command_Concatenate, *pb.Command_AddRule:
 		return true
 	default:
 		return false

@@ -172,7 +172,13 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 		if isHidden[content.ID] {
 			size = 0
 		}
-		ownerBytes[content.Owner] += size * int64(1+content.Policy.TargetReplicas-content.Policy.MinReplicas)
+		ownerBytes[content.Owner] += size * int64(1+content.Policy.WithoutRules().TargetReplicas-content.Policy.MinReplicas)
+		isCharged := map[[2]string]bool{}
+		for _, pin := range content.ListRulePins() {
+			if pair := [2]string{pin.GetUser(), pin.GetSite()}; !isCharged[pair] {
+				ownerBytes[pin.GetUser()], isCharged[pair] = ownerBytes[pin.GetUser()]+size, true
+			}
+		}
 		for _, addition := range content.Additions {
 			ownerBytes[content.Owner] -= size * int64(addition.Replicas)
 			ownerBytes[addition.User] += size * int64(addition.Replicas)

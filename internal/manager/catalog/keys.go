@@ -11,6 +11,7 @@ import (
 const (
 	tableTask         = '3' // see tasks.go
 	tableTaskContent  = '4' // task, content -> ReplicaAddition
+	tableRule         = '1' // rule -> RuleRecord
 	tableAuditBacklog = 'A' // depot -> earliest period that the audit has missed
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID

@@ -199,6 +199,8 @@ func (t *transaction) recordArrival(entry Entry) {
 	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: true})
 	if entry.IsDirectory() {
 		t.recordChange(Change{Kind: TreeArrived, Path: entry.Path})
+	} else {
+		t.recheckedPaths = append(t.recheckedPaths, entry.Path)
 	}
 }
 

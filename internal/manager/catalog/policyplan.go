@@ -35,16 +35,18 @@ func (e PolicyEditor) mayWrite(file File) bool {
 
 // IsInEffect reports whether a file's policy still includes the change.
 func (e PolicyEditor) IsInEffect(file File) bool {
+	file.Content = file.withoutRulePins()
 	return e.change.IsInEffect(file.Policy) || e.change.IsTrim && !e.mayWrite(file) && e.change.isWithdrawn(file.Content, e.caller.GetName())
 }
 
-// editFile returns a file's content with the change applied.
-func (e PolicyEditor) editFile(file File, onlineSites []exnode.Site) (_ Content, err error) {
+// editFile returns a file's content with the change applied. The file is without its rules' pins, which add ruleSites.
+func (e PolicyEditor) editFile(file File, onlineSites, ruleSites []exnode.Site) (_ Content, err error) {
 	var usedSites, completeSites []exnode.Site
 	if len(e.change.Sites) > 0 {
 		if usedSites, completeSites, err = e.reader.sampleSites(file.ID); err != nil {
 			return Content{}, err
 		}
+		usedSites, completeSites = exnode.SubtractSites(usedSites, ruleSites), append(completeSites, ruleSites...)
 	}
 	var policy exnode.Policy
 	switch isWriter, user := e.mayWrite(file), e.caller.GetName(); {
@@ -147,14 +149,14 @@ func (e PolicyEditor) planFile(file File, onlineSites []exnode.Site) (policyEdit
 			return policyEdit{}, err
 		}
 	}
-	content, err := e.editFile(file, onlineSites)
+	content, err := e.editFile(File{file.withoutRulePins(), file.Entry}, onlineSites, file.Policy.RuleSites)
 	if err != nil && !e.access.Permits(RightReach, file.Entry) { // the message has its path
 		err = e.access.CheckRead(file.Entry)
 	}
 	user := e.caller.GetName()
 	hasSamePins := len(content.getAddition(user).PinnedSites) == len(file.getAddition(user).PinnedSites)
-	isChanged := !isSamePlacement(content.Policy, file.Policy) || !hasSamePins && !e.reader.predatesFormat(4)
-	return policyEdit{before: file.Content, after: content, isChanged: isChanged}, err
+	isChanged := !isSamePlacement(content.Policy, file.Policy.WithoutRules()) || !hasSamePins && !e.reader.predatesFormat(4)
+	return policyEdit{before: file.Content, after: e.reader.restoreRulePins(content, file.Content), isChanged: isChanged}, err
 }
 
 func isSamePlacement(a, b exnode.Policy) bool {

@@ -42,7 +42,8 @@ func (t *transaction) inheritFilePolicy(replacedEntry, successor Entry) error {
 	if err != nil {
 		return err
 	}
-	content, err := t.RequireContent(successor.Content)
+	original, err := t.RequireContent(successor.Content)
+	content, replaced := original.withoutRulePins(), replaced.withoutRulePins()
 	if err == nil {
 		replaced.Size = 0 // it has left its path, so no refund is still to come
 		replaced, err = t.withdrawAdditionsOverQuota(replaced, content.Size)
@@ -67,6 +68,7 @@ func (t *transaction) inheritFilePolicy(replacedEntry, successor Entry) error {
 		content.Policy.TargetReplicas -= addedCount
 		content.setPolicy(policy, t.caller.GetName()) // only the caller's quota is checked
 	}
+	content = t.restoreRulePins(content, original)
 	t.writeContent(&content)
 	t.setReassessOffset(ExtentID{Content: content.ID})
 	return nil

@@ -54,6 +54,9 @@ func (t *transaction) reassessChanged(contents []Content) error {
 	slices.SortFunc(contents, func(a, b Content) int { return cmp.Compare(a.ID, b.ID) })
 	budget := policyBatchSize
 	for _, content := range contents {
+		if len(content.rulePins) > 0 && len(content.Policy.ExcludedSites) > 0 && content.Path != "" {
+			t.recheckedPaths = append(t.recheckedPaths, content.Path)
+		}
 		if isQueued = isQueued || content.ExtentCount >= int64(budget); isQueued {
 			t.setReassessOffset(ExtentID{Content: content.ID})
 			continue

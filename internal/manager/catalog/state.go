@@ -79,6 +79,7 @@ type state struct {
 	depotUsage    usageTable
 	ledger        ledger // its maps are replaced, never modified
 	uploadRows    uploadTable
+	rules         []rule // in order of ID
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest
 	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
@@ -163,7 +164,7 @@ func (r *reader) loadState() error {
 		return err
 	}
 	r.isDigestUnconfirmed = r.digest == nil || record.GetIsDigestUnconfirmed()
-	return cmp.Or(r.loadDepots(), r.loadUploadRows())
+	return cmp.Or(r.loadDepots(), r.loadUploadRows(), r.loadRules())
 }
 
 func (t *transaction) applySettings(message *pb.Settings) error {

@@ -45,6 +45,8 @@ type summary struct {
 	users map[string]userShare
 	space admission.Demand
 	marks map[UploadID]int64 // the number of directories that each upload has marked
+
+	rulePins map[uint64]Totals // the files that each rule has pinned
 }
 
 func (s *summary) addShare(user string, change userShare, sign int64) {
@@ -70,6 +72,15 @@ func (s *summary) addMarks(upload UploadID, count int64) {
 	}
 }
 
+func (s *summary) addRulePins(ruleID uint64, pinned Totals, sign int64) {
+	if s.rulePins == nil {
+		s.rulePins = map[uint64]Totals{}
+	}
+	if s.rulePins[ruleID] = s.rulePins[ruleID].add(pinned, sign); s.rulePins[ruleID] == (Totals{}) {
+		delete(s.rulePins, ruleID)
+	}
+}
+
 // add adds other if sign is 1, or subtracts it if sign is -1.
 func (s *summary) add(other summary, sign int64) {
 	for user, share := range other.users {
@@ -77,6 +88,9 @@ func (s *summary) add(other summary, sign int64) {
 	}
 	for upload, count := range other.marks {
 		s.addMarks(upload, sign*count)
+	}
+	for ruleID, pinned := range other.rulePins {
+		s.addRulePins(ruleID, pinned, sign)
 	}
 	if len(other.space.Classes)+len(other.space.Pins) == 0 {
 		return
@@ -121,6 +135,9 @@ func (s summary) encode() *pb.Summary {
 	for _, upload := range slices.Sorted(maps.Keys(s.marks)) {
 		message.Marks = append(message.Marks, &pb.Summary_Marks{UploadId: uint64(upload), Count: s.marks[upload]})
 	}
+	for _, id := range slices.Sorted(maps.Keys(s.rulePins)) {
+		message.RulePins = append(message.RulePins, &pb.Summary_RulePins{RuleId: id, Files: s.rulePins[id].Files, Bytes: s.rulePins[id].Bytes})
+	}
 	return message
 }
 
@@ -134,6 +151,9 @@ func decodeSummary(message *pb.Summary) summary {
 	}
 	for _, marks := range message.GetMarks() {
 		decoded.addMarks(UploadID(marks.GetUploadId()), marks.GetCount())
+	}
+	for _, pins := range message.GetRulePins() {
+		decoded.addRulePins(pins.GetRuleId(), Totals{Files: pins.GetFiles(), Bytes: pins.GetBytes()}, 1)
 	}
 	return decoded
 }

@@ -50,7 +50,7 @@ func (r *reader) ScanTaskContents(task *pb.TaskRecord, first exnode.ContentID) S
 			}
 			if !isLive {
 				return Content{ID: id}, err
-			} else if IsRuleTask(task) || editor.change.IsInEffect(content.Policy) {
+			} else if IsRuleTask(task) || editor.change.IsInEffect(content.Policy.WithoutRules()) {
 				return content, nil
 			}
 			entry, err := access.requireEntryOf(content)
@@ -171,6 +171,8 @@ func (t *transaction) advanceTask(command *pb.AdvanceTaskCommand) error {
 		return cmp.Or(err, openErr)
 	case task.GetState() >= pb.TaskState_TASK_STATE_CANCELLING:
 		return t.forgetTaskContents(task)
+	case IsRuleTask(task):
+		return t.advanceRule(task)
 	case task.GetState() == pb.TaskState_TASK_STATE_CHECKING:
 		task.State, task.Checked = pb.TaskState_TASK_STATE_APPLYING, command.GetChecked()
 		err = t.admitPolicyCost(task.GetOwner(), t.space, decodePolicyCost(command.GetCost()))
@@ -196,6 +198,23 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 	if len(task.GetCursor()) == 0 {
 		task.WalkRevision, task.WalkCount = uint64(t.revision), task.GetWalkCount()+1
 	}
+	t.recordTaskPage(task, page)
+	if page.nextCursor == "" {
+		tree, err := t.GetTree(root)
+		if err != nil {
+			return err
+		} else if tree.LastMove <= Revision(task.GetWalkRevision()) {
+			task.State = pb.TaskState_TASK_STATE_RUNNING
+		} else if task.GetWalkCount() == maxTaskWalks {
+			return reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
+		}
+	}
+	t.writeTask(task)
+	return t.writePolicies(page.listChanged())
+}
+
+// recordTaskPage adds the files of a page to those that a task follows.
+func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 	progress := task.GetProgress()
 	for _, edit := range page.edits {
 		before, after := edit.before.getAddition(task.GetOwner()), edit.after.getAddition(task.GetOwner())
@@ -206,18 +225,6 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 	}
 	progress.RemainingBytes, progress.WaitReason = progress.GetTotalBytes(), ""
 	task.Cursor, task.Applied = []byte(page.nextCursor), page.addToTotals(task.GetApplied())
-	if page.nextCursor == "" {
-		tree, err := t.GetTree(root)
-		if err != nil {
-			return err
-		} else if IsRuleTask(task) || tree.LastMove <= Revision(task.GetWalkRevision()) {
-			task.State = pb.TaskState_TASK_STATE_RUNNING
-		} else if task.GetWalkCount() == maxTaskWalks {
-			return reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
-		}
-	}
-	t.writeTask(task)
-	return t.writePolicies(page.listChanged())
 }
 
 // forgetTaskContents deletes one page of a task's rows, and stores the task. If that is being cancelled, it withdraws their additions.
@@ -234,8 +241,9 @@ func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
 			if err != nil {
 				return err
 			} else if found {
-				content.withdrawTaskAddition(task.GetOwner(), added)
-				changed = append(changed, content)
+				edited := content.withoutRulePins()
+				edited.withdrawTaskAddition(task.GetOwner(), added)
+				changed = append(changed, t.restoreRulePins(edited, content))
 			}
 		}
 	}

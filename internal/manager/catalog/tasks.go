@@ -79,10 +79,10 @@ func (t *transaction) writeTask(task *pb.TaskRecord) {
 }
 
 // countOwnerTasks adds to the counts of a user's tasks, and returns the sums.
-func (t *transaction) countOwnerTasks(owner string, startedCount, endedCount uint64) (*pb.TaskOwnerRecord, error) {
+func (t *transaction) countOwnerTasks(owner string, startedCount int64, endedCount uint64) (*pb.TaskOwnerRecord, error) {
 	rowKey := newKey(tableTask).withString(taskRowOwner).withString(owner)
 	stored, _, err := rowstore.Get(&t.rows, rowKey, rowstore.DecodeMessage[pb.TaskOwnerRecord])
-	counts := &pb.TaskOwnerRecord{StartedCount: stored.GetStartedCount() + startedCount, EndedCount: stored.GetEndedCount() + endedCount}
+	counts := &pb.TaskOwnerRecord{StartedCount: stored.GetStartedCount() + uint64(startedCount), EndedCount: stored.GetEndedCount() + endedCount}
 	t.setMessage(rowKey, counts)
 	return counts, err
 }
@@ -94,8 +94,8 @@ func (t *transaction) startTask(task *pb.TaskRecord) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// The managers start a withdrawal themselves, so it must not be refused.
-	if counts.GetStartedCount()-counts.GetEndedCount() > maxUserTasks && task.GetKind() != pb.TaskKind_TASK_KIND_RULE_WITHDRAWAL {
+	// The managers start the tasks of rules themselves, so those must not be refused. The number of rules bounds them.
+	if counts.GetStartedCount()-counts.GetEndedCount() > maxUserTasks && !IsRuleTask(task) {
 		return 0, reject(connect.CodeResourceExhausted, "%s has %d open tasks, which is the limit", task.GetOwner(), maxUserTasks)
 	}
 	lastIDKey := newKey(tableTask).withString(taskRowLastID)
@@ -180,6 +180,12 @@ func (t *transaction) endTask(task *pb.TaskRecord, state pb.TaskState) error {
 
 // closeTask makes an ended task a part of the history, in which it replaces the oldest once its owner has maxUserTasks.
 func (t *transaction) closeTask(task *pb.TaskRecord) error {
+	if task.GetIsRescan() {
+		t.deleteRow(encodeTaskKey(taskRowOpen, task.GetId()))
+		t.deleteRow(encodeTaskKey(taskRowRecord, task.GetId()))
+		_, err := t.countOwnerTasks(task.GetOwner(), -1, 0)
+		return err
+	}
 	counts, countErr := t.countOwnerTasks(task.GetOwner(), 0, 1)
 	ringKey := encodeTaskKey(taskRowRing, counts.GetEndedCount()%maxUserTasks).withString(task.GetOwner())
 	oldestID, found, err := rowstore.Get(&t.rows, ringKey, decodeInt64Value)

@@ -35,6 +35,7 @@ type transaction struct {
 	stepEntryCount   int           // see maxStepEntries
 	changedOutputs   []DirectoryID // see unpublishChangedOutputs
 	markEdits        markEdits
+	recheckedPaths   []string // of saved files whose rule pins may have become wrong
 	// hasAccessTombstones caches mayHaveAccessTombstone.
 	hasAccessTombstones *bool
 	reservations        reservationCheck

@@ -164,7 +164,7 @@ func (e *extentState) isAwaited(index int) bool {
 
 // chooseSurvivors returns up to the target count of the verified replicas, at
 // distinct sites: pinned ones first and those that may not stay last; within
-// each rank, those with the least penalty, and then the oldest.
+// each rank, those with the least penalty, then those that no rule has released, and then the oldest.
 func (e *extentState) chooseSurvivors(verified []int) []int {
 	rankReplica := func(index int) int {
 		switch {
@@ -178,8 +178,10 @@ func (e *extentState) chooseSurvivors(verified []int) []int {
 			return 1
 		}
 	}
+	formerSites := e.content.FormerRuleSites
 	compareReplicas := func(a, b int) int {
-		return cmp.Or(rankReplica(a)-rankReplica(b), cmp.Compare(e.getSurvivorPenalty(a), e.getSurvivorPenalty(b)))
+		return cmp.Or(rankReplica(a)-rankReplica(b), cmp.Compare(e.getSurvivorPenalty(a), e.getSurvivorPenalty(b)),
+			slices.Index(formerSites, e.resolved[a].Depot.Site)-slices.Index(formerSites, e.resolved[b].Depot.Site))
 	}
 	var survivors []int
 	var sites []exnode.Site

@@ -82,6 +82,9 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	}
 	response := result.GetOpenUpload()
 	response.Depots, response.DepotsVersion = list.depots, list.version
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	response.RuleHints = view.ListRuleHints(catalog.Upload{Root: string(request.GetRoot()), Owner: catalog.GetCaller(ctx).GetName()})
 	return response, nil
 }
 
@@ -106,6 +109,7 @@ func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequ
 	} else if err != nil {
 		return nil, err
 	}
+	response.RuleHints = view.ListRuleHints(upload)
 	response.Run, err = view.GetRunStatus(upload)
 	return response, cmp.Or(uploadErr, err)
 }

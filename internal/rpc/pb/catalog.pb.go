@@ -70,7 +70,6 @@ type Command struct {
 	//	*Command_UpdateTask
 	//	*Command_AddRule
 	//	*Command_RemoveRule
-	//	*Command_AdvanceRule
 	//	*Command_AddPrincipal
 	//	*Command_CreateToken
 	//	*Command_Enroll
@@ -502,15 +501,6 @@ func (x *Command) GetRemoveRule() *RemoveRuleRequest {
 	return nil
 }
 
-func (x *Command) GetAdvanceRule() *AdvanceRuleCommand {
-	if x != nil {
-		if x, ok := x.Operation.(*Command_AdvanceRule); ok {
-			return x.AdvanceRule
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetAddPrincipal() *Principal {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddPrincipal); ok {
@@ -775,10 +765,6 @@ type Command_RemoveRule struct {
 	RemoveRule *RemoveRuleRequest `protobuf:"bytes,301,opt,name=remove_rule,json=removeRule,proto3,oneof"`
 }
 
-type Command_AdvanceRule struct {
-	AdvanceRule *AdvanceRuleCommand `protobuf:"bytes,302,opt,name=advance_rule,json=advanceRule,proto3,oneof"`
-}
-
 type Command_AddPrincipal struct {
 	AddPrincipal *Principal `protobuf:"bytes,60,opt,name=add_principal,json=addPrincipal,proto3,oneof"`
 }
@@ -903,8 +889,6 @@ func (*Command_AddRule) isCommand_Operation() {}
 
 func (*Command_RemoveRule) isCommand_Operation() {}
 
-func (*Command_AdvanceRule) isCommand_Operation() {}
-
 func (*Command_AddPrincipal) isCommand_Operation() {}
 
 func (*Command_CreateToken) isCommand_Operation() {}
@@ -957,6 +941,7 @@ type CommandResult struct {
 	//	*CommandResult_FinishRun
 	//	*CommandResult_ChangePolicy
 	//	*CommandResult_AddRule
+	//	*CommandResult_RemoveRule
 	//	*CommandResult_Enroll
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
@@ -1197,6 +1182,15 @@ func (x *CommandResult) GetAddRule() *RuleInfo {
 	return nil
 }
 
+func (x *CommandResult) GetRemoveRule() *RemoveRuleResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_RemoveRule); ok {
+			return x.RemoveRule
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetEnroll() *Principal {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_Enroll); ok {
@@ -1282,6 +1276,10 @@ type CommandResult_AddRule struct {
 	AddRule *RuleInfo `protobuf:"bytes,300,opt,name=add_rule,json=addRule,proto3,oneof"`
 }
 
+type CommandResult_RemoveRule struct {
+	RemoveRule *RemoveRuleResponse `protobuf:"bytes,301,opt,name=remove_rule,json=removeRule,proto3,oneof"`
+}
+
 type CommandResult_Enroll struct {
 	Enroll *Principal `protobuf:"bytes,62,opt,name=enroll,proto3,oneof"`
 }
@@ -1321,6 +1319,8 @@ func (*CommandResult_FinishRun) isCommandResult_Value() {}
 func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
 
 func (*CommandResult_AddRule) isCommandResult_Value() {}
+
+func (*CommandResult_RemoveRule) isCommandResult_Value() {}
 
 func (*CommandResult_Enroll) isCommandResult_Value() {}
 
@@ -4739,7 +4739,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xcc\x1d\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x86\x1d\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4796,8 +4796,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"updateTask\x128\n" +
 	"\badd_rule\x18\xac\x02 \x01(\v2\x1a.depotfs.v1.AddRuleRequestH\x00R\aaddRule\x12A\n" +
 	"\vremove_rule\x18\xad\x02 \x01(\v2\x1d.depotfs.v1.RemoveRuleRequestH\x00R\n" +
-	"removeRule\x12D\n" +
-	"\fadvance_rule\x18\xae\x02 \x01(\v2\x1e.depotfs.v1.AdvanceRuleCommandH\x00R\vadvanceRule\x12<\n" +
+	"removeRule\x12<\n" +
 	"\radd_principal\x18< \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\faddPrincipal\x12C\n" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
@@ -4810,7 +4809,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rrelease_paths\x18\xac\x01 \x01(\v2\x1f.depotfs.v1.ReleasePathsRequestH\x00R\freleasePaths\x12G\n" +
 	"\rconfirm_modes\x18\xa0\x01 \x01(\v2\x1f.depotfs.v1.ConfirmModesRequestH\x00R\fconfirmModes\x12V\n" +
 	"\x12repeat_revocations\x18\xa1\x01 \x01(\v2$.depotfs.v1.RepeatRevocationsCommandH\x00R\x11repeatRevocationsB\v\n" +
-	"\toperation\"\xa2\v\n" +
+	"\toperation\"\xe6\v\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -4840,7 +4839,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"finish_run\x18d \x01(\v2\x1d.depotfs.v1.FinishRunResponseH\x00R\tfinishRun\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x122\n" +
-	"\badd_rule\x18\xac\x02 \x01(\v2\x14.depotfs.v1.RuleInfoH\x00R\aaddRule\x12/\n" +
+	"\badd_rule\x18\xac\x02 \x01(\v2\x14.depotfs.v1.RuleInfoH\x00R\aaddRule\x12B\n" +
+	"\vremove_rule\x18\xad\x02 \x01(\v2\x1e.depotfs.v1.RemoveRuleResponseH\x00R\n" +
+	"removeRule\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
 	"\x05value\"\x84\x01\n" +
 	"\x06Caller\x12\x12\n" +
@@ -5236,35 +5237,35 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*UpdateTaskCommand)(nil),                 // 67: depotfs.v1.UpdateTaskCommand
 	(*AddRuleRequest)(nil),                    // 68: depotfs.v1.AddRuleRequest
 	(*RemoveRuleRequest)(nil),                 // 69: depotfs.v1.RemoveRuleRequest
-	(*AdvanceRuleCommand)(nil),                // 70: depotfs.v1.AdvanceRuleCommand
-	(*Principal)(nil),                         // 71: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 72: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 73: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 74: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 75: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 76: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),                // 77: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 78: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 79: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 80: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 81: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 82: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 83: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 84: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 85: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 86: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 87: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 88: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 89: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 90: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 91: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 92: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 93: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 94: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 95: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 96: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 97: depotfs.v1.ChangePolicyResponse
-	(*RuleInfo)(nil),                          // 98: depotfs.v1.RuleInfo
+	(*Principal)(nil),                         // 70: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 71: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 72: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 73: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 74: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 75: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),                // 76: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 77: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 78: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 79: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 80: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 81: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 82: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 83: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 84: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 85: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 86: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 87: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 88: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 89: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 90: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 91: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 92: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 93: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 94: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 95: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 96: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 97: depotfs.v1.RuleInfo
+	(*RemoveRuleResponse)(nil),                // 98: depotfs.v1.RemoveRuleResponse
 	(*OpenUploadRequest)(nil),                 // 99: depotfs.v1.OpenUploadRequest
 	(*UpdateUploadRequest)(nil),               // 100: depotfs.v1.UpdateUploadRequest
 	(*UploadToken)(nil),                       // 101: depotfs.v1.UploadToken
@@ -5327,38 +5328,38 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	67,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
 	68,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
 	69,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
-	70,  // 40: depotfs.v1.Command.advance_rule:type_name -> depotfs.v1.AdvanceRuleCommand
-	71,  // 41: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	72,  // 42: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	73,  // 43: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	74,  // 44: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	75,  // 45: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	76,  // 46: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	77,  // 47: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	78,  // 48: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	79,  // 49: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	80,  // 50: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	81,  // 51: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	82,  // 52: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
-	8,   // 53: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 54: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	83,  // 55: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	84,  // 56: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	85,  // 57: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	86,  // 58: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	87,  // 59: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	88,  // 60: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	89,  // 61: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	90,  // 62: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	91,  // 63: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	92,  // 64: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	93,  // 65: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	94,  // 66: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	95,  // 67: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	96,  // 68: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	97,  // 69: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	98,  // 70: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
-	71,  // 71: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	70,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	71,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	72,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	73,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	74,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	75,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	76,  // 46: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	77,  // 47: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	78,  // 48: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	79,  // 49: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	80,  // 50: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	81,  // 51: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 52: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 53: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	82,  // 54: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	83,  // 55: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	84,  // 56: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	85,  // 57: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	86,  // 58: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	87,  // 59: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	88,  // 60: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	89,  // 61: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	90,  // 62: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	91,  // 63: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	92,  // 64: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	93,  // 65: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	94,  // 66: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	95,  // 67: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	96,  // 68: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	97,  // 69: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	98,  // 70: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
+	70,  // 71: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	24,  // 72: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
 	38,  // 73: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
 	39,  // 74: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
@@ -5472,7 +5473,6 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_UpdateTask)(nil),
 		(*Command_AddRule)(nil),
 		(*Command_RemoveRule)(nil),
-		(*Command_AdvanceRule)(nil),
 		(*Command_AddPrincipal)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_Enroll)(nil),
@@ -5505,6 +5505,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_FinishRun)(nil),
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_AddRule)(nil),
+		(*CommandResult_RemoveRule)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}

@@ -394,6 +394,7 @@ func (x *RemoveRuleRequest) GetId() uint64 {
 
 type RemoveRuleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *RemoveRuleResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RemoveRuleResponse.ProtoReflect.Descriptor instead.
 func (*RemoveRuleResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RemoveRuleResponse) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
 }
 
 type RuleInfo struct {
@@ -682,51 +690,6 @@ func (x *RuleHint) GetRequiredMode() uint32 {
 	return 0
 }
 
-// AdvanceRuleCommand executes one bounded step of a rule's scans.
-type AdvanceRuleCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AdvanceRuleCommand) Reset() {
-	*x = AdvanceRuleCommand{}
-	mi := &file_depotfs_v1_rules_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AdvanceRuleCommand) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AdvanceRuleCommand) ProtoMessage() {}
-
-func (x *AdvanceRuleCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_rules_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AdvanceRuleCommand.ProtoReflect.Descriptor instead.
-func (*AdvanceRuleCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *AdvanceRuleCommand) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
 type RuleRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -745,14 +708,15 @@ type RuleRecord struct {
 	ScanTime        int64  `protobuf:"varint,12,opt,name=scan_time,json=scanTime,proto3" json:"scan_time,omitempty"`
 	ScanEntryCount  int64  `protobuf:"varint,13,opt,name=scan_entry_count,json=scanEntryCount,proto3" json:"scan_entry_count,omitempty"`
 	HasOutdatedGaps bool   `protobuf:"varint,14,opt,name=has_outdated_gaps,json=hasOutdatedGaps,proto3" json:"has_outdated_gaps,omitempty"` // files in the scope have changed since
-	TaskId          uint64 `protobuf:"varint,15,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	TaskId          uint64 `protobuf:"varint,15,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`                              // that applies it to the files that existed at its start, or that withdraws it
+	ScanTaskId      uint64 `protobuf:"varint,16,opt,name=scan_task_id,json=scanTaskId,proto3" json:"scan_task_id,omitempty"`                // that executes the first of scans
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RuleRecord) Reset() {
 	*x = RuleRecord{}
-	mi := &file_depotfs_v1_rules_proto_msgTypes[11]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +728,7 @@ func (x *RuleRecord) String() string {
 func (*RuleRecord) ProtoMessage() {}
 
 func (x *RuleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_rules_proto_msgTypes[11]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +741,7 @@ func (x *RuleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleRecord.ProtoReflect.Descriptor instead.
 func (*RuleRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RuleRecord) GetId() uint64 {
@@ -885,6 +849,13 @@ func (x *RuleRecord) GetTaskId() uint64 {
 	return 0
 }
 
+func (x *RuleRecord) GetScanTaskId() uint64 {
+	if x != nil {
+		return x.ScanTaskId
+	}
+	return 0
+}
+
 // RulePin is a rule's hold on one content.
 type RulePin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -898,7 +869,7 @@ type RulePin struct {
 
 func (x *RulePin) Reset() {
 	*x = RulePin{}
-	mi := &file_depotfs_v1_rules_proto_msgTypes[12]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +881,7 @@ func (x *RulePin) String() string {
 func (*RulePin) ProtoMessage() {}
 
 func (x *RulePin) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_rules_proto_msgTypes[12]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +894,7 @@ func (x *RulePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulePin.ProtoReflect.Descriptor instead.
 func (*RulePin) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RulePin) GetRuleId() uint64 {
@@ -966,7 +937,7 @@ type RuleRecord_Scan struct {
 
 func (x *RuleRecord_Scan) Reset() {
 	*x = RuleRecord_Scan{}
-	mi := &file_depotfs_v1_rules_proto_msgTypes[13]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +949,7 @@ func (x *RuleRecord_Scan) String() string {
 func (*RuleRecord_Scan) ProtoMessage() {}
 
 func (x *RuleRecord_Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_rules_proto_msgTypes[13]
+	mi := &file_depotfs_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +962,7 @@ func (x *RuleRecord_Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleRecord_Scan.ProtoReflect.Descriptor instead.
 func (*RuleRecord_Scan) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{11, 0}
+	return file_depotfs_v1_rules_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RuleRecord_Scan) GetPath() []byte {
@@ -1047,8 +1018,9 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\x11RemoveRuleRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x14\n" +
-	"\x12RemoveRuleResponse\"\x93\x03\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"-\n" +
+	"\x12RemoveRuleResponse\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\"\x93\x03\n" +
 	"\bRuleInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12+\n" +
@@ -1080,9 +1052,7 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\fREASON_LIMIT\x10\x05\"\\\n" +
 	"\bRuleHint\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.depotfs.v1.RuleScopeR\x05scope\x12#\n" +
-	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"$\n" +
-	"\x12AdvanceRuleCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xae\x05\n" +
+	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"\xd0\x05\n" +
 	"\n" +
 	"RuleRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1101,7 +1071,9 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\tscan_time\x18\f \x01(\x03R\bscanTime\x12(\n" +
 	"\x10scan_entry_count\x18\r \x01(\x03R\x0escanEntryCount\x12*\n" +
 	"\x11has_outdated_gaps\x18\x0e \x01(\bR\x0fhasOutdatedGaps\x12\x17\n" +
-	"\atask_id\x18\x0f \x01(\x04R\x06taskId\x1a|\n" +
+	"\atask_id\x18\x0f \x01(\x04R\x06taskId\x12 \n" +
+	"\fscan_task_id\x18\x10 \x01(\x04R\n" +
+	"scanTaskId\x1a|\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
@@ -1113,7 +1085,12 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\x04R\x06ruleId\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
-	"\fadds_replica\x18\x04 \x01(\bR\vaddsReplicaB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\fadds_replica\x18\x04 \x01(\bR\vaddsReplica2\xe8\x01\n" +
+	"\vRuleService\x12B\n" +
+	"\aAddRule\x12\x1a.depotfs.v1.AddRuleRequest\x1a\x1b.depotfs.v1.AddRuleResponse\x12H\n" +
+	"\tListRules\x12\x1c.depotfs.v1.ListRulesRequest\x1a\x1d.depotfs.v1.ListRulesResponse\x12K\n" +
+	"\n" +
+	"RemoveRule\x12\x1d.depotfs.v1.RemoveRuleRequest\x1a\x1e.depotfs.v1.RemoveRuleResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_rules_proto_rawDescOnce sync.Once
@@ -1128,7 +1105,7 @@ func file_depotfs_v1_rules_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_rules_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_depotfs_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_depotfs_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_depotfs_v1_rules_proto_goTypes = []any{
 	(RuleGap_Reason)(0),        // 0: depotfs.v1.RuleGap.Reason
 	(*RuleScope)(nil),          // 1: depotfs.v1.RuleScope
@@ -1141,10 +1118,9 @@ var file_depotfs_v1_rules_proto_goTypes = []any{
 	(*RuleInfo)(nil),           // 8: depotfs.v1.RuleInfo
 	(*RuleGap)(nil),            // 9: depotfs.v1.RuleGap
 	(*RuleHint)(nil),           // 10: depotfs.v1.RuleHint
-	(*AdvanceRuleCommand)(nil), // 11: depotfs.v1.AdvanceRuleCommand
-	(*RuleRecord)(nil),         // 12: depotfs.v1.RuleRecord
-	(*RulePin)(nil),            // 13: depotfs.v1.RulePin
-	(*RuleRecord_Scan)(nil),    // 14: depotfs.v1.RuleRecord.Scan
+	(*RuleRecord)(nil),         // 11: depotfs.v1.RuleRecord
+	(*RulePin)(nil),            // 12: depotfs.v1.RulePin
+	(*RuleRecord_Scan)(nil),    // 13: depotfs.v1.RuleRecord.Scan
 }
 var file_depotfs_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: depotfs.v1.AddRuleRequest.scope:type_name -> depotfs.v1.RuleScope
@@ -1155,11 +1131,17 @@ var file_depotfs_v1_rules_proto_depIdxs = []int32{
 	0,  // 5: depotfs.v1.RuleGap.reason:type_name -> depotfs.v1.RuleGap.Reason
 	1,  // 6: depotfs.v1.RuleHint.scope:type_name -> depotfs.v1.RuleScope
 	1,  // 7: depotfs.v1.RuleRecord.scope:type_name -> depotfs.v1.RuleScope
-	14, // 8: depotfs.v1.RuleRecord.scans:type_name -> depotfs.v1.RuleRecord.Scan
+	13, // 8: depotfs.v1.RuleRecord.scans:type_name -> depotfs.v1.RuleRecord.Scan
 	9,  // 9: depotfs.v1.RuleRecord.gaps:type_name -> depotfs.v1.RuleGap
 	9,  // 10: depotfs.v1.RuleRecord.Scan.gaps:type_name -> depotfs.v1.RuleGap
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
+	2,  // 11: depotfs.v1.RuleService.AddRule:input_type -> depotfs.v1.AddRuleRequest
+	4,  // 12: depotfs.v1.RuleService.ListRules:input_type -> depotfs.v1.ListRulesRequest
+	6,  // 13: depotfs.v1.RuleService.RemoveRule:input_type -> depotfs.v1.RemoveRuleRequest
+	3,  // 14: depotfs.v1.RuleService.AddRule:output_type -> depotfs.v1.AddRuleResponse
+	5,  // 15: depotfs.v1.RuleService.ListRules:output_type -> depotfs.v1.ListRulesResponse
+	7,  // 16: depotfs.v1.RuleService.RemoveRule:output_type -> depotfs.v1.RemoveRuleResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1171,16 +1153,16 @@ func file_depotfs_v1_rules_proto_init() {
 		return
 	}
 	file_depotfs_v1_rules_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_rules_proto_msgTypes[11].OneofWrappers = []any{}
+	file_depotfs_v1_rules_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_rules_proto_rawDesc), len(file_depotfs_v1_rules_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_depotfs_v1_rules_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_rules_proto_depIdxs,

@@ -169,6 +169,8 @@ type TaskRecord struct {
 	WalkRevision  uint64        `protobuf:"varint,16,opt,name=walk_revision,json=walkRevision,proto3" json:"walk_revision,omitempty"` // at which the last walk over the tree began
 	WalkCount     uint32        `protobuf:"varint,17,opt,name=walk_count,json=walkCount,proto3" json:"walk_count,omitempty"`
 	NextContentId uint64        `protobuf:"varint,21,opt,name=next_content_id,json=nextContentId,proto3" json:"next_content_id,omitempty"` // of the first file that the task has yet to forget
+	RuleId        uint64        `protobuf:"varint,300,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	IsRescan      bool          `protobuf:"varint,301,opt,name=is_rescan,json=isRescan,proto3" json:"is_rescan,omitempty"` // it only brings a rule's pins up to date, and leaves no history
 	Checked       *TaskTotals   `protobuf:"bytes,18,opt,name=checked,proto3" json:"checked,omitempty"`
 	Applied       *TaskTotals   `protobuf:"bytes,19,opt,name=applied,proto3" json:"applied,omitempty"`
 	Progress      *TaskProgress `protobuf:"bytes,20,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -330,6 +332,20 @@ func (x *TaskRecord) GetNextContentId() uint64 {
 		return x.NextContentId
 	}
 	return 0
+}
+
+func (x *TaskRecord) GetRuleId() uint64 {
+	if x != nil {
+		return x.RuleId
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetIsRescan() bool {
+	if x != nil {
+		return x.IsRescan
+	}
+	return false
 }
 
 func (x *TaskRecord) GetChecked() *TaskTotals {
@@ -1160,7 +1176,7 @@ var File_depotfs_v1_tasks_proto protoreflect.FileDescriptor
 const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/tasks.proto\x12\n" +
-	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\xa0\x06\n" +
+	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\xd8\x06\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1183,7 +1199,9 @@ const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\rwalk_revision\x18\x10 \x01(\x04R\fwalkRevision\x12\x1d\n" +
 	"\n" +
 	"walk_count\x18\x11 \x01(\rR\twalkCount\x12&\n" +
-	"\x0fnext_content_id\x18\x15 \x01(\x04R\rnextContentId\x120\n" +
+	"\x0fnext_content_id\x18\x15 \x01(\x04R\rnextContentId\x12\x18\n" +
+	"\arule_id\x18\xac\x02 \x01(\x04R\x06ruleId\x12\x1c\n" +
+	"\tis_rescan\x18\xad\x02 \x01(\bR\bisRescan\x120\n" +
 	"\achecked\x18\x12 \x01(\v2\x16.depotfs.v1.TaskTotalsR\achecked\x120\n" +
 	"\aapplied\x18\x13 \x01(\v2\x16.depotfs.v1.TaskTotalsR\aapplied\x124\n" +
 	"\bprogress\x18\x14 \x01(\v2\x18.depotfs.v1.TaskProgressR\bprogress\"\x82\x01\n" +

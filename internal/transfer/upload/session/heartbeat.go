@@ -56,6 +56,7 @@ func (s *Session) sendUpdate(ctx context.Context, request *pb.UpdateUploadReques
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
 		s.recordRunStatus(response.GetRun())
+		s.ruleHints.update(response.GetRuleHints())
 		s.mergeDepots(response)
 		s.schedulers.updateCandidates(s.readDirectory(s.depots))
 	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err),

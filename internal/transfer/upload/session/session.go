@@ -100,6 +100,7 @@ type Session struct {
 	contestOnce sync.Once
 
 	schedulers     schedulerSet
+	ruleHints      ruleHints
 	scheduler      *replicate.Scheduler // for Policy
 	window         *semaphore.Weighted
 	saver          saver
@@ -149,6 +150,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.stagingName = string(response.GetStagingName())
 	s.depots, s.depotsVersion = response.GetDepots(), response.GetDepotsVersion()
 	s.recordRunStatus(response.GetRun())
+	s.ruleHints.update(response.GetRuleHints())
 	s.completion.isDisabled.Store(response.GetRun() != nil)
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())

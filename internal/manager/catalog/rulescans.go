@@ -1,0 +1,305 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	// maxRuleScans bounds a rule's queue. Beyond it, the waiting scans merge into one of their common ancestor.
+	maxRuleScans = 16
+	// ruleStepRows bounds one step of a scan. Rules may add as much to any command, and then once more its own work.
+	ruleStepRows = 8192
+	// A rule with gaps is scanned again after maxRetryDelay, or after minRetryDelay if files have changed.
+	// In a large tree it waits for retryDelayPerEntry, so that retries take well under 1% of the catalog's time.
+	minRetryDelay, maxRetryDelay, retryDelayPerEntry = 2 * time.Second, time.Minute, 2 * time.Millisecond
+)
+
+func findCommonAncestor(ancestor, path string) string {
+	for ancestor != rootPath && !exnode.IsWithin(path, ancestor) {
+		ancestor, _ = splitPath(ancestor)
+	}
+	return ancestor
+}
+
+// requestScan modifies the rule's record.
+func (r rule) requestScan(path string) {
+	isCovering := func(scan *pb.RuleRecord_Scan) bool {
+		return len(scan.GetCursor()) == 0 && exnode.IsWithin(path, string(scan.GetPath()))
+	}
+	if slices.ContainsFunc(r.GetScans(), isCovering) {
+		return
+	} else if len(r.GetScans()) == maxRuleScans {
+		for _, scan := range r.GetScans()[1:] {
+			path = findCommonAncestor(path, string(scan.GetPath()))
+		}
+		r.Scans = r.Scans[:1]
+	}
+	r.Scans = append(r.Scans, &pb.RuleRecord_Scan{Path: []byte(path)})
+}
+
+func (r rule) isRetryDue(now Time) bool {
+	delay := maxRetryDelay
+	if r.GetHasOutdatedGaps() {
+		delay = minRetryDelay
+	}
+	delay = max(delay, time.Duration(r.GetScanEntryCount())*retryDelayPerEntry)
+	return len(r.GetScans()) == 0 && (len(r.GetGaps()) > 0 || r.GetHasOutdatedGaps()) && now.Sub(Time(r.GetScanTime())) >= delay
+}
+
+func (r rule) lacksSpaceOrQuota() bool {
+	return slices.ContainsFunc(r.GetGaps(), func(gap *pb.RuleGap) bool {
+		return gap.GetReason() == pb.RuleGap_REASON_QUOTA || gap.GetReason() == pb.RuleGap_REASON_SPACE
+	})
+}
+
+// recordGaps takes the gaps in a part of the scope, which may have been counted before. The next whole scan counts exactly.
+func (r rule) recordGaps(gaps []*pb.RuleGap) {
+	for _, gap := range gaps {
+		r.Gaps = mergeGap(r.Gaps, gap, func(a, b int64) int64 { return max(a, b) })
+	}
+	r.HasOutdatedGaps = r.GetHasOutdatedGaps() || len(r.GetGaps()) > 0
+}
+
+// restartScans stores a rule whose record may be modified. It replaces its tasks by one that scans path first and follows the replicas.
+func (t *transaction) restartScans(updated rule, path string) error {
+	waiting := updated.GetScans()
+	updated.Scans = []*pb.RuleRecord_Scan{{Path: []byte(path)}}
+	for _, scan := range waiting {
+		updated.requestScan(string(scan.GetPath()))
+	}
+	if err := cmp.Or(t.stopTask(updated.GetTaskId()), t.stopTask(updated.GetScanTaskId()), t.startScanTask(updated, false)); err != nil {
+		return err
+	}
+	updated.TaskId = updated.GetScanTaskId()
+	t.writeRule(updated)
+	return nil
+}
+
+// startScanTask modifies the rule's record.
+func (t *transaction) startScanTask(r rule, isRescan bool) (err error) {
+	task := &pb.TaskRecord{
+		Kind: pb.TaskKind_TASK_KIND_RULE, Owner: r.GetOwner(), IsOwnerAdmin: r.GetIsAdmin(), RuleId: r.GetId(), IsRescan: isRescan,
+		Path: []byte(r.path), Change: &pb.PolicyChange{Sites: []string{string(r.site)}},
+	}
+	if r.GetHasEnded() {
+		task.Kind, task.Change = pb.TaskKind_TASK_KIND_RULE_WITHDRAWAL, &pb.PolicyChange{Trim: true}
+	}
+	r.ScanTaskId, err = t.startTask(task)
+	return err
+}
+
+// advanceRule executes one step of the scan of a rule's task.
+func (t *transaction) advanceRule(task *pb.TaskRecord) error {
+	index, _ := t.findRule(task.GetRuleId())
+	current := t.rules[index].clone()
+	scan := current.GetScans()[0]
+	isWhole := exnode.IsWithin(current.path, string(scan.GetPath()))
+	if isWhole && len(scan.GetCursor()) == 0 {
+		current.HasOutdatedGaps = false
+	}
+	gaps, err := t.advanceScan(current, scan, task)
+	if err != nil {
+		return err
+	} else if !isWhole {
+		current.recordGaps(gaps)
+	}
+	for _, gap := range gaps {
+		scan.Gaps = mergeGap(scan.Gaps, gap, sumCounts)
+	}
+	if len(scan.GetCursor()) == 0 {
+		task.State = pb.TaskState_TASK_STATE_RUNNING
+		if current.Scans, current.ScanTaskId = current.Scans[1:], 0; isWhole {
+			current.Gaps, current.ScanTime, current.ScanEntryCount = scan.GetGaps(), int64(t.time), scan.GetEntryCount()
+		}
+	}
+	if current.GetHasEnded() && len(current.GetScans()) == 0 {
+		t.rules = slices.Concat(t.rules[:index], t.rules[index+1:])
+		t.deleteRow(encodeRuleKey(current.GetId()))
+	} else {
+		t.writeRule(current)
+	}
+	if task.GetIsRescan() && len(scan.GetCursor()) == 0 {
+		return t.endTask(task, pb.TaskState_TASK_STATE_DONE)
+	}
+	t.writeTask(task)
+	return nil
+}
+
+// advanceScan leaves the scan's cursor empty at its end. It enters only the directories that have pins of the rule, or may get some.
+func (t *transaction) advanceScan(current rule, scan *pb.RuleRecord_Scan, task *pb.TaskRecord) ([]*pb.RuleGap, error) {
+	applier := t.newRuleApplier(current)
+	defer applier.extents.Close()
+	walk := Walk{Start: string(scan.GetCursor()), Descend: func(directory Entry) (bool, error) {
+		pinned, err := t.countRulePins(current.GetId(), directory.Directory)
+		isAbove := !current.GetHasEnded() && directory.Path != current.path && exnode.IsWithin(current.path, directory.Path)
+		return pinned.Files > 0 || isAbove || applier.owner.MayRead(directory) && applier.selectsEntry(directory), err
+	}}
+	scan.Cursor = nil
+	root, found, err := t.GetEntry(string(scan.GetPath()))
+	if !found {
+		return nil, err
+	}
+	firstCount := scan.GetEntryCount()
+	for entry, err := range t.scanTree(root, walk) {
+		if err == nil && t.budget.rowCount > ruleStepRows && scan.GetEntryCount() > firstCount {
+			scan.Cursor = []byte(entry.SortKey())
+			break
+		} else if err == nil {
+			err = applier.visitEntry(entry)
+		}
+		if scan.EntryCount++; err != nil {
+			return nil, err
+		}
+	}
+	err = applier.writePins()
+	if !task.GetIsRescan() {
+		var page policyPage
+		for _, change := range slices.Concat(applier.pinned, applier.unpinned) {
+			page.edits = append(page.edits, policyEdit{before: change.before, after: change.Content, isChanged: true})
+		}
+		t.recordTaskPage(task, page)
+	}
+	return applier.gaps, err
+}
+
+// ruleTargets is what a command has changed that may concern rules.
+type ruleTargets struct {
+	entries, trees []Entry
+	ancestor       string          // of the final paths of them all
+	pinningRules   map[uint64]bool // those with a pin on any of them
+}
+
+// applyRules ends a command that has succeeded, so that no rule can fail it. Its caller is not charged for the work.
+func (t *transaction) applyRules() error {
+	if t.predatesFormat(5) || len(t.changes)+len(t.recheckedPaths) == 0 {
+		return nil
+	}
+	defer func(budget workBudget) { t.budget = budget }(t.budget)
+	maxRowCount := 2*t.budget.rowCount + ruleStepRows
+	targets, err := t.listRuleTargets()
+	if err != nil || targets.ancestor == "" {
+		return err
+	} else if err := cmp.Or(t.propagateChanges(), t.flushCharges()); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(targets.pinningRules)) {
+		if _, found := t.findRule(id); !found { // the pin was in the trash when its rule ended
+			ended := rule{RuleRecord: &pb.RuleRecord{Id: id, HasEnded: true}}
+			ended.requestScan(targets.ancestor)
+			t.writeRule(ended)
+		}
+	}
+	for _, current := range t.rules {
+		if hasPins := targets.pinningRules[current.GetId()]; hasPins || current.overlaps(targets.ancestor) {
+			current = current.clone()
+			if err := t.applyRule(current, targets, maxRowCount); err != nil {
+				return err
+			}
+			t.writeRule(current)
+		}
+	}
+	return nil
+}
+
+// applyRule leaves the targets to a scan if they are trees, exceed maxRowCount, or cannot be admitted for lack of an estimate of space.
+func (t *transaction) applyRule(current rule, targets ruleTargets, maxRowCount int) error {
+	if t.budget.rowCount > maxRowCount {
+		current.requestScan(targets.ancestor)
+		return nil
+	}
+	for _, tree := range targets.trees {
+		if t.budget.chargeWork(1, 0); targets.pinningRules[current.GetId()] || current.overlaps(getFinalPath(tree.Path)) {
+			current.requestScan(tree.Path)
+		}
+	}
+	applier := t.newRuleApplier(current)
+	defer applier.extents.Close()
+	for _, entry := range targets.entries {
+		if t.budget.chargeWork(1, 0); t.budget.rowCount > maxRowCount {
+			current.requestScan(targets.ancestor)
+			break
+		} else if err := applier.visitEntry(entry); err != nil {
+			return err
+		}
+	}
+	if t.space == nil {
+		for _, change := range applier.pinned {
+			current.requestScan(change.Path)
+		}
+		applier.pinned = nil
+	}
+	err := applier.writePins()
+	current.recordGaps(applier.gaps)
+	return err
+}
+
+func (t *transaction) listRuleTargets() (targets ruleTargets, _ error) {
+	type changedPath struct {
+		path                string
+		isTree, mayHavePins bool
+	}
+	var paths []changedPath
+	for _, path := range t.recheckedPaths {
+		paths = append(paths, changedPath{path: path, mayHavePins: true})
+	}
+	for _, change := range t.changes {
+		if change.Kind == TreeArrived || change.Kind == TreeExposed && change.Path != rootPath { // reviewRules notices new groups
+			paths = append(paths, changedPath{change.Path, true, true})
+		} else if change.Kind == EntryWritten && len(t.rules) > 0 {
+			paths = append(paths, changedPath{path: change.Path, mayHavePins: !change.HasNewData})
+		}
+	}
+	var ancestor string
+	for _, changed := range paths {
+		finalPath := getFinalPath(changed.path)
+		ancestor = findCommonAncestor(cmp.Or(ancestor, finalPath), finalPath)
+	}
+	isNearRule := len(paths) > 0 && slices.ContainsFunc(t.rules, func(other rule) bool { return other.overlaps(ancestor) })
+	access, isListed := t.NewAccess(nil), map[changedPath]bool{}
+	targets.pinningRules = map[uint64]bool{}
+	for _, changed := range paths {
+		id := changedPath{path: changed.path, isTree: changed.isTree}
+		if isListed[id] || !isNearRule && !changed.mayHavePins {
+			continue
+		}
+		entry, found, err := access.GetEntry(changed.path)
+		if isListed[id] = true; found {
+			err = t.addRuleTarget(&targets, entry, changed.isTree, changed.mayHavePins)
+		}
+		if err != nil {
+			return targets, err
+		}
+	}
+	if isNearRule || len(targets.pinningRules) > 0 {
+		targets.ancestor = ancestor
+	}
+	return targets, nil
+}
+
+func (t *transaction) addRuleTarget(targets *ruleTargets, entry Entry, isTree, mayHavePins bool) error {
+	if isTree && entry.IsDirectory() {
+		directory, err := t.readDirectory(entry.Directory)
+		if err != nil || len(directory.summary.users) == 0 {
+			return err
+		}
+		for id := range directory.summary.rulePins {
+			targets.pinningRules[id] = true
+		}
+		targets.trees = append(targets.trees, entry)
+		return nil
+	}
+	if targets.entries = append(targets.entries, entry); !entry.IsFile() || !mayHavePins {
+		return nil
+	}
+	content, err := t.RequireContent(entry.Content)
+	for _, pin := range content.rulePins {
+		targets.pinningRules[pin.GetRuleId()] = true
+	}
+	return err
+}
