@@ -44,6 +44,8 @@ type Config struct {
 	MaxStreams int `json:"max_streams,omitempty"`
 	// MaxRate, if positive, limits the bytes per second that all uploads together send, and those that all downloads receive.
 	MaxRate int64 `json:"-"`
+	// DiagnosesLimits lets a [SpeedReport] name links and disks. That costs a few probes a second, and requests to the depots in use.
+	DiagnosesLimits bool `json:"-"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
 	// CacheDirectory, if set, is where a client leaves hints about the network when it is closed, which save

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"strings"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -51,4 +52,30 @@ func decodeDamagedFiles(messages []*pb.DamagedFile) (files []DamagedFile) {
 		files = append(files, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents(), exnode.ContentID(file.GetContentId())})
 	}
 	return files
+}
+
+// ListDamagedTree returns every damaged file at or below remotePath, the worst first. Those whose paths the caller may not
+// see count as being below "/" only. isPartial means that the damage is still being counted, so that files may be missing.
+func (c *Client) ListDamagedTree(ctx context.Context, remotePath string) (files []DamagedFile, isPartial bool, err error) {
+	root, err := cleanPath(remotePath)
+	if err != nil {
+		return nil, false, err
+	}
+	isListed := map[exnode.ContentID]bool{}
+	for last := (DamagedFile{}); ; {
+		page, err := c.ListDamagedFiles(ctx, last, math.MaxInt)
+		if err != nil {
+			return nil, false, err
+		}
+		isPartial = isPartial || page.IsPartial || page.PrecedingFiles > int64(len(isListed))
+		for _, last = range page.Files {
+			if !isListed[last.Content] && (root == "/" || last.Path == root || strings.HasPrefix(last.Path, root+"/")) {
+				files = append(files, last)
+			}
+			isListed[last.Content] = true
+		}
+		if !page.HasNext() {
+			return files, isPartial, nil
+		}
+	}
 }

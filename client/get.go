@@ -101,7 +101,7 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 	if options.OnDryRun == nil {
 		c.hints.PrepareDownload()
 	}
-	defer startSpeedReports(c.depots.network.Receive, options.OnSpeedReport)()
+	defer c.startSpeedReports(c.depots.network.Receive, options.OnSpeedReport)()
 	result, err := c.downloads.Get(ctx, remotePath, localPath, options.toInternal())
 	c.hints.RecordDownload(result.TransferredBytes)
 	return GetResult(result), classifyError(err)
@@ -135,7 +135,7 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 		Depots: depots, Site: config.Site, Timeout: config.Timeout, Network: depots.network,
 	})
 	defer engine.Close()
-	defer startSpeedReports(depots.network.Receive, options.OnSpeedReport)()
+	defer speedMonitor{flow: depots.network.Receive}.start(options.OnSpeedReport)()
 	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())
 	return GetResult(result), classifyError(err)
 }

@@ -92,7 +92,7 @@ func (c *Client) runUpload(remotePath string, options PutOptions, run func(uploa
 	if err != nil {
 		return PutResult{}, err
 	}
-	defer startSpeedReports(c.depots.network.Send, options.OnSpeedReport)()
+	defer c.startSpeedReports(c.depots.network.Send, options.OnSpeedReport)()
 	result, err := run(upload.Destination{Path: cleaned, IsDirectory: strings.HasSuffix(remotePath, "/")})
 	return PutResult(result), classifyError(err)
 }

@@ -1,7 +1,11 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -13,15 +17,18 @@ import (
 const (
 	// A report covers the time of this many earlier ones.
 	reportsPerWindow = 5
-	// A rate limit or the cores are named if saturatedShare of them was used for at least minDiagnosedTime.
+	// A rate limit, the cores or the local files are named if saturatedShare of them was used for at least minDiagnosedTime.
 	saturatedShare   = 0.85
 	minDiagnosedTime = 2 * time.Second
 )
 
 // SpeedReport says how fast the transfers of one direction went. It covers all of a client's concurrent transfers.
 type SpeedReport struct {
-	// Bottleneck is "--bwlimit" or "this host's CPU" if that was used up, and otherwise empty.
+	// Bottleneck is "--bwlimit" or "this host's CPU" if that was used up. With Config.DiagnosesLimits it may also be
+	// "this host's link", "this host's disk" or the description of a [Limit]. Otherwise it is empty.
 	Bottleneck string
+	// Limits, with Config.DiagnosesLimits, are the saturated links and disks at the sites in use, also those that the transfer avoids.
+	Limits []Limit
 	// SiteRates are the bytes per second that went to, or came from, the depots of each site.
 	SiteRates map[exnode.Site]float64
 	// IsFinal marks the last report, which covers the whole call. The others cover the last five seconds.
@@ -30,48 +37,95 @@ type SpeedReport struct {
 
 // speedSample has the totals of a flow and of the process at one time.
 type speedSample struct {
-	takenAt     time.Time
-	cpuTime     time.Duration
-	streamBytes int64
-	siteBytes   map[exnode.Site]int64
+	takenAt           time.Time
+	cpuTime, fileTime time.Duration
+	queues            queueTimes
+	streamBytes       int64
+	siteBytes         map[exnode.Site]int64
 }
 
-func takeSpeedSample(flow *link.Flow) speedSample {
-	streamBytes, siteBytes := flow.CountBytes()
-	return speedSample{time.Now(), platform.GetProcessTime(), streamBytes, siteBytes}
+// speedMonitor reports on one flow.
+type speedMonitor struct {
+	flow      *link.Flow
+	site      exnode.Site
+	diagnosis *diagnosis
 }
 
-func (s speedSample) reportSince(earlier speedSample, maxRate int64) SpeedReport {
-	report, elapsed := SpeedReport{SiteRates: map[exnode.Site]float64{}}, max(s.takenAt.Sub(earlier.takenAt), 1)
+func (m speedMonitor) takeSample() speedSample {
+	streamBytes, siteBytes := m.flow.CountBytes()
+	return speedSample{time.Now(), platform.GetProcessTime(), platform.TransferIO.GetTotal(), m.diagnosis.getQueueTimes(), streamBytes, siteBytes}
+}
+
+func (s speedSample) computeSiteRates(earlier speedSample) map[exnode.Site]float64 {
+	rates := map[exnode.Site]float64{}
 	for site, byteCount := range s.siteBytes {
 		if byteCount > earlier.siteBytes[site] {
-			report.SiteRates[site] = float64(byteCount-earlier.siteBytes[site]) / elapsed.Seconds()
+			rates[site] = float64(byteCount-earlier.siteBytes[site]) / max(s.takenAt.Sub(earlier.takenAt), 1).Seconds()
 		}
 	}
+	return rates
+}
+
+// buildReport prefers the resources that all bytes pass. Waits for local files come last, because they overlap with the others.
+func (m speedMonitor) buildReport(earlier, later speedSample, remote remoteLimits) SpeedReport {
+	report, elapsed := SpeedReport{SiteRates: later.computeSiteRates(earlier), Limits: remote.limits}, later.takenAt.Sub(earlier.takenAt)
+	maxRate, limitingSeconds := m.flow.GetMaxRate(), limitingTimeShare*elapsed.Seconds()
 	switch saturatedSeconds := saturatedShare * elapsed.Seconds(); {
 	case elapsed < minDiagnosedTime:
-	case maxRate > 0 && float64(s.streamBytes-earlier.streamBytes) >= float64(maxRate)*saturatedSeconds:
+	case maxRate > 0 && float64(later.streamBytes-earlier.streamBytes) >= float64(maxRate)*saturatedSeconds:
 		report.Bottleneck = "--bwlimit"
-	case (s.cpuTime - earlier.cpuTime).Seconds() >= float64(runtime.GOMAXPROCS(0))*saturatedSeconds:
+	case (later.cpuTime - earlier.cpuTime).Seconds() >= float64(runtime.GOMAXPROCS(0))*saturatedSeconds:
 		report.Bottleneck = "this host's CPU"
+	case (later.queues.host - earlier.queues.host).Seconds() >= limitingSeconds:
+		report.Bottleneck = "this host's link"
+	case (later.queues.site - earlier.queues.site).Seconds() >= limitingSeconds:
+		report.Bottleneck = Limit{Resource: ResourceSiteLink, Site: m.site}.String()
+	case m.diagnosis != nil && (later.fileTime-earlier.fileTime).Seconds() >= saturatedSeconds:
+		report.Bottleneck = cmp.Or(remote.bottleneck, "this host's disk")
+	default:
+		report.Bottleneck = remote.bottleneck
 	}
 	return report
 }
 
 // startSpeedReports calls onReport, unless it is nil, every second and from stop.
-func startSpeedReports(flow *link.Flow, onReport func(SpeedReport)) (stop func()) {
+func (c *Client) startSpeedReports(flow *link.Flow, onReport func(SpeedReport)) (stop func()) {
+	monitor := speedMonitor{flow: flow, site: c.config.Site}
+	if c.config.DiagnosesLimits {
+		monitor.diagnosis = &diagnosis{client: c, flow: flow}
+	}
+	return monitor.start(onReport)
+}
+
+func (m speedMonitor) start(onReport func(SpeedReport)) (stop func()) {
 	if onReport == nil {
 		return func() {}
 	}
-	first := takeSpeedSample(flow)
+	ctx, cancel := context.WithCancel(context.Background())
+	first, workers := m.takeSample(), sync.WaitGroup{}
+	var remote atomic.Pointer[remoteLimits]
+	remote.Store(&remoteLimits{})
+	if m.diagnosis != nil {
+		workers.Go(func() { m.diagnosis.probeLinks(ctx) })
+		workers.Go(func() {
+			for earlier := first; wait.Sleep(ctx, remoteDiagnosisInterval) == nil; earlier = m.takeSample() {
+				remote.Store(new(m.diagnosis.findRemoteLimits(ctx, earlier, m.takeSample())))
+			}
+		})
+	}
 	window := []speedSample{first}
 	stopSampling := wait.RunPeriodically(time.Second, func() {
-		window = append(window[max(0, len(window)-reportsPerWindow):], takeSpeedSample(flow))
-		onReport(window[len(window)-1].reportSince(window[0], flow.GetMaxRate()))
+		window = append(window[max(0, len(window)-reportsPerWindow):], m.takeSample())
+		onReport(m.buildReport(window[0], window[len(window)-1], *remote.Load()))
 	})
 	return func() {
+		last := m.takeSample()
 		stopSampling()
-		report := takeSpeedSample(flow).reportSince(first, flow.GetMaxRate())
+		cancel()
+		workers.Wait()
+		ctx, cancel := context.WithTimeout(context.Background(), finalDiagnosisTimeout)
+		defer cancel()
+		report := m.buildReport(first, last, m.diagnosis.findRemoteLimits(ctx, first, last))
 		report.IsFinal = true
 		onReport(report)
 	}

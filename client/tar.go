@@ -17,7 +17,7 @@ func (c *Client) GetTar(ctx context.Context, remotePath string, output io.Writer
 		return GetResult{}, err
 	}
 	c.hints.PrepareDownload()
-	defer startSpeedReports(c.depots.network.Receive, options.OnSpeedReport)()
+	defer c.startSpeedReports(c.depots.network.Receive, options.OnSpeedReport)()
 	result, err := c.downloads.GetTar(ctx, remotePath, output, options.toInternal())
 	return GetResult(result), classifyError(err)
 }

@@ -65,7 +65,7 @@ func (a *app) loadConfig() (client.Config, error) {
 		return client.Config{}, err
 	}
 	config, err := client.LoadConfig(path)
-	config.Timeout, config.MaxRate = time.Duration(a.timeout), int64(a.transfer.maxRate)
+	config.Timeout, config.MaxRate, config.DiagnosesLimits = time.Duration(a.timeout), int64(a.transfer.maxRate), a.transfer.isVerbose
 	if directory := getUserDirectory("XDG_CACHE_HOME", ".cache"); filepath.IsAbs(directory) {
 		config.CacheDirectory = directory
 	}

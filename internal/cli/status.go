@@ -4,24 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 func (a *app) newStatusCommand() *cobra.Command {
-	var listsFiles, checksFiles bool
+	var listsFiles, writesCSV, showsRates, checksFiles bool
+	period := units.Duration(client.MaxRatePeriod)
 	command := &cobra.Command{
-		Use:     "status",
+		Use:     "status [--files [PATH]]",
 		Short:   "Show space, managers, lease margin, files at risk and repair progress",
 		Long:    "Show space, managers, lease margin, files at risk and repair progress.\n\nWithout a quorum it still shows what one manager knows, and exits with code 7.",
-		Example: "  depotfs status\n  depotfs status --check >/dev/null || echo 'files are at risk'",
-		Args:    cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+		Example: "  depotfs status\n  depotfs status --check >/dev/null || echo 'files are at risk'\n" +
+			"  depotfs status --files /runs/42 --csv >damaged.csv\n  depotfs status --rates --last 10m",
+		Args: func(command *cobra.Command, args []string) error {
+			switch {
+			case writesCSV && (!listsFiles || a.json):
+				return errors.New("--csv needs --files, and excludes --json")
+			case command.Flags().Changed("last") && !showsRates:
+				return errors.New("--last needs --rates")
+			case listsFiles:
+				return cobra.MaximumNArgs(1)(command, args)
+			default:
+				return cobra.NoArgs(command, args)
+			}
+		},
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, args []string) error {
 			if listsFiles {
-				return a.printDamagedFiles(ctx, c)
+				return a.printDamagedFiles(ctx, c, append(args, "/")[0], writesCSV)
+			} else if showsRates {
+				return a.printRates(ctx, c, time.Duration(period))
 			}
 			groups := make(chan client.ManagerGroup, 1)
 			go func() {
@@ -49,9 +66,12 @@ func (a *app) newStatusCommand() *cobra.Command {
 			return resultPrintedError{err}
 		}),
 	}
-	command.Flags().BoolVar(&listsFiles, "files", false, "list every file that is lost or at risk instead")
+	command.Flags().BoolVar(&listsFiles, "files", false, "list every file that is lost or at risk instead, or those at or below PATH")
+	command.Flags().BoolVar(&writesCSV, "csv", false, "with --files, write CSV for a spreadsheet")
+	command.Flags().BoolVar(&showsRates, "rates", false, "show each site's recent rates and the limiting links and disks instead")
+	command.Flags().Var(&period, "last", "with --rates, cover this `duration`, of at most 1h")
 	command.Flags().BoolVar(&checksFiles, "check", false, "exit with code 5 if a file is lost, and with 1 if one is at risk")
-	command.MarkFlagsMutuallyExclusive("files", "check")
+	command.MarkFlagsMutuallyExclusive("files", "rates", "check")
 	return command
 }
 

@@ -3,38 +3,29 @@ package cli
 import (
 	"context"
 	"errors"
-	"math"
+	"sort"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
-// printDamagedFiles lists every file that has extents below k, the worst first.
-func (a *app) printDamagedFiles(ctx context.Context, c *client.Client) error {
-	var reports []damagedFileReport
-	var last client.DamagedFile
-	var hasGaps bool
-	isReported := map[exnode.ContentID]bool{}
-	for {
-		page, err := c.ListDamagedFiles(ctx, last, math.MaxInt)
-		if err != nil {
-			return err
-		}
-		hasGaps = hasGaps || page.IsPartial || page.PrecedingFiles > int64(len(reports))
-		for _, last = range page.Files {
-			if !isReported[last.Content] {
-				reports, isReported[last.Content] = append(reports, newDamagedFileReport(last)), true
-			}
-		}
-		if page.HasNext() {
-			continue
-		}
-		err = printItems(a, reports, []any{"LOST", "BELOW K", "PATH"}, func(file damagedFileReport) (any, []any) {
-			return file, []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
-		})
-		if err == nil && hasGaps {
-			return errors.New("the damage is still being counted, so this list is incomplete; run the command again shortly")
-		}
+// printDamagedFiles lists every file at or below root that has extents below k, the worst first.
+func (a *app) printDamagedFiles(ctx context.Context, c *client.Client, root string, writesCSV bool) error {
+	files, isPartial, err := c.ListDamagedTree(ctx, root)
+	if err != nil {
 		return err
 	}
+	if writesCSV {
+		err = terminal.WriteDamagedFilesCSV(a.stdout, files)
+	} else {
+		err = printItems(a, files, []any{"LOST", "BELOW K", "PATH"}, func(file client.DamagedFile) (any, []any) {
+			return newDamagedFileReport(file), []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
+		})
+	}
+	if err == nil && isPartial {
+		return errors.New("the damage is still being counted, so this list is incomplete; run the command again shortly")
+	}
+	lostCount := sort.Search(len(files), func(index int) bool { return files[index].LostExtents == 0 })
+	a.printProgress("%s lost, %d at risk", terminal.FormatCount(lostCount, "file"), len(files)-lostCount)
+	return err
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
-// siteRateInterval is how often --verbose prints the rates by site.
-const siteRateInterval = 10 * time.Second
+// In each siteRateInterval, --verbose prints the rates by site and up to maxVerboseLimits saturated links and disks.
+const siteRateInterval, maxVerboseLimits = 10 * time.Second, 3
 
 // transferFlags are the flags that put and get share.
 type transferFlags struct {
@@ -26,7 +26,7 @@ type transferFlags struct {
 
 func (f *transferFlags) register(flags *pflag.FlagSet) {
 	flags.Var(&f.maxRate, "bwlimit", "transfer at most `rate` bytes per second, such as 50MB; 0 is no limit")
-	flags.BoolVarP(&f.isVerbose, "verbose", "v", false, "print the rate of each site, every 10 s and at the end")
+	flags.BoolVarP(&f.isVerbose, "verbose", "v", false, "print the rate of each site and the limiting link or disk, every 10 s and at the end")
 }
 
 // bottleneckField is the part of a transfer's result that names what limited it.
@@ -60,6 +60,9 @@ func (a *app) newSpeedHandler(bar *terminal.ProgressBar, result *bottleneckField
 			label = "Mean rates by site: "
 		}
 		bar.PrintMessage(label + strings.Join(rates, ", "))
+		for _, limit := range report.Limits[:min(len(report.Limits), maxVerboseLimits)] {
+			bar.PrintMessage("  " + describeLimit(limit))
+		}
 		printedAt = time.Now()
 	}
 }

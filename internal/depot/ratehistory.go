@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/link"
@@ -17,13 +18,14 @@ import (
 // Each depot keeps its own rates, and is asked only when somebody looks. So they cost the managers nothing (journal/limiting-resource.md).
 
 const (
-	sampleInterval, historyDuration = time.Second, time.Hour
+	sampleInterval, maxSampleCount = time.Second, 3600
 	// A resource is saturated if work waits for it for this share of an interval.
 	saturatedShare = 0.8
 	// A fast disk serves many requests at once, so it is saturated only with a backlog of this time.
 	minFastDiskBacklog = 100 * time.Millisecond
-	// Below minProbedBytes in an interval, a depot without user transfers sends no probes.
-	minProbedBytes = 2 * exnode.BlockSize
+	// A depot probes its links for probeDuration after a user transfer, or an interval with minProbedBytes. A slow
+	// site's depots get transfers in turn, and none would otherwise see all of the time for which its link is full.
+	probeDuration, minProbedBytes = 10 * time.Second, 2 * exnode.BlockSize
 	// The probe targets are replaced after intervals that grow from sampleInterval, because other depots may still be starting.
 	targetIntervalFactor, maxTargetInterval = 3, time.Hour
 )
@@ -47,13 +49,13 @@ type saturationFlags struct{ link, disk, siteLink bool }
 
 type rateSample struct {
 	rateCounters
-	endedAt          time.Time
+	endedAt          time.Time // on the wall clock, which also advances while the host is suspended
 	duration         time.Duration
 	saturated        saturationFlags
 	isSiteLinkProbed bool
 }
 
-// rateHistory has the samples of the last historyDuration in which the depot was not idle. It is safe for concurrent use.
+// rateHistory has the last maxSampleCount samples in which the depot was not idle. It is safe for concurrent use.
 type rateHistory struct {
 	mutex   sync.Mutex
 	samples []rateSample
@@ -68,22 +70,19 @@ func (h *rateHistory) addSample(sample rateSample) {
 	current := sample.saturated
 	sample.saturated = saturationFlags{current.link && h.previous.link, current.disk && h.previous.disk, current.siteLink && h.previous.siteLink}
 	h.previous = current
-	for len(h.samples) > 0 && time.Since(h.samples[0].endedAt) >= historyDuration {
-		h.samples = h.samples[1:]
-	}
 	if sample.rateCounters != (rateCounters{}) || sample.saturated != (saturationFlags{}) {
-		h.samples = append(h.samples, sample)
+		h.samples = append(h.samples[max(0, len(h.samples)+1-maxSampleCount):], sample)
 	}
 }
 
 // sumSteps adds up the samples in each of the last stepCount steps.
 func (h *rateHistory) sumSteps(step time.Duration, stepCount uint32) (sums []*pb.RateSample) {
 	h.mutex.Lock()
-	samples, now := slices.Clone(h.samples), time.Now()
+	samples, now := slices.Clone(h.samples), clock.Wall()
 	h.mutex.Unlock()
 	for _, sample := range samples {
 		index := int64(stepCount) - 1 - int64(now.Sub(sample.endedAt)/step)
-		if index < 0 {
+		if index < 0 || index >= int64(stepCount) { // the clock may have been set back
 			continue
 		} else if len(sums) == 0 || sums[len(sums)-1].Index != uint32(index) {
 			sums = append(sums, &pb.RateSample{Index: uint32(index), Link: &pb.Saturation{}, Disk: &pb.Saturation{}, SiteLink: &pb.Saturation{}})
@@ -143,13 +142,17 @@ func (s *Server) RecordRates(ctx context.Context, listTargets func() []exnode.De
 	})
 	locator := link.QueueLocator{Site: s.getSite(), MeasureRoundTrip: s.config.Dialer.MeasureRoundTrip}
 	var targets []exnode.Depot
+	var activeAt time.Time
 	for last, lastAt := s.readCounters(), time.Now(); wait.Sleep(ctx, sampleInterval-time.Since(lastAt)) == nil; {
 		counters, now := s.readCounters(), time.Now()
-		sample, location := rateSample{rateCounters: counters.subtract(last), endedAt: now, duration: now.Sub(lastAt)}, link.QueueUnknown
+		sample, location := rateSample{rateCounters: counters.subtract(last), endedAt: clock.Wall(), duration: now.Sub(lastAt)}, link.QueueUnknown
+		if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
+			activeAt = now
+		}
 		if len(newTargets) > 0 {
 			targets = <-newTargets
 			location = locator.LocateQueue(ctx, targets) // an idle depot learns the round trips without queues
-		} else if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
+		} else if now.Sub(activeAt) < probeDuration {
 			location = locator.LocateQueue(ctx, targets)
 		}
 		disk, minWait := s.diskQueue.GetLoad(), time.Duration(saturatedShare*float64(sample.duration))

@@ -57,9 +57,11 @@ func TestRateHistoryKeepsASaturatedLinkForAnHour(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		receivedBytes, _ = sumHistory()
 		require.Zero(t, receivedBytes)
+
+		receiveBlocks(maxSampleCount, time.Second)
 		s.rates.mutex.Lock()
 		defer s.rates.mutex.Unlock()
-		require.LessOrEqual(t, len(s.rates.samples), int(historyDuration/sampleInterval))
+		require.Len(t, s.rates.samples, maxSampleCount)
 	})
 }
 

@@ -65,6 +65,9 @@ type QueueLocator struct {
 	rotatedAt time.Time
 }
 
+// RestoreRoundTrips takes round trips without queues, for a caller whose load starts with its first probe.
+func (l *QueueLocator) RestoreRoundTrips(roundTrips RoundTrips) { l.bases[0] = roundTrips }
+
 // LocateQueue probes targets once. A site's first probe shows no queue, so it should precede the load.
 func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) QueueLocation {
 	if time.Since(l.rotatedAt) >= baseRetention {

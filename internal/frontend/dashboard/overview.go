@@ -19,6 +19,8 @@ import (
 // lowLeaseDivisor defines a low lease as under L/3, by when every manager has had its turn to renew it.
 const lowLeaseDivisor = 3
 
+const maxTaskCount = 100
+
 // depotState is both a label and a CSS class.
 type depotState string
 
@@ -125,6 +127,9 @@ type overviewModel struct {
 	SitesError                      error
 	Group                           client.ManagerGroup
 	Uploads                         uploadList
+	Rates                           ratesModel
+	Tasks                           []client.Task // the oldest open ones
+	TasksError                      error
 }
 
 // loadOverview succeeds if any manager answers. Without a leader it shows only the managers, at once, because nothing else is known to be current.
@@ -148,6 +153,15 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 		model.Uploads.Error = err
 		return nil
 	})
+	requests.Go(func() error {
+		model.Rates = h.loadRates(request, "")
+		return nil
+	})
+	requests.Go(func() error {
+		tasks, err := h.cluster.ListTasks(ctx, client.ListTasksOptions{}) // the managers omit the paths that the viewer may not read
+		model.Tasks, model.TasksError = tasks[:min(len(tasks), maxTaskCount)], err
+		return nil
+	})
 	group, groupErr := h.cluster.GetManagerGroup(ctx)
 	if groupErr != nil || !group.HasLeader {
 		return page{templateName: "managers.html", model: group}, groupErr
@@ -164,6 +178,11 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 	return page{templateName: "overview.html", model: model}, nil
 }
 
+type siteModel struct {
+	*siteSummary
+	Rates ratesModel
+}
+
 func (h *pageHandler) loadSite(request *http.Request) (page, error) {
 	depots, err := h.cluster.ListDepots(request.Context())
 	if err != nil {
@@ -174,5 +193,5 @@ func (h *pageHandler) loadSite(request *http.Request) (page, error) {
 	if !found {
 		return page{}, fmt.Errorf("site %q: %w", name, client.ErrNotFound)
 	}
-	return page{templateName: "site.html", model: site}, nil
+	return page{templateName: "site.html", model: siteModel{site, h.loadRates(request, name)}}, nil
 }

@@ -42,6 +42,8 @@ type pageHandler struct {
 	templates *template.Template
 	repair    repairTracker
 	uploads   uploadTracker
+
+	hourRates, shortRates rateCache
 }
 
 func newPageHandler(cluster Cluster) http.Handler {
@@ -50,6 +52,7 @@ func newPageHandler(cluster Cluster) http.Handler {
 	mux.Handle("GET /{$}", h.servePage(h.loadOverview))
 	mux.Handle("GET /site", h.servePage(h.loadSite))
 	mux.Handle("GET /damaged", h.servePage(h.loadDamagedFiles))
+	mux.HandleFunc("GET /damaged.csv", h.exportDamagedFiles)
 	mux.Handle("GET /files", h.servePage(h.loadPath))
 	mux.Handle("GET /static/{name}", http.FileServerFS(staticFiles))
 	return mux

@@ -31,10 +31,13 @@ const (
 type Cluster interface {
 	GetStatus(context.Context) (client.ClusterStatus, error)
 	ListDamagedFiles(ctx context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error)
+	ListDamagedTree(ctx context.Context, remotePath string) (files []client.DamagedFile, isPartial bool, err error)
+	GetRateHistory(ctx context.Context, period time.Duration) (client.RateHistory, error)
 	SumDamage(ctx context.Context, remotePaths []string) (sums []client.DamagedFile, isPartial bool, err error)
 	GetManagerGroup(context.Context) (client.ManagerGroup, error)
 	ListDepots(context.Context) ([]client.DepotStatus, error)
 	ListUploads(ctx context.Context, remotePath string) ([]client.Upload, error)
+	ListTasks(ctx context.Context, options client.ListTasksOptions) ([]client.Task, error)
 	Stat(ctx context.Context, remotePath string) (client.Entry, error)
 	List(ctx context.Context, remotePath string, options client.ListOptions) iter.Seq2[client.Entry, error]
 	ExtentsFrom(ctx context.Context, entry client.Entry, offset int64) iter.Seq2[exnode.Extent, error]

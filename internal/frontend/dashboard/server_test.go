@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +27,8 @@ type fakeCluster struct {
 	paths   []string
 	extents []exnode.Extent
 	marks   []exnode.UnfinishedMark
+	rates   client.RateHistory
+	tasks   []client.Task
 }
 
 func (c fakeCluster) GetStatus(context.Context) (client.ClusterStatus, error) { return c.status, c.err }
@@ -42,6 +45,19 @@ func (c fakeCluster) ListDamagedFiles(_ context.Context, after client.DamagedFil
 		Files: files[start:min(len(files), start+limit)], PrecedingFiles: int64(start), TotalFiles: int64(len(files)),
 		IsPartial: c.status.DamageIsPartial,
 	}, nil
+}
+
+func (c fakeCluster) ListDamagedTree(_ context.Context, remotePath string) ([]client.DamagedFile, bool, error) {
+	isOutside := func(file client.DamagedFile) bool { return remotePath != "/" && path.Dir(file.Path) != remotePath }
+	return slices.DeleteFunc(slices.Clone(c.status.DamagedFiles), isOutside), c.status.DamageIsPartial, nil
+}
+
+func (c fakeCluster) GetRateHistory(context.Context, time.Duration) (client.RateHistory, error) {
+	return c.rates, c.err
+}
+
+func (c fakeCluster) ListTasks(context.Context, client.ListTasksOptions) ([]client.Task, error) {
+	return c.tasks, nil
 }
 
 func (c fakeCluster) SumDamage(_ context.Context, remotePaths []string) (sums []client.DamagedFile, isPartial bool, _ error) {

@@ -5,9 +5,9 @@
 
 const minIntervalMilliseconds = 3000;
 const maxIntervalMilliseconds = 30000;
-// A large exNode, or a directory amid much damage, is reloaded less often, to limit the load on the managers.
+// A large exNode, or a directory or filtered list amid much damage, is reloaded less often, to limit the load on the managers.
 // Any other page is slow only because something has failed, which is when it must be current.
-const intervalPerLoadTime = document.querySelector("#extent-map, #directory") ? 10 : 0;
+const intervalPerLoadTime = document.querySelector("#extent-map, #directory, #damaged-files.filtered") ? 10 : 0;
 // A refresh may take this long, or three times as long as the last one, before the page counts as out of date.
 const minGraceMilliseconds = 4000;
 // This exceeds the default timeout of the dashboard's own requests, whose error is worth showing.

@@ -1,6 +1,10 @@
 package destination
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/suvela/depotfs/internal/base/platform"
+)
 
 // Mapped writes cost twice the CPU of a write call, so they take only the writes that
 // would otherwise wait. More than three contend in the kernel (journal/download-writes.md).
@@ -33,6 +37,8 @@ type queuedWrite struct {
 
 // write returns once data is in the file. It starts no goroutine unless another write is in progress.
 func (q *writeQueue) write(offset int64, data []byte) error {
+	platform.TransferIO.AddOperations(1)
+	defer platform.TransferIO.AddOperations(-1)
 	if result := q.enqueueIfBusy(offset, data); result != nil {
 		return <-result
 	}

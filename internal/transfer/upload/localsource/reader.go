@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // keptFileSlots bounds the descriptors that readers keep between their reads.
@@ -115,6 +116,8 @@ func (e *Entry) openForReads() (*os.File, error) {
 }
 
 func (e *Entry) readFile(file *os.File, buffer []byte, offset int64) (int, error) {
+	platform.TransferIO.AddOperations(1)
+	defer platform.TransferIO.AddOperations(-1)
 	byteCount, readErr := file.ReadAt(buffer, offset)
 	excessCount := 0
 	if offset+int64(byteCount) >= e.Size() {
