@@ -19,6 +19,9 @@ import (
 // otherUserPause makes the other user's requests arrive at any moment. Without it, they would crowd into the idle ones.
 const otherUserPause = 50 * time.Millisecond
 
+const stepHeader = "| Command | Seconds | µs per extent | Other user's median stat and put, ms | p99, ms | Worst, ms | Peak manager MiB |\n" +
+	"|---|---|---|---|---|---|---|"
+
 func (b *benchmark) runLargeFile(ctx context.Context) error {
 	return b.timeCommands(ctx, 1, b.count*exnode.MinExtentSize)
 }
@@ -45,7 +48,7 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		return err
 	}
 	destination := filepath.Join(b.scratch, "destination")
-	fmt.Println("| Command | Seconds | µs per extent | Other user's median stat and put, ms | p99, ms | Worst, ms | Peak manager MiB |\n|---|---|---|---|---|---|---|")
+	fmt.Println(stepHeader)
 	if err := b.timeStep(ctx, "idle", func() error { return wait.Sleep(ctx, 3*time.Second) }); err != nil {
 		return err
 	}

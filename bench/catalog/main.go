@@ -2,7 +2,7 @@
 // with large objects, a failing leader, many users at once, or a large catalog.
 //
 //	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
-//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election...
+//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election|task...
 //	go run ./bench/catalog -count 4400000 -repair-window 4m ingest repair
 //
 // Several scenarios run one after another on the same cluster. -seed-files first fills the catalog with files
@@ -63,6 +63,7 @@ var scenarios = map[string]scenario{
 	"restart":   {(*benchmark).runRollingRestart, 0},
 	"catch-up":  {(*benchmark).runCatchUp, 0},
 	"repair":    {(*benchmark).runRepair, 0},
+	"task":      {(*benchmark).runTask, 0},
 	"election":  {(*benchmark).runElection, 1},
 }
 
@@ -92,7 +93,7 @@ func main() {
 	if slices.ContainsFunc(flag.Args(), isUnknown) || b.seedFileCount == 0 && (needsSeed || flag.NArg() == 0) ||
 		*configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
-		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election...")
+		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election|task...")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
