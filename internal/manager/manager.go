@@ -221,7 +221,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.maintenance.Run,
 		m.uploads.Run,
 		m.reconciler.Run,
-		(&taskservice.Runner{Catalog: m.catalog, Resolver: m.resolver, Logger: logger, IsRepairing: m.reconciler.IsRepairing}).Run,
+		(&taskservice.Runner{Catalog: m.catalog, Resolver: m.resolver, Logger: logger, Reconciler: m.reconciler}).Run,
 		monitor.Run,
 		m.watcher.Run,
 		m.referrer.Run,

@@ -268,3 +268,13 @@ func (c *Content) withdrawTaskAddition(user string, added ReplicaAddition) {
 	policy.TargetReplicas = slices.Max([]int{policy.TargetReplicas - min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites)})
 	c.setSharedPolicy(policy, user, PolicyChange{IsTrim: true})
 }
+
+// GetRequester returns the user who has asked for the content's replica at a pinned site, or for its last one if site is empty.
+func (c Content) GetRequester(site exnode.Site) string {
+	for _, addition := range slices.Backward(c.Additions) {
+		if site == "" && addition.Replicas > 0 || slices.Contains(addition.PinnedSites, site) {
+			return addition.User
+		}
+	}
+	return c.Owner
+}

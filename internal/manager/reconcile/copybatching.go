@@ -76,6 +76,7 @@ func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []i
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.chargeRates(item.sources, batch.target.Site, extent.Length, pace)
 	cost := float64(getCopyCost(extent.Length))
+	r.queue.chargeCopy(item.task, cost)
 	batch.chargeMeter(&batch.link.inbound, cost)
 	batch.chargeMeter(&batch.load.inbound, cost)
 	for _, source := range item.sources {

@@ -28,7 +28,7 @@ type dispatcher struct {
 	// slowSites have only overdue depots; see isSlowSite.
 	slowSites atomic.Pointer[[]exnode.Site]
 
-	queue            *taskQueue
+	queue            *fairQueue
 	batches          []*copyBatch // running, oldest first
 	batchesByExtent  map[catalog.ExtentID][]*copyBatch
 	hasRemoval       map[catalog.ExtentID]bool // whether a running removal batch includes the extent
@@ -45,7 +45,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		Reconciler:      r,
 		events:          make(chan func()),
 		peers:           newPeerTable(),
-		queue:           newTaskQueue(),
+		queue:           newFairQueue(),
 		hasRemoval:      map[catalog.ExtentID]bool{},
 		batchesByExtent: map[catalog.ExtentID][]*copyBatch{},
 		pool:            placement.NewPool(nil, r.config.Random),
@@ -69,11 +69,11 @@ func (d *dispatcher) run(ctx context.Context) {
 	defer d.jobs.Wait()
 	var afterEvent, afterPoll <-chan time.Time
 	for {
-		d.queueLength.Store(int64(d.queue.tasks.Len()))
+		d.queueLength.Store(int64(d.queue.countTasks()))
 		select {
 		case event := <-d.events:
 			event()
-			if afterEvent == nil && d.queue.tasks.Len() > 0 {
+			if afterEvent == nil && d.queue.countTasks() > 0 {
 				afterEvent = time.After(roundDelay)
 			}
 			continue
@@ -84,7 +84,7 @@ func (d *dispatcher) run(ctx context.Context) {
 		}
 		d.runRound(ctx)
 		afterEvent, afterPoll = nil, nil
-		if d.queue.tasks.Len()+len(d.batches)+len(d.userLimits) > 0 {
+		if d.queue.countTasks()+len(d.batches)+len(d.userLimits) > 0 {
 			afterPoll = time.After(pollInterval)
 		}
 	}

@@ -90,7 +90,9 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 		tasks := make([]task, random.IntN(20))
 		for index := range tasks {
 			id := catalog.ExtentID{Offset: random.Int64N(50)}
-			tasks[index] = task{id, priority(random.IntN(3)), random.IntN(2) == 0, uint8(random.IntN(2)), random.Uint32N(2)}
+			tasks[index] = task{
+				ExtentID: id, priority: priority(random.IntN(3)), isHedge: random.IntN(2) == 0, sizeClass: uint8(random.IntN(2)), rank: random.Uint32N(2),
+			}
 		}
 		expected = append(expected, tasks...)
 		queue.addTasks(tasks)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/tidwall/btree"
 
@@ -35,6 +36,7 @@ type task struct {
 	sizeClass uint8
 	// rank shuffles the tasks of a size class, so that the head of the queue has the same mix of sources as all of them.
 	rank uint32
+	flow unique.Handle[flowKey] // only with priorityPolicy
 }
 
 func (t task) asHedge() task {
@@ -48,7 +50,9 @@ func newTask(extent *extentState, level priority) task {
 		sizeClass += trashSizeClass
 	}
 	next := task{ExtentID: extent.ExtentID, priority: level, sizeClass: sizeClass}
-	if level.isRepair() && extent.content.Size >= minShuffledSize {
+	if level == priorityPolicy {
+		next.flow = unique.Make(extent.getFlowKey())
+	} else if level.isRepair() && extent.content.Size >= minShuffledSize {
 		next.rank = uint32(rand.NewPCG(uint64(extent.Content), uint64(extent.Offset/minShuffledSize)).Uint64())
 	}
 	return next
@@ -78,20 +82,23 @@ func compareExtentIDs(a, b catalog.ExtentID) int {
 type taskQueue struct {
 	tasks   *btree.BTreeG[task]
 	cursors [priorityCount]taskCursor
+
+	maxLength, maxDeferredCount int
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{tasks: btree.NewBTreeGOptions(func(a, b task) bool { return compareTasks(a, b) < 0 }, btree.Options{NoLocks: true})}
+	tasks := btree.NewBTreeGOptions(func(a, b task) bool { return compareTasks(a, b) < 0 }, btree.Options{NoLocks: true})
+	return &taskQueue{tasks: tasks, maxLength: maxQueuedTasks, maxDeferredCount: maxDeferredTasks}
 }
 
 func (q *taskQueue) addTasks(tasks []task) {
 	last, _ := q.tasks.Max()
 	for _, next := range tasks {
-		if q.tasks.Len() < maxQueuedTasks || compareTasks(next, last) < 0 {
+		if q.tasks.Len() < q.maxLength || compareTasks(next, last) < 0 {
 			q.tasks.Set(next)
 		}
 	}
-	for q.tasks.Len() > maxQueuedTasks {
+	for q.tasks.Len() > q.maxLength {
 		q.tasks.PopMax()
 	}
 }
@@ -119,7 +126,7 @@ func (q *taskQueue) offerTasks(accept func(task) bool) {
 	}
 }
 
-// offerRange offers the tasks of one priority from start on, until maxDeferredTasks have been deferred. It returns the next, or zero.
+// offerRange offers the tasks of one priority from start on, until maxDeferredCount have been deferred. It returns the next, or zero.
 func (q *taskQueue) offerRange(start task, accept func(task) bool) (end task, hasAccepted bool) {
 	var accepted []task
 	deferredCount := 0
@@ -127,7 +134,7 @@ func (q *taskQueue) offerRange(start task, accept func(task) bool) (end task, ha
 		switch {
 		case next.priority != start.priority:
 			return false
-		case deferredCount == maxDeferredTasks:
+		case deferredCount == q.maxDeferredCount:
 			end = next
 			return false
 		case accept(next):

@@ -2,7 +2,7 @@
 // and drain are all the same two steps: copy and commit, then verify and remove.
 //
 // Two scanners find extents that need work (scanner.go) and feed a priority
-// queue. The dispatcher plans each one again from the latest catalog (plan.go),
+// queue, in which users take turns (fairqueue.go). The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
 // removals as the links and depots allow (window.go, pacer.go). A copy that would delay the end of the repair is
 // hedged (hedge.go), and users give way to a late repair (laterepair.go). For a copy that no depot has space
@@ -62,6 +62,7 @@ type Reconciler struct {
 
 	// commitSlots keeps the queue of the log short, in which users' commands wait too.
 	commitSlots *semaphore.Weighted
+	expedited   chan []catalog.ExtentID
 
 	// repairedAt is the Unix time in nanoseconds at which a round last had a repair that was advancing.
 	repairedAt atomic.Int64
@@ -84,6 +85,7 @@ func New(config Config) *Reconciler {
 	}
 	r := &Reconciler{
 		config:            config,
+		expedited:         make(chan []catalog.ExtentID, maxExpeditedLists),
 		commitSlots:       semaphore.NewWeighted(maxProposedCopies),
 		copiedBytes:       newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
 		failedCopies:      newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
@@ -120,6 +122,7 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 	for scanner := range scannerCount {
 		workers.Go(func() { d.runScanner(ctx, scanner) })
 	}
+	workers.Go(func() { d.runExpediter(ctx) })
 	workers.Go(func() { d.runDisplacer(ctx) })
 	workers.Go(func() { d.runReclaimer(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })

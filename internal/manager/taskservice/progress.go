@@ -47,6 +47,7 @@ type progressTracker struct {
 	version              exnode.Version
 	samples              [2]progressSample // the older first
 	startedAt, updatedAt time.Time
+	isExpedited          bool
 	// copyRequest is that of the first extent that needs a copy, or nil. Other tasks read it.
 	copyRequest *atomic.Pointer[placement.Request]
 }
@@ -65,6 +66,10 @@ func (r *taskRun) trackProgress(ctx context.Context, task *pb.TaskRecord) error 
 	for !count.isComplete {
 		if err := r.readPage(ctx, countPage); err != nil {
 			return err
+		}
+		if len(count.unfinished) > 0 && !r.isExpedited {
+			r.Reconciler.ExpediteExtents(count.unfinished)
+			r.isExpedited = true
 		}
 	}
 	pause, progress := max(minPause, pauseFactor*count.readTime), &count.progress
@@ -115,7 +120,7 @@ func (r *taskRun) explainWait(task *pb.TaskRecord, needed *placement.Request, by
 		}
 	}
 	switch rivals := r.listCompetingOwners(task.GetOwner(), needed); {
-	case r.IsRepairing():
+	case r.Reconciler.IsRepairing():
 		return "the repair of extents below k comes first"
 	case len(rivals) > 0:
 		return "sharing links with the tasks of " + strings.Join(rivals, ", ")
@@ -176,6 +181,7 @@ type remainderCount struct {
 	progress                 pb.TaskProgress
 	lostCount, lostPathBytes int
 	copyRequest              *placement.Request
+	unfinished               []catalog.ExtentID // until the task is expedited
 }
 
 func (c *remainderCount) countDrain(view *catalog.View) error {
@@ -250,6 +256,9 @@ func (c *remainderCount) countExtent(content catalog.Content, extent catalog.Ext
 		remainingCount = copyCount
 	}
 	c.progress.RemainingBytes += extent.Length * int64(remainingCount)
+	if remainingCount > 0 && !c.tracker.isExpedited {
+		c.unfinished = append(c.unfinished, extent.ExtentID)
+	}
 	if remainingCount > 0 && copyCount > 0 && c.copyRequest == nil {
 		excludedSites := slices.Concat(health.Sites, policy.ExcludedSites)
 		c.copyRequest = &placement.Request{Count: copyCount, Length: extent.Length, PinnedSites: missingPins, ExcludedSites: excludedSites}

@@ -29,14 +29,19 @@ const (
 	maxPageReaders = 2
 )
 
+// Reconciler is the part of [reconcile.Reconciler] that a Runner uses.
+type Reconciler interface {
+	IsRepairing() bool
+	ExpediteExtents([]catalog.ExtentID)
+}
+
 // Runner advances the open tasks while this manager leads. Each has a goroutine, and its commands take their turns as its
 // owner's. The catalog has all that the next leader needs: that only repeats a check or a count that was under way.
 type Runner struct {
-	Catalog  *catalog.Catalog
-	Resolver *renewal.Resolver
-	Logger   *slog.Logger
-	// IsRepairing reports whether extents below k are being copied.
-	IsRepairing func() bool
+	Catalog    *catalog.Catalog
+	Resolver   *renewal.Resolver
+	Logger     *slog.Logger
+	Reconciler Reconciler
 
 	pageReaders *semaphore.Weighted
 	mutex       sync.Mutex

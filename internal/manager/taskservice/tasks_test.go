@@ -29,8 +29,13 @@ func startFixture(t *testing.T, capacity int64) fixture {
 	return fixture{c, t, Service{Catalog: c.Catalog.Catalog}}
 }
 
+type stubReconciler struct{ isRepairing bool }
+
+func (r stubReconciler) IsRepairing() bool                { return r.isRepairing }
+func (stubReconciler) ExpediteExtents([]catalog.ExtentID) {}
+
 func (f fixture) startRunner(isRepairing bool) (stop func()) {
-	runner := &Runner{Catalog: f.service.Catalog, Resolver: f.Resolver, Logger: slog.Default(), IsRepairing: func() bool { return isRepairing }}
+	runner := &Runner{Catalog: f.service.Catalog, Resolver: f.Resolver, Logger: slog.Default(), Reconciler: stubReconciler{isRepairing}}
 	return f.RunInBackground(runner.Run)
 }
 
