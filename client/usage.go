@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -46,6 +47,34 @@ func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
 		return Usage{}, err
 	}
 	return usages[0].Usage, nil
+}
+
+// SiteUsage says where the files of a tree are.
+type SiteUsage struct {
+	Bytes int64 `json:"bytes"` // before replication
+	// SiteBytes has how many of them each site holds in good replicas on reachable depots.
+	SiteBytes map[exnode.Site]int64 `json:"site_bytes"`
+	// HasUnreadableEntries means that the totals omit what the caller may not read.
+	HasUnreadableEntries bool `json:"has_unreadable_entries,omitempty"`
+}
+
+// GetSiteUsage reads the record of every extent at or below remotePath. It fails with [ErrConflict] if an entry is moved meanwhile.
+func (c *Client) GetSiteUsage(ctx context.Context, remotePath string) (SiteUsage, error) {
+	return walkTree(ctx, c, remotePath, func(root string) (SiteUsage, error) {
+		usage := SiteUsage{SiteBytes: map[exnode.Site]int64{}}
+		for request := (&pb.SumSiteUsageRequest{Path: []byte(root), Cursor: &pb.ExtentCursor{}}); request.Cursor != nil; {
+			page, err := c.maintenance.SumSiteUsage(ctx, request)
+			if err != nil {
+				return usage, err
+			}
+			for site, byteCount := range page.GetSiteBytes() {
+				usage.SiteBytes[exnode.Site(site)] += byteCount
+			}
+			usage.Bytes, request.Cursor = usage.Bytes+page.GetBytes(), page.GetNextCursor()
+			usage.HasUnreadableEntries = usage.HasUnreadableEntries || page.GetHasUnreadableEntries()
+		}
+		return usage, nil
+	})
 }
 
 // ListUsage returns the usage of remotePath and of the directories up to maxDepth levels below it, each before its subdirectories.

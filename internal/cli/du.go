@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +22,18 @@ type usageReport struct {
 
 func (a *app) newUsageCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "du [-d DEPTH] [REMOTE]",
+		Use:     "du [-d DEPTH | --by-site] [REMOTE]",
 		Short:   "Show the size of a tree, before replication",
-		Example: "  depotfs du /runs/42\n  depotfs du -d 2 /",
+		Example: "  depotfs du /runs/42\n  depotfs du -d 2 /\n  depotfs du --by-site /runs/42",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	maxDepth := command.Flags().Uint16P("max-depth", "d", 0, "list each directory up to this many levels below REMOTE")
+	isBySite := command.Flags().Bool("by-site", false, "show how much of it each site holds in good, reachable replicas")
+	command.MarkFlagsMutuallyExclusive("max-depth", "by-site")
 	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
+		if *isBySite {
+			return a.printSiteUsage(ctx, c, getPathOrRoot(arguments))
+		}
 		usages, err := c.ListUsage(ctx, getPathOrRoot(arguments), int(*maxDepth))
 		if err != nil {
 			return err
@@ -51,4 +58,23 @@ func (a *app) newUsageCommand() *cobra.Command {
 	})
 	acceptHumanReadableFlag(command)
 	return command
+}
+
+func (a *app) printSiteUsage(ctx context.Context, c *client.Client, remotePath string) error {
+	usage, err := c.GetSiteUsage(ctx, remotePath)
+	if err != nil {
+		return err
+	} else if usage.HasUnreadableEntries {
+		fmt.Fprintf(a.stderr, "depotfs: the totals omit what you may not read below %q\n", remotePath)
+	}
+	if a.json {
+		return a.printJSON(usage)
+	}
+	table := terminal.NewTable(a.stdout)
+	table.AddRow("SITE", "SIZE", "SHARE")
+	for _, site := range slices.Sorted(maps.Keys(usage.SiteBytes)) {
+		// It is rounded down, so that 100% means all of it.
+		table.AddRow(site, terminal.FormatSize(usage.SiteBytes[site]), fmt.Sprintf("%d%%", 100*usage.SiteBytes[site]/usage.Bytes))
+	}
+	return table.Flush()
 }

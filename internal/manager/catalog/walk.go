@@ -159,6 +159,15 @@ func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
 	return a.reader.scanSelectedFiles(root, Walk{Start: firstPath}, func(entry Entry) (bool, error) { return true, a.CheckRead(entry) })
 }
 
+// ScanReadableFiles is ScanFiles, but skips what the caller may not read, and then sets hasSkipped.
+func (a *Access) ScanReadableFiles(root Entry, firstPath string, hasSkipped *bool) Scan[File] {
+	return a.reader.scanSelectedFiles(root, Walk{Start: firstPath}, func(entry Entry) (bool, error) {
+		isReadable := a.MayRead(entry)
+		*hasSkipped = *hasSkipped || !isReadable
+		return isReadable, a.groupsErr
+	})
+}
+
 // scanSelectedFiles is ScanFiles for the files and directories that isSelected accepts.
 func (r *reader) scanSelectedFiles(root Entry, walk Walk, isSelected func(Entry) (bool, error)) Scan[File] {
 	walk.Descend = isSelected

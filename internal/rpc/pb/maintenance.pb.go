@@ -999,6 +999,127 @@ func (x *LostExtent) GetLength() int64 {
 	return 0
 }
 
+type SumSiteUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Cursor        *ExtentCursor          `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumSiteUsageRequest) Reset() {
+	*x = SumSiteUsageRequest{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumSiteUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumSiteUsageRequest) ProtoMessage() {}
+
+func (x *SumSiteUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumSiteUsageRequest.ProtoReflect.Descriptor instead.
+func (*SumSiteUsageRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SumSiteUsageRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SumSiteUsageRequest) GetCursor() *ExtentCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// SumSiteUsageResponse has the totals of one page of the files that the caller may read.
+type SumSiteUsageResponse struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Bytes                int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`                                                                                                    // before replication
+	SiteBytes            map[string]int64       `protobuf:"bytes,2,rep,name=site_bytes,json=siteBytes,proto3" json:"site_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of the extents with a replica there that counts toward k
+	HasUnreadableEntries bool                   `protobuf:"varint,3,opt,name=has_unreadable_entries,json=hasUnreadableEntries,proto3" json:"has_unreadable_entries,omitempty"`
+	NextCursor           *ExtentCursor          `protobuf:"bytes,4,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // unset on the last page
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SumSiteUsageResponse) Reset() {
+	*x = SumSiteUsageResponse{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumSiteUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumSiteUsageResponse) ProtoMessage() {}
+
+func (x *SumSiteUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumSiteUsageResponse.ProtoReflect.Descriptor instead.
+func (*SumSiteUsageResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SumSiteUsageResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SumSiteUsageResponse) GetSiteBytes() map[string]int64 {
+	if x != nil {
+		return x.SiteBytes
+	}
+	return nil
+}
+
+func (x *SumSiteUsageResponse) GetHasUnreadableEntries() bool {
+	if x != nil {
+		return x.HasUnreadableEntries
+	}
+	return false
+}
+
+func (x *SumSiteUsageResponse) GetNextCursor() *ExtentCursor {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 type ReportReplicasRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []*SuspectReplica      `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1008,7 +1129,7 @@ type ReportReplicasRequest struct {
 
 func (x *ReportReplicasRequest) Reset() {
 	*x = ReportReplicasRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1141,7 @@ func (x *ReportReplicasRequest) String() string {
 func (*ReportReplicasRequest) ProtoMessage() {}
 
 func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1154,7 @@ func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReportReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportReplicasRequest) GetReplicas() []*SuspectReplica {
@@ -1054,7 +1175,7 @@ type SuspectReplica struct {
 
 func (x *SuspectReplica) Reset() {
 	*x = SuspectReplica{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1187,7 @@ func (x *SuspectReplica) String() string {
 func (*SuspectReplica) ProtoMessage() {}
 
 func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1200,7 @@ func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectReplica.ProtoReflect.Descriptor instead.
 func (*SuspectReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SuspectReplica) GetContentId() uint64 {
@@ -1111,7 +1232,7 @@ type ReportReplicasResponse struct {
 
 func (x *ReportReplicasResponse) Reset() {
 	*x = ReportReplicasResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1244,7 @@ func (x *ReportReplicasResponse) String() string {
 func (*ReportReplicasResponse) ProtoMessage() {}
 
 func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1257,7 @@ func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReportReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 // PolicyChange is an augment or a trim.
@@ -1154,7 +1275,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1287,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1300,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PolicyChange) GetTrim() bool {
@@ -1227,7 +1348,7 @@ type ChangePolicyRequest struct {
 
 func (x *ChangePolicyRequest) Reset() {
 	*x = ChangePolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1360,7 @@ func (x *ChangePolicyRequest) String() string {
 func (*ChangePolicyRequest) ProtoMessage() {}
 
 func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1373,7 @@ func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyRequest.ProtoReflect.Descriptor instead.
 func (*ChangePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangePolicyRequest) GetRequestId() []byte {
@@ -1317,7 +1438,7 @@ type ChangePolicyResponse struct {
 
 func (x *ChangePolicyResponse) Reset() {
 	*x = ChangePolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1450,7 @@ func (x *ChangePolicyResponse) String() string {
 func (*ChangePolicyResponse) ProtoMessage() {}
 
 func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1463,7 @@ func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyResponse.ProtoReflect.Descriptor instead.
 func (*ChangePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangePolicyResponse) GetFiles() int64 {
@@ -1392,7 +1513,7 @@ type DepotSelection struct {
 
 func (x *DepotSelection) Reset() {
 	*x = DepotSelection{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1525,7 @@ func (x *DepotSelection) String() string {
 func (*DepotSelection) ProtoMessage() {}
 
 func (x *DepotSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1538,7 @@ func (x *DepotSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSelection.ProtoReflect.Descriptor instead.
 func (*DepotSelection) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DepotSelection) GetSite() string {
@@ -1452,7 +1573,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1585,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1598,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetDrainingRequest) GetRequestId() []byte {
@@ -1510,7 +1631,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1643,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1656,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetDrainingResponse) GetTaskId() uint64 {
@@ -1639,7 +1760,20 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"LostExtent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"O\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"[\n" +
+	"\x13SumSiteUsageRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x120\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\"\xab\x02\n" +
+	"\x14SumSiteUsageResponse\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12N\n" +
+	"\n" +
+	"site_bytes\x18\x02 \x03(\v2/.depotfs.v1.SumSiteUsageResponse.SiteBytesEntryR\tsiteBytes\x124\n" +
+	"\x16has_unreadable_entries\x18\x03 \x01(\bR\x14hasUnreadableEntries\x129\n" +
+	"\vnext_cursor\x18\x04 \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
+	"nextCursor\x1a<\n" +
+	"\x0eSiteBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x15ReportReplicasRequest\x126\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1a.depotfs.v1.SuspectReplicaR\breplicas\"l\n" +
 	"\x0eSuspectReplica\x12\x1d\n" +
@@ -1681,7 +1815,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x06depots\x18\x02 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\"/\n" +
 	"\x13SetDrainingResponse\x12\x18\n" +
-	"\atask_id\x18\xb6\x02 \x01(\x04R\x06taskId2\xd0\x04\n" +
+	"\atask_id\x18\xb6\x02 \x01(\x04R\x06taskId2\xa3\x05\n" +
 	"\x12MaintenanceService\x12H\n" +
 	"\tGetStatus\x12\x1c.depotfs.v1.GetStatusRequest\x1a\x1d.depotfs.v1.GetStatusResponse\x12]\n" +
 	"\x10ListDamagedFiles\x12#.depotfs.v1.ListDamagedFilesRequest\x1a$.depotfs.v1.ListDamagedFilesResponse\x12K\n" +
@@ -1689,7 +1823,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"ListDepots\x12\x1d.depotfs.v1.ListDepotsRequest\x1a\x1e.depotfs.v1.ListDepotsResponse\x12M\n" +
 	"\fRefreshFiles\x12\x1d.depotfs.v1.CheckFilesRequest\x1a\x1e.depotfs.v1.CheckFilesResponse\x12L\n" +
 	"\vVerifyFiles\x12\x1d.depotfs.v1.CheckFilesRequest\x1a\x1e.depotfs.v1.CheckFilesResponse\x12W\n" +
-	"\x0eReportReplicas\x12!.depotfs.v1.ReportReplicasRequest\x1a\".depotfs.v1.ReportReplicasResponse\x12N\n" +
+	"\x0eReportReplicas\x12!.depotfs.v1.ReportReplicasRequest\x1a\".depotfs.v1.ReportReplicasResponse\x12Q\n" +
+	"\fSumSiteUsage\x12\x1f.depotfs.v1.SumSiteUsageRequest\x1a .depotfs.v1.SumSiteUsageResponse\x12N\n" +
 	"\vSetDraining\x12\x1e.depotfs.v1.SetDrainingRequest\x1a\x1f.depotfs.v1.SetDrainingResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -1704,7 +1839,7 @@ func file_depotfs_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_maintenance_proto_rawDescData
 }
 
-var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: depotfs.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: depotfs.v1.GetStatusResponse
@@ -1719,61 +1854,69 @@ var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*DeficientExtent)(nil),          // 10: depotfs.v1.DeficientExtent
 	(*DepotDamage)(nil),              // 11: depotfs.v1.DepotDamage
 	(*LostExtent)(nil),               // 12: depotfs.v1.LostExtent
-	(*ReportReplicasRequest)(nil),    // 13: depotfs.v1.ReportReplicasRequest
-	(*SuspectReplica)(nil),           // 14: depotfs.v1.SuspectReplica
-	(*ReportReplicasResponse)(nil),   // 15: depotfs.v1.ReportReplicasResponse
-	(*PolicyChange)(nil),             // 16: depotfs.v1.PolicyChange
-	(*ChangePolicyRequest)(nil),      // 17: depotfs.v1.ChangePolicyRequest
-	(*ChangePolicyResponse)(nil),     // 18: depotfs.v1.ChangePolicyResponse
-	(*DepotSelection)(nil),           // 19: depotfs.v1.DepotSelection
-	(*SetDrainingRequest)(nil),       // 20: depotfs.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 21: depotfs.v1.SetDrainingResponse
-	(*Settings)(nil),                 // 22: depotfs.v1.Settings
-	(*RepairStatus)(nil),             // 23: depotfs.v1.RepairStatus
-	(*DepotInfo)(nil),                // 24: depotfs.v1.DepotInfo
-	(*Depot)(nil),                    // 25: depotfs.v1.Depot
-	(*PolicyCost)(nil),               // 26: depotfs.v1.PolicyCost
+	(*SumSiteUsageRequest)(nil),      // 13: depotfs.v1.SumSiteUsageRequest
+	(*SumSiteUsageResponse)(nil),     // 14: depotfs.v1.SumSiteUsageResponse
+	(*ReportReplicasRequest)(nil),    // 15: depotfs.v1.ReportReplicasRequest
+	(*SuspectReplica)(nil),           // 16: depotfs.v1.SuspectReplica
+	(*ReportReplicasResponse)(nil),   // 17: depotfs.v1.ReportReplicasResponse
+	(*PolicyChange)(nil),             // 18: depotfs.v1.PolicyChange
+	(*ChangePolicyRequest)(nil),      // 19: depotfs.v1.ChangePolicyRequest
+	(*ChangePolicyResponse)(nil),     // 20: depotfs.v1.ChangePolicyResponse
+	(*DepotSelection)(nil),           // 21: depotfs.v1.DepotSelection
+	(*SetDrainingRequest)(nil),       // 22: depotfs.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 23: depotfs.v1.SetDrainingResponse
+	nil,                              // 24: depotfs.v1.SumSiteUsageResponse.SiteBytesEntry
+	(*Settings)(nil),                 // 25: depotfs.v1.Settings
+	(*RepairStatus)(nil),             // 26: depotfs.v1.RepairStatus
+	(*DepotInfo)(nil),                // 27: depotfs.v1.DepotInfo
+	(*Depot)(nil),                    // 28: depotfs.v1.Depot
+	(*PolicyCost)(nil),               // 29: depotfs.v1.PolicyCost
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
-	22, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
+	25, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	23, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
+	26, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
 	2,  // 3: depotfs.v1.ListDamagedFilesRequest.after:type_name -> depotfs.v1.DamagedFile
 	2,  // 4: depotfs.v1.ListDamagedFilesResponse.files:type_name -> depotfs.v1.DamagedFile
-	24, // 5: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	22, // 6: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	27, // 5: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	25, // 6: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
 	7,  // 7: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
 	12, // 8: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
 	7,  // 9: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
 	10, // 10: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
 	11, // 11: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
-	25, // 12: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
-	14, // 13: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	16, // 14: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	7,  // 15: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	26, // 16: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
-	26, // 17: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
-	7,  // 18: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	19, // 19: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 20: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 21: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
-	5,  // 22: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	8,  // 23: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	8,  // 24: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	13, // 25: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	20, // 26: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	1,  // 27: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 28: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
-	6,  // 29: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	9,  // 30: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	9,  // 31: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	15, // 32: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	21, // 33: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 12: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	7,  // 13: depotfs.v1.SumSiteUsageRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	24, // 14: depotfs.v1.SumSiteUsageResponse.site_bytes:type_name -> depotfs.v1.SumSiteUsageResponse.SiteBytesEntry
+	7,  // 15: depotfs.v1.SumSiteUsageResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	16, // 16: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	18, // 17: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	7,  // 18: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	29, // 19: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
+	29, // 20: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
+	7,  // 21: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	21, // 22: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 23: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 24: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
+	5,  // 25: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	8,  // 26: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	8,  // 27: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	15, // 28: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	13, // 29: depotfs.v1.MaintenanceService.SumSiteUsage:input_type -> depotfs.v1.SumSiteUsageRequest
+	22, // 30: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	1,  // 31: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 32: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
+	6,  // 33: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	9,  // 34: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	9,  // 35: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	17, // 36: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	14, // 37: depotfs.v1.MaintenanceService.SumSiteUsage:output_type -> depotfs.v1.SumSiteUsageResponse
+	23, // 38: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -1785,14 +1928,14 @@ func file_depotfs_v1_maintenance_proto_init() {
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_maintenance_proto_msgTypes[1].OneofWrappers = []any{}
 	file_depotfs_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
-	file_depotfs_v1_maintenance_proto_msgTypes[16].OneofWrappers = []any{}
+	file_depotfs_v1_maintenance_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_maintenance_proto_rawDesc), len(file_depotfs_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

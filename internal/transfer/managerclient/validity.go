@@ -32,6 +32,7 @@ var readProcedures = []string{
 	pbconnect.FileServiceListStagedTreesProcedure,
 	pbconnect.FileServiceRevalidateProcedure, pbconnect.FileServiceListTrashProcedure, pbconnect.UploadServiceListUploadsProcedure,
 	pbconnect.MaintenanceServiceGetStatusProcedure, pbconnect.MaintenanceServiceListDepotsProcedure,
+	pbconnect.MaintenanceServiceSumSiteUsageProcedure,
 	pbconnect.TaskServiceGetTaskProcedure, pbconnect.TaskServiceListTasksProcedure, pbconnect.MaintenanceServiceVerifyFilesProcedure,
 	pbconnect.MaintenanceServiceRefreshFilesProcedure, pbconnect.GroupServiceTakeInventoryProcedure,
 	pbconnect.DirectoryServiceListNodesProcedure, pbconnect.MaintenanceServiceListDamagedFilesProcedure,

@@ -51,6 +51,9 @@ const (
 	// MaintenanceServiceReportReplicasProcedure is the fully-qualified name of the MaintenanceService's
 	// ReportReplicas RPC.
 	MaintenanceServiceReportReplicasProcedure = "/depotfs.v1.MaintenanceService/ReportReplicas"
+	// MaintenanceServiceSumSiteUsageProcedure is the fully-qualified name of the MaintenanceService's
+	// SumSiteUsage RPC.
+	MaintenanceServiceSumSiteUsageProcedure = "/depotfs.v1.MaintenanceService/SumSiteUsage"
 	// MaintenanceServiceSetDrainingProcedure is the fully-qualified name of the MaintenanceService's
 	// SetDraining RPC.
 	MaintenanceServiceSetDrainingProcedure = "/depotfs.v1.MaintenanceService/SetDraining"
@@ -67,6 +70,7 @@ type MaintenanceServiceClient interface {
 	VerifyFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 	// ReportReplicas asks the manager to check replicas that failed a read. It does not wait.
 	ReportReplicas(context.Context, *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error)
+	SumSiteUsage(context.Context, *pb.SumSiteUsageRequest) (*pb.SumSiteUsageResponse, error)
 	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 }
@@ -118,6 +122,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("ReportReplicas")),
 			connect.WithClientOptions(opts...),
 		),
+		sumSiteUsage: connect.NewClient[pb.SumSiteUsageRequest, pb.SumSiteUsageResponse](
+			httpClient,
+			baseURL+MaintenanceServiceSumSiteUsageProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("SumSiteUsage")),
+			connect.WithClientOptions(opts...),
+		),
 		setDraining: connect.NewClient[pb.SetDrainingRequest, pb.SetDrainingResponse](
 			httpClient,
 			baseURL+MaintenanceServiceSetDrainingProcedure,
@@ -135,6 +145,7 @@ type maintenanceServiceClient struct {
 	refreshFiles     *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
 	verifyFiles      *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
 	reportReplicas   *connect.Client[pb.ReportReplicasRequest, pb.ReportReplicasResponse]
+	sumSiteUsage     *connect.Client[pb.SumSiteUsageRequest, pb.SumSiteUsageResponse]
 	setDraining      *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
 }
 
@@ -192,6 +203,15 @@ func (c *maintenanceServiceClient) ReportReplicas(ctx context.Context, req *pb.R
 	return nil, err
 }
 
+// SumSiteUsage calls depotfs.v1.MaintenanceService.SumSiteUsage.
+func (c *maintenanceServiceClient) SumSiteUsage(ctx context.Context, req *pb.SumSiteUsageRequest) (*pb.SumSiteUsageResponse, error) {
+	response, err := c.sumSiteUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetDraining calls depotfs.v1.MaintenanceService.SetDraining.
 func (c *maintenanceServiceClient) SetDraining(ctx context.Context, req *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
 	response, err := c.setDraining.CallUnary(ctx, connect.NewRequest(req))
@@ -212,6 +232,7 @@ type MaintenanceServiceHandler interface {
 	VerifyFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 	// ReportReplicas asks the manager to check replicas that failed a read. It does not wait.
 	ReportReplicas(context.Context, *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error)
+	SumSiteUsage(context.Context, *pb.SumSiteUsageRequest) (*pb.SumSiteUsageResponse, error)
 	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 }
@@ -259,6 +280,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		connect.WithSchema(maintenanceServiceMethods.ByName("ReportReplicas")),
 		connect.WithHandlerOptions(opts...),
 	)
+	maintenanceServiceSumSiteUsageHandler := connect.NewUnaryHandlerSimple(
+		MaintenanceServiceSumSiteUsageProcedure,
+		svc.SumSiteUsage,
+		connect.WithSchema(maintenanceServiceMethods.ByName("SumSiteUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	maintenanceServiceSetDrainingHandler := connect.NewUnaryHandlerSimple(
 		MaintenanceServiceSetDrainingProcedure,
 		svc.SetDraining,
@@ -279,6 +306,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceVerifyFilesHandler.ServeHTTP(w, r)
 		case MaintenanceServiceReportReplicasProcedure:
 			maintenanceServiceReportReplicasHandler.ServeHTTP(w, r)
+		case MaintenanceServiceSumSiteUsageProcedure:
+			maintenanceServiceSumSiteUsageHandler.ServeHTTP(w, r)
 		case MaintenanceServiceSetDrainingProcedure:
 			maintenanceServiceSetDrainingHandler.ServeHTTP(w, r)
 		default:
@@ -312,6 +341,10 @@ func (UnimplementedMaintenanceServiceHandler) VerifyFiles(context.Context, *pb.C
 
 func (UnimplementedMaintenanceServiceHandler) ReportReplicas(context.Context, *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.ReportReplicas is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) SumSiteUsage(context.Context, *pb.SumSiteUsageRequest) (*pb.SumSiteUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.SumSiteUsage is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
