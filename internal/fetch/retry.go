@@ -146,7 +146,10 @@ func lookUpContent(ctx context.Context, catalog Catalog, content exnode.ContentI
 		if _, ok := exnode.FindExtent(page, known.Offset); !ok && err == nil {
 			page, err = catalog.ReadExtents(ctx, content, known.Offset, len(lookups))
 		}
-		current, _ := exnode.FindExtent(page, known.Offset)
+		current, isListed := exnode.FindExtent(page, known.Offset)
+		if !isListed {
+			current = known // an upload has only announced it
+		}
 		lookup.extent, lookup.err = current, err
 		if err == nil && (current.Offset != known.Offset || current.Digest != known.Digest) {
 			lookup.err = ErrSuperseded // an open upload replaced the extent

@@ -22,7 +22,7 @@ const (
 	TreeArrived
 	// TreeExposed means that entries at or below Path may have become visible or hidden, because an owner, group or mode has changed.
 	TreeExposed
-	// ExtentRegistered means that Extent was registered for the pending file at Path.
+	// ExtentRegistered means that Extent was registered, or only announced, for the pending file at Path.
 	ExtentRegistered
 	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed,
 	// or that a mark at or below Path was set or cleared.
@@ -40,7 +40,16 @@ type Change struct {
 	Path        string
 	Extent      ExtentID
 	Removal     *Removal // set for an EntryRemoved
+	Announced   *Extent  // set for an ExtentRegistered whose replicas are not listed
 	proposeTime int64    // as in [pb.Command]
+}
+
+// getVariableBytes returns the memory of the change's path and announced extent.
+func (c Change) getVariableBytes() int {
+	if c.Announced == nil {
+		return len(c.Path)
+	}
+	return len(c.Path) + changeBytes*(1+len(c.Announced.Replicas))
 }
 
 // Removal describes an entry as it was when it left its path.
@@ -73,20 +82,20 @@ const maxRetainedChanges = 1 << 18
 // changeLog holds the latest changes in memory. Views share its array, of
 // which each sees a part that is never written again.
 type changeLog struct {
-	changes     []Change
-	horizon     Revision // every change after this revision is retained
-	horizonTime int64    // no other change has a later proposeTime
-	pathBytes   int      // of changes; at most a quarter of maxCommandBytes
+	changes       []Change
+	horizon       Revision // every change after this revision is retained
+	horizonTime   int64    // no other change has a later proposeTime
+	variableBytes int      // of changes; at most a quarter of maxCommandBytes
 }
 
 func (l *changeLog) append(changes []Change) {
 	l.changes = append(l.changes, changes...)
 	for _, change := range changes {
-		l.pathBytes += len(change.Path)
+		l.variableBytes += change.getVariableBytes()
 	}
-	for len(l.changes) > maxRetainedChanges || l.pathBytes > maxCommandBytes/4 {
+	for len(l.changes) > maxRetainedChanges || l.variableBytes > maxCommandBytes/4 {
 		l.horizonTime = l.changes[0].proposeTime
-		l.horizon, l.pathBytes, l.changes = l.changes[0].Revision, l.pathBytes-len(l.changes[0].Path), l.changes[1:]
+		l.horizon, l.variableBytes, l.changes = l.changes[0].Revision, l.variableBytes-l.changes[0].getVariableBytes(), l.changes[1:]
 	}
 }
 
@@ -101,7 +110,7 @@ func (v *View) ListChanges(after Revision) ([]Change, bool) {
 }
 
 func (t *transaction) recordChange(change Change) {
-	t.budget.chargeWork(0, changeBytes+len(change.Path))
+	t.budget.chargeWork(0, changeBytes+change.getVariableBytes())
 	change.Revision, change.proposeTime = t.revision, t.proposeTime
 	t.changes = append(t.changes, change)
 }

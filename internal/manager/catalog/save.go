@@ -160,7 +160,7 @@ func (s *fileSaver) followResentContent(update *pb.FileUpdate) (*pb.FileUpdate, 
 // checkUpdateAllowed rejects an update that a closed run or a published output does not accept.
 func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error {
 	commit, declaration := update.GetCommit(), update.GetDeclaration()
-	if s.predatesFormat(5) || commit.GetIsReceipt() || commit == nil && declaration == nil && len(update.GetExtents()) == 0 {
+	if s.predatesFormat(5) || commit.GetIsReceipt() || commit == nil && declaration == nil && len(update.GetExtents())+len(update.GetAnnouncedExtents()) == 0 {
 		return nil
 	}
 	runRefusal := s.checkRunAcceptsChanges()
@@ -205,6 +205,10 @@ func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *p
 
 // updateContent registers extents for a pending file, and commits it if asked to.
 func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) error {
+	announced, err := s.decodeAnnouncedExtents(update)
+	if err != nil {
+		return err
+	}
 	content, isNew, err := s.registerExtents(update, extents)
 	if err != nil {
 		return err
@@ -223,7 +227,7 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 		result.InheritedPolicy = pbconv.EncodePolicy(content.Policy)
 	}
 
-	if err == nil && content.IsPending() && len(extents) > 0 {
+	if err == nil && content.IsPending() && len(extents)+len(announced) > 0 {
 		err = s.recordPendingFile(content.Path)
 	}
 
@@ -234,13 +238,16 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 			s.deleteRow(encodePendingKey(s.upload.ID, content.Path))
 		}
 		err = cmp.Or(s.reopenIfConfirmed(content.Path, update.GetCommit()), s.recordSavedEntry(Entry{Path: content.Path}))
-	case isNew && (err != nil || len(extents) == 0):
+	case isNew && (err != nil || len(extents)+len(announced) == 0):
 		s.discardContent(content)
 	default:
 		s.writeContent(&content)
 		s.setRow(encodePendingKey(s.upload.ID, content.Path), appendInt64(nil, int64(content.ID)))
 		for _, extent := range extents {
 			s.recordChange(Change{Kind: ExtentRegistered, Path: content.Path, Extent: extent.ExtentID})
+		}
+		for _, extent := range announced {
+			s.recordChange(Change{Kind: ExtentRegistered, Path: content.Path, Extent: ExtentID{content.ID, extent.Offset}, Announced: &extent})
 		}
 	}
 	return err

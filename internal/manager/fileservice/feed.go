@@ -124,7 +124,7 @@ func (f *changeFeed) addChange(change catalog.Change) error {
 		if err := f.addSavedPath(path.Dir(change.Path)); err != nil {
 			return err
 		}
-		return f.addPendingExtent(change.Extent)
+		return f.addPendingExtent(change)
 	case !change.AffectsEntries():
 	case change.Kind == catalog.TreeExposed:
 		f.response.RecheckRequired = f.response.GetRecheckRequired() || visible == f.root
@@ -172,7 +172,8 @@ func (f *changeFeed) addPresentEntry(entryPath string) error {
 	return err
 }
 
-func (f *changeFeed) addPendingExtent(id catalog.ExtentID) error {
+func (f *changeFeed) addPendingExtent(change catalog.Change) error {
+	id := change.Extent
 	file, seen := f.pendingFiles[id.Content]
 	if !seen {
 		content, _, err := f.view.GetContent(id.Content)
@@ -193,8 +194,10 @@ func (f *changeFeed) addPendingExtent(id catalog.ExtentID) error {
 		return nil
 	}
 	extent, found, err := f.view.GetExtent(id)
-	if found {
+	if found && change.Announced == nil {
 		f.addExtents(&file.Extents, extent)
+	} else if !found && change.Announced != nil {
+		f.addExtents(&file.Extents, *change.Announced)
 	}
 	return err
 }

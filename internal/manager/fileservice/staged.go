@@ -79,7 +79,7 @@ func (f *changeFeed) addStagedChange(change catalog.Change, tree string) error {
 		f.savedPaths[tree], f.response.StagedTrees = true, append(f.response.StagedTrees, []byte(tree))
 		return nil
 	case change.Kind == catalog.ExtentRegistered:
-		return f.addPendingExtent(change.Extent)
+		return f.addPendingExtent(change)
 	case f.savedPaths[change.Path] || !f.names.showsStagedPath(tree, change.Path):
 		return nil
 	default:

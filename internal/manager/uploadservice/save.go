@@ -70,7 +70,7 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 func checkRequestSize(request *pb.SaveFilesRequest) error {
 	itemCount := len(request.GetFiles()) + len(request.GetCompletion().GetEarlierRequestIds())
 	for _, update := range request.GetFiles() {
-		itemCount += len(update.GetExtents())
+		itemCount += len(update.GetExtents()) + len(update.GetAnnouncedExtents())
 	}
 	if itemCount > maxRequestItems {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("request has %d files and extents, the limit is %d", itemCount, maxRequestItems))

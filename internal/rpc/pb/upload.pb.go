@@ -913,9 +913,11 @@ type FileUpdate struct {
 	// If set, the update only deletes the staged file or tree at path, if there is one.
 	DiscardsStaged bool `protobuf:"varint,101,opt,name=discards_staged,json=discardsStaged,proto3" json:"discards_staged,omitempty"`
 	// Without a commit: unless an extent is deficient, join the pending file with those of the other shards, if they have the rest.
-	Piece         *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Piece *Piece `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Extents that depots are still receiving. They are not listed: followers only learn where to read them.
+	AnnouncedExtents []*StoredExtent `protobuf:"bytes,360,rep,name=announced_extents,json=announcedExtents,proto3" json:"announced_extents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileUpdate) Reset() {
@@ -1042,6 +1044,13 @@ func (x *FileUpdate) GetDiscardsStaged() bool {
 func (x *FileUpdate) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
+	}
+	return nil
+}
+
+func (x *FileUpdate) GetAnnouncedExtents() []*StoredExtent {
+	if x != nil {
+		return x.AnnouncedExtents
 	}
 	return nil
 }
@@ -2589,7 +2598,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xd8\x04\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xa0\x05\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -2607,7 +2616,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"closedBits\x12$\n" +
 	"\x04seal\x18d \x01(\v2\x10.depotfs.v1.SealR\x04seal\x12'\n" +
 	"\x0fdiscards_staged\x18e \x01(\bR\x0ediscardsStaged\x12(\n" +
-	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05pieceB\x0f\n" +
+	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\x12F\n" +
+	"\x11announced_extents\x18\xe8\x02 \x03(\v2\x18.depotfs.v1.StoredExtentR\x10announcedExtentsB\x0f\n" +
 	"\r_pending_mode\"\xda\x01\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
@@ -2864,58 +2874,59 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	12, // 21: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
 	39, // 22: depotfs.v1.FileUpdate.seal:type_name -> depotfs.v1.Seal
 	40, // 23: depotfs.v1.FileUpdate.piece:type_name -> depotfs.v1.Piece
-	1,  // 24: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
-	14, // 25: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	41, // 26: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	42, // 27: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	17, // 28: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	43, // 29: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	44, // 30: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
-	45, // 31: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	32, // 32: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	46, // 33: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
-	47, // 34: depotfs.v1.FileResult.join:type_name -> depotfs.v1.JoinResult
-	3,  // 35: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	3,  // 36: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
-	48, // 37: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
-	37, // 38: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
-	49, // 39: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
-	50, // 40: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
-	3,  // 41: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
-	51, // 42: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
-	37, // 43: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
-	26, // 44: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	52, // 45: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	7,  // 46: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
-	33, // 47: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
-	34, // 48: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
-	26, // 49: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	49, // 50: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
-	31, // 51: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	15, // 52: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	4,  // 53: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	6,  // 54: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	9,  // 55: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	18, // 56: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	20, // 57: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
-	22, // 58: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
-	24, // 59: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	27, // 60: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	29, // 61: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	5,  // 62: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	8,  // 63: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	16, // 64: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	19, // 65: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	21, // 66: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
-	23, // 67: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
-	25, // 68: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	28, // 69: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	30, // 70: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	62, // [62:71] is the sub-list for method output_type
-	53, // [53:62] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	13, // 24: depotfs.v1.FileUpdate.announced_extents:type_name -> depotfs.v1.StoredExtent
+	1,  // 25: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	14, // 26: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	41, // 27: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	42, // 28: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	17, // 29: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	43, // 30: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	44, // 31: depotfs.v1.SaveFilesResponse.confirmation_clock:type_name -> depotfs.v1.ClockReading
+	45, // 32: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	32, // 33: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	46, // 34: depotfs.v1.FileResult.seal:type_name -> depotfs.v1.SealResult
+	47, // 35: depotfs.v1.FileResult.join:type_name -> depotfs.v1.JoinResult
+	3,  // 36: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	3,  // 37: depotfs.v1.FinishRunRequest.token:type_name -> depotfs.v1.UploadToken
+	48, // 38: depotfs.v1.FinishRunRequest.shard_end:type_name -> depotfs.v1.ShardEnd
+	37, // 39: depotfs.v1.FinishRunResponse.run:type_name -> depotfs.v1.RunStatus
+	49, // 40: depotfs.v1.FinishRunResponse.closure:type_name -> depotfs.v1.RunClosure
+	50, // 41: depotfs.v1.FinishRunResponse.shard:type_name -> depotfs.v1.ShardStatus
+	3,  // 42: depotfs.v1.ListStagedOutputsRequest.token:type_name -> depotfs.v1.UploadToken
+	51, // 43: depotfs.v1.ListStagedOutputsResponse.outputs:type_name -> depotfs.v1.StagedOutput
+	37, // 44: depotfs.v1.ListStagedOutputsResponse.run:type_name -> depotfs.v1.RunStatus
+	26, // 45: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	52, // 46: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	7,  // 47: depotfs.v1.UploadInfo.progress:type_name -> depotfs.v1.UploadProgress
+	33, // 48: depotfs.v1.UploadInfo.run:type_name -> depotfs.v1.RunRequest
+	34, // 49: depotfs.v1.UploadInfo.shard:type_name -> depotfs.v1.Shard
+	26, // 50: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	49, // 51: depotfs.v1.AbortUploadsResponse.closure:type_name -> depotfs.v1.RunClosure
+	31, // 52: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	15, // 53: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 54: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 55: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	9,  // 56: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	18, // 57: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	20, // 58: depotfs.v1.UploadService.FinishRun:input_type -> depotfs.v1.FinishRunRequest
+	22, // 59: depotfs.v1.UploadService.ListStagedOutputs:input_type -> depotfs.v1.ListStagedOutputsRequest
+	24, // 60: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	27, // 61: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	29, // 62: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 63: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	8,  // 64: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	16, // 65: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	19, // 66: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	21, // 67: depotfs.v1.UploadService.FinishRun:output_type -> depotfs.v1.FinishRunResponse
+	23, // 68: depotfs.v1.UploadService.ListStagedOutputs:output_type -> depotfs.v1.ListStagedOutputsResponse
+	25, // 69: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	28, // 70: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	30, // 71: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	63, // [63:72] is the sub-list for method output_type
+	54, // [54:63] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }

@@ -65,6 +65,7 @@ type Extent struct {
 	reportedBytes int64              // to Job.OnProgress
 	hasFailedPull bool               // Sources did not deliver it the last time
 	isMissing     bool
+	isAnnounced   bool // to Job.OnReadable
 }
 
 // hasEnded reports whether the extent needs no further replica, although it has too few.
@@ -106,6 +107,8 @@ type Job struct {
 	FailFast bool
 	// OnProgress, if set, receives counts of bytes that have reached k depots, but may not be synced. It must not block.
 	OnProgress func(byteCount int64)
+	// OnReadable, if set, may receive a copy of a large extent that depots serve while they still store it. It must not block.
+	OnReadable func(*Extent)
 
 	submittedAt    time.Time
 	remainingCount int

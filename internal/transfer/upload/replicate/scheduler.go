@@ -249,6 +249,7 @@ func (s *Scheduler) runTicker() {
 					s.replaceLateHops(now)
 				}
 				s.checkIdleBatches(now)
+				s.reportReadableExtents(now)
 				s.adjustDiskWindow(now)
 				s.advanceTrial(now)
 				tickedAt = now

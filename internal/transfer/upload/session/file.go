@@ -291,6 +291,9 @@ func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
 	submitted.job.OnProgress = func(byteCount int64) {
 		submitted.reportProgress(min(submitted.reportedBytes+byteCount, submitted.byteCount-1))
 	}
+	if !f.session.options.IsShared {
+		submitted.job.OnReadable = f.announceExtent
+	}
 	submitted.weight = int64(len(batch.Extents)) + submitted.byteCount/bytesPerWeight
 	if f.session.window.Acquire(f.ctx, submitted.weight) != nil {
 		return nil, context.Cause(f.ctx)
