@@ -100,6 +100,8 @@ type Range struct {
 	SharesSources bool
 	// OnQueued, if set, is called periodically while a request for the range waits in a depot's queue. It must not block.
 	OnQueued func()
+	// OnProgress, if set, receives the number of new bytes in each block. It must not block.
+	OnProgress func(byteCount int64)
 	// Timeout, if positive, replaces Config.Timeout.
 	Timeout time.Duration
 

@@ -79,10 +79,12 @@ func (t *task) acceptBlock(offset int64, block []byte) bool {
 	if t.isFinished() || start < offset || start >= offset+int64(len(block)) {
 		return false
 	}
-	if t.Buffer == nil {
-		t.filled += int64(len(block))
-	} else {
-		t.filled += int64(copy(t.Buffer[t.filled:], block[start-offset:]))
+	byteCount := int64(len(block))
+	if t.Buffer != nil {
+		byteCount = int64(copy(t.Buffer[t.filled:], block[start-offset:]))
+	}
+	if t.filled += byteCount; t.OnProgress != nil {
+		t.OnProgress(byteCount)
 	}
 	return true
 }

@@ -17,10 +17,10 @@ const (
 	// batchDelay is how long an incomplete batch waits for another piece.
 	batchDelay         = time.Millisecond
 	queuedSectionCount = 16
-	// The running batches hold windowTime of the link's work, or minWindow bytes. More would
+	// The running batches lack windowTime of the link's work, or minWindow bytes. More would
 	// bind extents to depots whose rates are not known yet, or have changed by the time that they send.
 	windowTime, minWindow = 4 * time.Second, 64 << 20
-	// The window grows with the goodput while no batch ends, since the first ones end together.
+	// The window also opens while no batch ends.
 	windowCheckInterval = 20 * time.Millisecond
 	// The open sections hold openSectionsTime of the link's work, or are minOpenSections. Each keeps one depot
 	// busy, but an interrupted download cannot resume from an incomplete extent.
@@ -53,6 +53,8 @@ type batcher struct {
 	open      []*section
 	workers   sync.WaitGroup
 	heldBytes atomic.Int64 // in the buffers of running batches
+	// outstandingBytes have yet to arrive there. A batch that waits for one slow request so takes little of the window.
+	outstandingBytes atomic.Int64
 }
 
 func startBatcher(ctx context.Context, engine *Engine) *batcher {
@@ -90,6 +92,7 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 		first.runningCount.Add(1)
 		capacity := getBufferCapacity(size)
 		b.heldBytes.Add(capacity)
+		b.outstandingBytes.Add(size)
 		budget.Get().Buffers.Charge(capacity)
 		b.workers.Go(func() {
 			b.fetchBatch(ctx, batch, size)
@@ -107,7 +110,7 @@ func (b *batcher) hasRoomForBatch() bool {
 	b.resizeBuffers()
 	heldBytes := b.heldBytes.Load()
 	window := max(minWindow, int64(b.flow.GetGoodput()*max(windowTime, windowRoundTrips*b.flow.GetRoundTrip()).Seconds()))
-	return heldBytes == 0 || heldBytes < window && budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
+	return heldBytes == 0 || b.outstandingBytes.Load() < window && budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
 }
 
 // chooseSection returns the section with the fewest running pieces, which may be a new one. It returns nil only after stop.
@@ -156,11 +159,17 @@ func (b *batcher) fetchBatch(ctx context.Context, batch []*piece, size int64) {
 	buffer := acquireBuffer(size)
 	defer releaseBuffer(buffer)
 	ranges, unused := make([]*fetch.Range, len(batch)), buffer
+	var receivedBytes atomic.Int64
+	recordProgress := func(byteCount int64) {
+		receivedBytes.Add(byteCount)
+		b.outstandingBytes.Add(-byteCount)
+	}
 	for index, piece := range batch {
-		piece.Buffer, unused = unused[:piece.length], unused[piece.length:]
+		piece.Buffer, unused, piece.OnProgress = unused[:piece.length], unused[piece.length:], recordProgress
 		ranges[index] = &piece.Range
 	}
 	b.fetcher.Fetch(ctx, ranges)
+	recordProgress(size - receivedBytes.Load())
 	for _, piece := range batch {
 		piece.onFinish(&piece.Range)
 	}

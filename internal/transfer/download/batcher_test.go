@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -41,5 +42,25 @@ func TestPiecesOfManySectionsRunTogether(t *testing.T) {
 		// The first sections may start before the others are queued.
 		middle := finishTimes[minOpenSections]
 		require.GreaterOrEqual(t, middle[pieceCount-1].Sub(middle[0]), 200*time.Millisecond, "one section has taken several streams")
+	})
+}
+
+func TestBytesLeaveTheWindowAsTheyArrive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.SetBehavior(fetchtest.Behavior{BlockTime: 200 * time.Millisecond}, f.Depots...)
+		extent := f.StoreExtent(0, fetchtest.GenerateData(1, fetch.MaxRequestBytes), f.Depots...)
+		ctx, cancel := context.WithCancel(t.Context())
+		b := startBatcher(ctx, f.engine)
+		for range minWindow / fetch.MaxRequestBytes {
+			b.addSection(&piece{Range: fetch.Range{Extent: extent}, length: extent.Length, onFinish: func(*fetch.Range) {}})
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, b.hasRoomForBatch())
+		time.Sleep(time.Second)
+		require.EqualValues(t, minWindow, b.heldBytes.Load())
+		require.True(t, b.hasRoomForBatch())
+		cancel()
+		b.stop()
+		require.Zero(t, b.outstandingBytes.Load(), "the bytes of failed pieces must leave the window too")
 	})
 }
