@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// With minWidePeerCount earlier caches, each of the two replicas outside the writer's site would send an extent at least twice.
-	minWidePeerCount = 3
+	// After caches at minWideSiteCount other sites, each of the two replicas outside the writer's site would send an extent at least twice.
+	minWideSiteCount = 3
 	// wideReadRetention is how long one such extent speaks for the others.
 	wideReadRetention = 30 * time.Second
 )
@@ -77,7 +77,12 @@ func (j *job) startAnnouncement(ctx context.Context, t *task) *announcement {
 		peers, _ := j.config.Announce(ctx, tracker, t.AnnouncedCache)
 		started.peers.Store(&peers)
 		j.isAlone.Store(len(peers) == 0)
-		if len(peers) >= minWidePeerCount {
+		// A site has several of them if its reader has left a slow one.
+		sites := map[exnode.Site]bool{t.AnnouncedCache.Site: true}
+		for _, peer := range peers {
+			sites[peer.Site] = true
+		}
+		if len(sites) > minWideSiteCount {
 			j.widelyReadAt.Store(new(time.Now()))
 		}
 	}()

@@ -147,11 +147,15 @@ func TestCacheThatDeclinesIsAskedOnlyForSampledRangesUntilItServesOne(t *testing
 	})
 }
 
-func TestExtentsAreWidelyReadOnlyIfManyCachesAnnounceThem(t *testing.T) {
-	for peerCount, expected := range map[int]bool{minWidePeerCount - 1: false, minWidePeerCount: true} {
+func TestExtentsAreWidelyReadOnlyIfManyOtherSitesAnnounceThem(t *testing.T) {
+	for siteNumbers, expected := range map[string]bool{"12": false, "1122": false, "012": false, "123": true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.fetcher.config.Announce = func(context.Context, exnode.Replica, exnode.Depot) ([]exnode.Depot, error) {
-				return f.Depots[:peerCount], nil
+				var peers []exnode.Depot
+				for _, number := range siteNumbers {
+					peers = append(peers, exnode.Depot{ID: exnode.NewDepotID(), Site: exnode.Site("site-" + string(number))})
+				}
+				return peers, nil
 			}
 			announced := &Range{Extent: f.extent, AnnouncedCache: f.Depots[0]}
 			f.fetcher.IsWidelyRead(t.Context(), announced)

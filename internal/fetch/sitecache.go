@@ -21,7 +21,7 @@ const (
 	maxCacheListWait = 2 * time.Second
 	// One depot caches the extents that start in each stripeBytes of a file, so that one reader keeps many depots busy.
 	// It also caches consecutive small files with about groupBytes in all, so that they share requests.
-	stripeBytes, groupBytes = SectionBytes, 16 << 20
+	stripeBytes, groupBytes = MaxRequestBytes, 16 << 20
 	// A depot that declines is asked for the start of one in sampledExtentDivisor extents.
 	sampledExtentDivisor = 2
 )
@@ -134,8 +134,10 @@ func (c *SiteCache) chooseDepot(requested *Range, isUsable func(exnode.Depot) bo
 	if c == nil {
 		return chosen, false
 	}
-	filesPerGroup := max(1, groupBytes/units.RoundDownToPowerOfTwo(max(requested.Extent.Length, groupBytes/MaxRequestRanges)))
-	group := uint64(requested.Content) - uint64(requested.Content)%uint64(filesPerGroup)
+	group := uint64(requested.Content)
+	if length := requested.Extent.Length; length < minSharedLength {
+		group -= group % uint64(groupBytes/units.RoundDownToPowerOfTwo(max(length, groupBytes/MaxRequestRanges)))
+	}
 	seed := rand.NewPCG(group, uint64(requested.Extent.Offset/stripeBytes)).Uint64()
 	c.mutex.Lock()
 	depots := c.depots
