@@ -20,6 +20,8 @@ const (
 	// A wait for a disk is expected to last at most maxWaitExtrapolation times as long again, since the backlog includes later fills.
 	maxWaitExtrapolation = 4
 	maxLateTime          = time.Hour
+	// A preferred site is another user's choice, so its hop is late once it has taken preferredLateFactor times as long as is usual.
+	preferredLateFactor, minPreferredHopTime = 3, 250 * time.Millisecond
 )
 
 // The methods in this file require s.mutex.
@@ -47,6 +49,8 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
 			isSlow := s.estimateHopTime(b, h, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout &&
 				(now.Sub(h.startedAt) > factor*s.hopTime || !s.mayOtherDisksBeAsSlow(b, h, now, diskTime))
+			isSlow = isSlow || b.lateCount == 0 && s.hopTime > 0 && slices.Contains(b.extents[0].job.PreferredSites, h.target.Site) &&
+				h.upstream == nil && len(b.extents[0].Sites) > 0 && now.Sub(h.startedAt) > max(preferredLateFactor*s.hopTime, minPreferredHopTime)
 			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now)) && s.markLate(b, h, now) {
 				if unsentBytes += b.byteCount; isSilent {
 					s.probeSite(h.target.Site)
