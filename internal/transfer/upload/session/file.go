@@ -284,7 +284,7 @@ func (f *File) waitForRegistrations() error {
 }
 
 func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
-	submitted := &submittedBatch{Batch: batch, job: replicate.Job{Path: f.path, Extents: batch.Extents}}
+	submitted := &submittedBatch{Batch: batch, job: replicate.Job{Path: f.path, Extents: batch.Extents, PreferredSites: f.listRuleSites()}}
 	for _, extent := range batch.Extents {
 		submitted.byteCount += extent.Length
 	}
