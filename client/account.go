@@ -20,9 +20,12 @@ type Account struct {
 	// UsedBytes and QuotaBytes are sizes before replication. A quota of zero is unlimited.
 	UsedBytes  int64 `json:"used_bytes"`
 	QuotaBytes int64 `json:"quota_bytes"`
+	// These are the traffic of today and the seven days before. Managers count as read what they hand out read keys for.
+	WeekSavedBytes int64 `json:"week_saved_bytes"`
+	WeekReadBytes  int64 `json:"week_read_bytes"`
 }
 
-// GetAccount returns the caller's name, groups, usage and quota.
+// GetAccount returns the caller's name, groups, usage, quota and traffic.
 func (c *Client) GetAccount(ctx context.Context) (Account, error) {
 	response, err := c.access.GetCaller(ctx, &pb.GetCallerRequest{})
 	if err != nil {
@@ -32,5 +35,6 @@ func (c *Client) GetAccount(ctx context.Context) (Account, error) {
 	return Account{
 		Name: user.GetName(), Role: user.GetRole(), Site: c.config.Site, Device: c.dialer.Credentials.Identity.GetDeviceName(), Groups: append([]string{}, user.GetGroups()...),
 		UsedBytes: response.GetUsedBytes(), QuotaBytes: user.GetQuotaBytes(),
+		WeekSavedBytes: response.GetWeekSavedBytes(), WeekReadBytes: response.GetWeekReadBytes(),
 	}, nil
 }

@@ -116,6 +116,7 @@ func (c *Client) Export(ctx context.Context, remotePath string, output io.Writer
 	if err != nil {
 		return GetResult{}, err
 	}
+	ctx = transport.WithPurpose(ctx, transport.PurposeExport)
 	result, err := c.downloads.Export(ctx, output, exnode.PortableHeader{Root: remotePath, Authority: c.dialer.Credentials.Authority.Raw})
 	return GetResult(result), classifyError(err)
 }

@@ -3,22 +3,31 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/node/access"
-	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
-type deviceReport struct {
-	Device     string    `json:"device"`
-	Site       string    `json:"site,omitempty"`
-	LoggedInAt time.Time `json:"logged_in_at,omitzero"`
-	State      string    `json:"state"`
+func (a *app) newAddDeviceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "add-device --site SITE",
+		Short:   "Print a login token for another computer of your own",
+		Long:    "Print a login token for another computer of your own. Only your last 8 tokens are valid.",
+		Example: "  depotfs user add-device --site site-c | ssh transfer.site-c.example depotfs login -",
+		Args:    cobra.NoArgs,
+	}
+	flags := addTokenFlags(command)
+	command.RunE = a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+		self := connection.Dialer.Credentials.Identity
+		flags.grant.Name, flags.grant.Role = self.Name, string(self.Role)
+		return a.printNewToken(ctx, connection, flags, "depotfs login TOKEN")
+	})
+	return command
 }
 
 func (a *app) newDevicesCommand() *cobra.Command {
@@ -26,70 +35,40 @@ func (a *app) newDevicesCommand() *cobra.Command {
 		Use:   "devices [NAME]",
 		Short: "List the devices on which you, or for an admin any user, have logged in",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
-			name := connection.Dialer.Credentials.Identity.Name
-			if len(arguments) > 0 {
-				name = arguments[0]
-			}
-			reports, err := listDevices(ctx, connection, name)
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			devices, err := c.ListDevices(ctx, cmp.Or(arguments...))
 			if err != nil {
 				return err
 			}
-			return printItems(a, reports, []any{"DEVICE", "SITE", "LOGGED IN", "STATE"}, func(report deviceReport) (any, []any) {
+			return printItems(a, devices, []any{"DEVICE", "SITE", "LOGGED IN", "ENROLLED BY", "STATE"}, func(device client.Device) (any, []any) {
 				loginTime := "-"
-				if !report.LoggedInAt.IsZero() {
-					loginTime = report.LoggedInAt.Local().Format(time.DateTime)
+				if !device.LoggedInAt.IsZero() {
+					loginTime = device.LoggedInAt.Local().Format(time.DateTime)
 				}
-				return report, []any{report.Device, cmp.Or(report.Site, "-"), loginTime, report.State}
+				return device, []any{device.Name, cmp.Or(device.Site, "-"), loginTime, cmp.Or(device.EnrolledBy, "-"), device.State}
 			})
 		}),
 	}
 }
 
-func listDevices(ctx context.Context, connection *access.Connection, name string) (reports []deviceReport, _ error) {
-	user, err := getPrincipal(ctx, connection, name)
-	for _, device := range user.GetDevices() {
-		report := deviceReport{Device: device.GetName(), Site: device.GetSite(), State: "active"}
-		if seconds := device.GetLoginTimeSeconds(); seconds != 0 {
-			report.LoggedInAt = time.Unix(seconds, 0).UTC()
-		}
-		if device.GetRevoked() || user.GetRevoked() {
-			report.State = "revoked"
-		}
-		reports = append(reports, report)
-	}
-	return reports, err
-}
-
-func getPrincipal(ctx context.Context, connection *access.Connection, name string) (*pb.Principal, error) {
-	if name == connection.Dialer.Credentials.Identity.Name {
-		caller, err := connection.Service.GetCaller(ctx, &pb.GetCallerRequest{})
-		return caller.GetPrincipal(), err
-	}
-	response, err := connection.Service.ListPrincipals(ctx, &pb.ListPrincipalsRequest{})
-	for _, entry := range response.GetEntries() {
-		if entry.GetPrincipal().GetName() == name {
-			return entry.GetPrincipal(), nil
-		}
-	}
-	return nil, cmp.Or(err, fmt.Errorf("%w: there is no user named %q", client.ErrNotFound, name))
-}
-
 func (a *app) newUserRevokeCommand() *cobra.Command {
-	command := a.newRevokeCommand("user", userRoles, "The user's files stay.\n\nWith --device, revoke only that login. The user keeps name, groups, quota and files.")
+	command := a.newRevokeCommand("user", userRoles, `The user's files stay.
+
+With --device, revoke only that login and those that it has enrolled, except
+for the one that you are using. The user keeps name, groups, quota and files.`)
 	command.Use, command.Short = "revoke NAME [--device DEVICE]", "Revoke a user, or one lost device, permanently"
 	command.Example = "  depotfs user revoke mira --device laptop"
 	device, revokeUser := command.Flags().String("device", "", `revoke only this one of "depotfs user devices"`), command.RunE
-	revokeDevice := a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
-		name := arguments[0]
-		// This keeps the request from a manager that knows no devices, and would revoke the whole user.
-		if _, err := listDevices(ctx, connection, name); err != nil || *device == "" {
-			return cmp.Or(err, fmt.Errorf(`%w: %s has no device named %q; see "depotfs user devices"`, client.ErrNotFound, name, *device))
-		}
-		if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, Device: *device, ExpectedRoles: pbconv.ConvertStrings[string](userRoles)}); err != nil {
+	revokeDevice := a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		revoked, err := c.RevokeDevice(ctx, arguments[0], *device)
+		if err != nil {
 			return err
 		}
-		return a.printResult(nameReport{name}, "Revoked device %s of %s", *device, name)
+		report, suffix := jsonObject{"name": arguments[0], "devices": append([]string{}, revoked...)}, ""
+		if enrolled := slices.DeleteFunc(revoked, func(name string) bool { return name == *device }); len(enrolled) > 0 {
+			suffix = ", and those that it had enrolled: " + strings.Join(enrolled, ", ")
+		}
+		return a.printResult(report, "Revoked device %s of %s%s", *device, arguments[0], suffix)
 	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("device") { // also if it is empty

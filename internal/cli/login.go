@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/jointoken"
 )
 
 const maxTokenLength = 64 << 10
@@ -29,8 +30,8 @@ func (a *app) newLoginCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "login [--device NAME] [TOKEN | -]",
 		Short: "Join a cluster as a user, or renew a login",
-		Long: `Exchange a token from "depotfs user add" for a client configuration, valid for
-one year. "-" reads the token from standard input.
+		Long: `Exchange a token from "depotfs user add" or "depotfs user add-device" for a client
+configuration, valid for one year. "-" reads the token from standard input.
 
 Without a token, renew the current certificate and update the list of managers.
 Other commands also do that, once a day.`,
@@ -60,7 +61,7 @@ func (a *app) enrollUser(ctx context.Context, tokenText, device string) error {
 		}
 		tokenText = string(input)
 	}
-	token, err := access.ParseToken(tokenText)
+	token, err := jointoken.Parse(tokenText)
 	if err != nil {
 		return usageError{err}
 	}

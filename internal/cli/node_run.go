@@ -19,8 +19,8 @@ import (
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/node"
-	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/jointoken"
 )
 
 const tokenVariable = "DEPOTFS_TOKEN"
@@ -170,7 +170,7 @@ func (a *app) joinCluster(ctx context.Context, flags *nodeFlags, tokenText strin
 	if tokenText == "" {
 		return node.Config{}, newUsageError("%s holds no node; pass --token to join a cluster", flags.directory)
 	}
-	token, err := access.ParseToken(tokenText)
+	token, err := jointoken.Parse(tokenText)
 	if err != nil {
 		return node.Config{}, usageError{err}
 	}

@@ -28,6 +28,9 @@ type principalReport struct {
 	State      string `json:"state"`
 	UsedBytes  int64  `json:"used_bytes"`
 	QuotaBytes int64  `json:"quota_bytes"`
+
+	WeekSavedBytes int64 `json:"week_saved_bytes"`
+	WeekReadBytes  int64 `json:"week_read_bytes"`
 }
 
 // nameReport is the JSON result of a change to a principal.
@@ -37,7 +40,8 @@ type nameReport struct {
 
 func (a *app) newUserCommand() *cobra.Command {
 	return newParentCommand("user", "Add, list and revoke users and their devices, and set their quotas",
-		a.newUserAddCommand(), a.newQuotaCommand(), a.newPrincipalListCommand("user", userRoles), a.newDevicesCommand(), a.newUserRevokeCommand())
+		a.newUserAddCommand(), a.newQuotaCommand(), a.newPrincipalListCommand("user", userRoles),
+		a.newAddDeviceCommand(), a.newDevicesCommand(), a.newUserRevokeCommand())
 }
 
 func (a *app) newNodeCommand() *cobra.Command {
@@ -71,16 +75,25 @@ func (a *app) newQuotaCommand() *cobra.Command {
 		Example: "  depotfs user quota mira 50TB",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
-			name, quota := arguments[0], units.Size(0)
-			if text := arguments[1]; text != formatQuota(0) && (quota.Set(text) != nil || quota == 0) {
-				return newUsageError(`invalid quota %q: expected a positive size such as 50TB, or "unlimited"`, text)
-			}
-			if _, err := connection.Service.SetQuota(ctx, &pb.SetQuotaRequest{RequestId: managerclient.NewRequestID(), Name: name, QuotaBytes: int64(quota)}); err != nil {
+			return a.setQuota(arguments, func(quotaBytes int64) error {
+				request := &pb.SetQuotaRequest{RequestId: managerclient.NewRequestID(), Name: arguments[0], QuotaBytes: quotaBytes}
+				_, err := connection.Service.SetQuota(ctx, request)
 				return err
-			}
-			return a.printResult(nameReport{name}, "The quota of %s is now %s", name, formatQuota(int64(quota)))
+			})
 		}),
 	}
+}
+
+// setQuota takes the name of a user or group, and the quota.
+func (a *app) setQuota(arguments []string, submit func(quotaBytes int64) error) error {
+	name, quota := arguments[0], units.Size(0)
+	if text := arguments[1]; text != formatQuota(0) && (quota.Set(text) != nil || quota == 0) {
+		return newUsageError(`invalid quota %q: expected a positive size such as 50TB, or "unlimited"`, text)
+	}
+	if err := submit(int64(quota)); err != nil {
+		return err
+	}
+	return a.printResult(nameReport{name}, "The quota of %s is now %s", name, formatQuota(int64(quota)))
 }
 
 func formatQuota(quotaBytes int64) string {
@@ -137,15 +150,19 @@ func newPrincipalReport(entry *pb.ListPrincipalsResponse_Entry) principalReport 
 	return principalReport{
 		Name: principal.GetName(), Role: principal.GetRole(), Site: principal.GetSite(), State: state,
 		UsedBytes: entry.GetUsedBytes(), QuotaBytes: principal.GetQuotaBytes(),
+		WeekSavedBytes: entry.GetWeekSavedBytes(), WeekReadBytes: entry.GetWeekReadBytes(),
 	}
 }
 
 func (a *app) printPrincipals(reports []principalReport, showUsage bool) error {
 	header := []any{"NAME", "ROLE", "SITE", "STATE"}
 	if showUsage {
-		header = append(header, "USED", "QUOTA")
+		header = append(header, "USED", "QUOTA", "SAVED 7D", "READ 7D")
 	}
 	return printItems(a, reports, header, func(report principalReport) (any, []any) {
-		return report, []any{report.Name, report.Role, report.Site, report.State, terminal.FormatSize(report.UsedBytes), formatQuota(report.QuotaBytes)}[:len(header)]
+		return report, []any{
+			report.Name, report.Role, report.Site, report.State, terminal.FormatSize(report.UsedBytes), formatQuota(report.QuotaBytes),
+			terminal.FormatSize(report.WeekSavedBytes), terminal.FormatSize(report.WeekReadBytes),
+		}[:len(header)]
 	})
 }

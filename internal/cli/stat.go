@@ -19,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -102,7 +103,7 @@ func (a *app) newStatCommand() *cobra.Command {
 		Example: "  depotfs stat /runs/42/chk_0001\n  depotfs stat -r --json /runs/42",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
-			return a.printExNodes(ctx, c, arguments[0], recursive)
+			return a.printExNodes(transport.WithPurpose(ctx, transport.PurposeInspect), c, arguments[0], recursive)
 		}),
 	}
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "show every entry below a directory")

@@ -31,6 +31,7 @@ func (a *app) newWhoamiCommand() *cobra.Command {
 			table.AddRow("Groups:", cmp.Or(strings.Join(account.Groups, ", "), "none"))
 			table.AddRow("Used:", terminal.FormatSize(account.UsedBytes))
 			table.AddRow("Quota:", formatQuota(account.QuotaBytes))
+			table.AddRow("Last week:", terminal.FormatSize(account.WeekSavedBytes)+" saved, "+terminal.FormatSize(account.WeekReadBytes)+" read")
 			return table.Flush()
 		}),
 	}

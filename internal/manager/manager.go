@@ -194,9 +194,16 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	// The server outlives the consensus node, which needs it to transfer leadership.
 	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServer()
+	nodeCtx, stopNode := context.WithCancel(serverCtx)
+	defer stopNode()
+	group.Go(func() error {
+		defer stopNode() // the last reads need the log
+		m.activity.RunFlush(ctx, m.catalog)
+		return nil
+	})
 	group.Go(func() error {
 		defer stopServer()
-		return m.node.Run(ctx)
+		return m.node.Run(nodeCtx)
 	})
 	group.Go(func() error {
 		m.access.LoadRevocations()
@@ -208,6 +215,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		group.Go(func() error { return m.waitForActivation(ctx, config) })
 	}
 	for _, runLoop := range []func(context.Context){
+		func(context.Context) { m.activity.RunLog(serverCtx, logger) },
 		m.access.Run,
 		m.access.RunMemberEnrollment,
 		m.resolver.Directory.Run,

@@ -45,7 +45,8 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	mountForUsers := func(pattern string, handler http.Handler) {
 		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.refuseWhileUnusable(m.referrer.ReferClients(handler)))
 	}
-	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
+	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
+	filesPath, files := pbconnect.NewFileServiceHandler(fileService, batched)
 	mountForUsers(filesPath, files)
 	mux.HandleFunc(filesPath+"ListChanges", func(writer http.ResponseWriter, request *http.Request) {
 		transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow; upgrade it to the managers' release")))

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/suvela/depotfs/internal/manager/activity"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/diskspace"
@@ -40,6 +41,7 @@ type storage struct {
 	fault   failstop.Fault
 	files   *failstop.Monitor
 
+	activity    *activity.Recorder
 	deletionErr atomic.Pointer[error]
 }
 
@@ -53,6 +55,8 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	config.files = &failstop.Monitor{FS: failstop.WaitForDescriptors(vfs.Default)}
 	config.protectDataDirectory()
 	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
+	recorder := activity.NewRecorder()
+	storeConfig.OnOwnCommand = recorder.RecordCommand
 	store, err := catalog.OpenStore(storeConfig)
 	if err != nil && config.fault.Kind != "" {
 		slog.Error("the catalog is unreadable, so this manager cannot renew leases", "error", err)
@@ -71,7 +75,7 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	if err != nil {
 		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
-	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, staged: staged}
+	stored := &storage{activity: recorder, store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, staged: staged}
 	stored.fault, stored.files = config.fault, config.files
 	stored.catalog.GuardDiskSpace(func() error { return cmp.Or(stored.checkNoDeletion(), node.CheckDiskSpace()) })
 	return stored, nil

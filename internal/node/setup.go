@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/jointoken"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -87,7 +88,7 @@ func (d Directory) createAuthority() (*identity.Authority, error) {
 
 // JoinOptions describe a node that joins an existing cluster.
 type JoinOptions struct {
-	Token access.Token
+	Token jointoken.Token
 	// Name is used unless the token names the node.
 	Name    string
 	Config  Config

@@ -41,6 +41,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"AccessService":       {identity.RoleManager, adminsOnly},
 	"RenewCertificate":    {identity.RoleManager, identity.AllRoles},
 	"GetCaller":           {identity.RoleManager, identity.AllRoles},
+	"ChangeUserGroup":     {identity.RoleManager, usersOnly},
 	"ListUserGroups":      {identity.RoleManager, usersOnly},
 	"DirectoryService":    {identity.RoleManager, []identity.Role{identity.RoleDepot}},
 	"EnrollmentService":   {identity.RoleManager, anyCaller},

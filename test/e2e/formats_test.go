@@ -12,8 +12,8 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/jointoken"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -59,7 +59,7 @@ func testStoredClusterStarts(t *testing.T, archivePath string) {
 		harness.RequireFileContent(t, filepath.Join(destination, name), []byte(content))
 	}
 
-	_, err = access.ParseToken(string(readFixtureFile(t, directory, "token")))
+	_, err = jointoken.Parse(string(readFixtureFile(t, directory, "token")))
 	require.NoError(t, err)
 }
 

@@ -72,7 +72,8 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	principal := result.GetEnroll()
 	subject := identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}
 	if devices := principal.GetDevices(); len(devices) > 0 {
-		subject.Device, subject.LoginEpoch = devices[len(devices)-1].GetName(), devices[len(devices)-1].GetLoginEpoch()
+		device := devices[len(devices)-1]
+		subject.Device, subject.Site, subject.LoginEpoch = device.GetName(), exnode.Site(device.GetSite()), device.GetLoginEpoch()
 	}
 	return subject, err
 }
@@ -97,7 +98,7 @@ func (s *Service) issueCertificate(subject identity.Identity, request certificat
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	s.Logger.Info("certificate issued", "role", subject.Role, "name", subject.Name, "site", subject.Site)
+	s.Logger.Info("certificate issued", "role", subject.Role, "name", subject.Name, "site", subject.Site, "device", subject.Device)
 	issued := &pb.IssuedCertificate{Certificate: certificate.Raw, Managers: s.listEndpoints()}
 	if !subject.Role.IsNode() {
 		issued.Relays = s.ChooseRelays()

@@ -2,6 +2,7 @@
 package accessservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -63,9 +64,14 @@ func (s *Service) LoadRevocations() {
 	s.loadedSum.Store(sum)
 }
 
-// CreateToken records a token, unless its site's name looks misspelt.
+// CreateToken records a token, unless its site's name looks misspelt. Only one for a user's own name and role needs no admin.
 func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
-	view, err := s.openViewAsAdmin(ctx)
+	peer, grant := transport.GetPeer(ctx), request.GetGrant()
+	isOwn := peer.Role == identity.RoleUser && grant.GetRole() == string(peer.Role) && grant.GetName() == peer.Name
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil && !isOwn {
+		return nil, err
+	}
+	view, err := s.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +81,8 @@ func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenReques
 		return nil, err
 	}
 	request.ExpiryTimeSeconds = clock.Wall().Add(time.Duration(request.GetValidityNanos())).Unix()
-	if err := s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}); err != nil {
+	command := &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}
+	if _, err := s.Catalog.Propose(ctx, command); err != nil {
 		return nil, err
 	}
 	relays, err := s.grantRelays(request.GetGrant(), time.Duration(request.GetValidityNanos()))
@@ -99,7 +106,10 @@ func (s *Service) grantRelays(grant *pb.Grant, validity time.Duration) (relays *
 
 // ListPrincipals returns every user and node.
 func (s *Service) ListPrincipals(ctx context.Context, _ *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error) {
-	view, err := s.openViewAsAdmin(ctx)
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	view, err := s.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -109,14 +119,21 @@ func (s *Service) ListPrincipals(ctx context.Context, _ *pb.ListPrincipalsReques
 		if err != nil {
 			return nil, err
 		}
-		usedBytes, err := view.GetOwnerUsage(principal.GetName())
+		entry, err := describePrincipal(view, principal)
 		if err != nil {
 			return nil, err
 		}
-		principal.Devices = catalog.ListDevices(principal)
-		response.Entries = append(response.Entries, &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes})
+		response.Entries = append(response.Entries, entry)
 	}
 	return response, nil
+}
+
+func describePrincipal(view *catalog.View, principal *pb.Principal) (*pb.ListPrincipalsResponse_Entry, error) {
+	principal.Devices, principal.OwnTokenHashes = catalog.ListDevices(principal), nil
+	usedBytes, usageErr := view.GetOwnerUsage(principal.GetName())
+	savedBytes, readBytes, err := view.GetTraffic(principal.GetName(), clock.Wall())
+	entry := &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes, WeekSavedBytes: savedBytes, WeekReadBytes: readBytes}
+	return entry, cmp.Or(usageErr, err)
 }
 
 // RevokePrincipal revokes every certificate of a user, a node or one device of a user.
@@ -138,7 +155,6 @@ func (s *Service) RevokePrincipal(ctx context.Context, request *pb.RevokePrincip
 	if _, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RevokePrincipal{RevokePrincipal: request}}); err != nil {
 		return nil, err
 	}
-	s.Logger.Info("principal revoked", "name", request.GetName(), "device", request.GetDevice(), "caller", transport.GetPeer(ctx).Name)
 	s.LoadRevocations()
 	return &pb.RevokePrincipalResponse{}, nil
 }
@@ -154,13 +170,6 @@ func (s *Service) proposeAsAdmin(ctx context.Context, command *pb.Command) error
 	}
 	_, err := s.Catalog.Propose(ctx, command)
 	return err
-}
-
-func (s *Service) openViewAsAdmin(ctx context.Context) (*catalog.View, error) {
-	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
-		return nil, err
-	}
-	return s.Catalog.OpenView(ctx)
 }
 
 func (s *Service) listEndpoints() []*pb.ManagerEndpoint {

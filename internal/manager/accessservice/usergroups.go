@@ -2,19 +2,26 @@ package accessservice
 
 import (
 	"context"
-	"maps"
-	"slices"
 
-	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// ChangeUserGroup adds users to a group, or removes them.
+// ChangeUserGroup adds users to a group, or removes them. The catalog accepts that from the group's owner and from admins.
 func (s *Service) ChangeUserGroup(ctx context.Context, request *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleUser, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
 	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: request}}
-	return &pb.ChangeUserGroupResponse{}, s.proposeAsAdmin(ctx, command)
+	_, err := s.Catalog.Propose(ctx, command)
+	return &pb.ChangeUserGroupResponse{}, err
+}
+
+// ConfigureUserGroup sets a group's owner or quota.
+func (s *Service) ConfigureUserGroup(ctx context.Context, request *pb.ConfigureUserGroupRequest) (*pb.ConfigureUserGroupResponse, error) {
+	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ConfigureUserGroup{ConfigureUserGroup: request}}
+	return &pb.ConfigureUserGroupResponse{}, s.proposeAsAdmin(ctx, command)
 }
 
 // ListUserGroups returns every group with its members. Any user may call it, to see whom a group's permissions admit.
@@ -27,12 +34,8 @@ func (s *Service) ListUserGroups(ctx context.Context, _ *pb.ListUserGroupsReques
 		return nil, err
 	}
 	defer view.Close()
-	membersByGroup, err := view.GetUserGroups()
-	response := &pb.ListUserGroupsResponse{}
-	for _, name := range slices.Sorted(maps.Keys(membersByGroup)) {
-		response.Groups = append(response.Groups, &pb.ListUserGroupsResponse_Group{Name: name, Members: membersByGroup[name]})
-	}
-	return response, err
+	groups, err := view.ListUserGroups()
+	return &pb.ListUserGroupsResponse{Groups: groups, IsCounting: view.IsCountingGroups()}, err
 }
 
 // GetCaller returns the caller's own principal and usage.
@@ -47,9 +50,5 @@ func (s *Service) GetCaller(ctx context.Context, _ *pb.GetCallerRequest) (*pb.Li
 	if err != nil {
 		return nil, err
 	}
-	if principal != nil {
-		principal.Devices = catalog.ListDevices(principal)
-	}
-	usedBytes, err := view.GetOwnerUsage(caller.Name)
-	return &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes}, err
+	return describePrincipal(view, principal)
 }

@@ -110,6 +110,7 @@ func (c contentCharge) equals(other contentCharge) bool {
 // charges collects changes to the accounts and to the ledger. The zero value is empty.
 type charges struct {
 	accounts map[string]account // by user
+	groups   groupBytes
 	space    ledger
 }
 
@@ -180,6 +181,7 @@ func (t *transaction) chargeSummary(change summary, isLive bool) {
 		return
 	}
 	t.charges.space.live = admission.SumDemands(t.charges.space.live, change.space)
+	t.charges.groups.addAll(change.groups, 1)
 	for user, share := range change.users {
 		t.charges.addToAccount(user, share.account)
 	}

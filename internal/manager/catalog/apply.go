@@ -141,6 +141,10 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.leaseDirectories(operation.Revalidate)
 	case *pb.Command_ChangeUserGroup:
 		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
+	case *pb.Command_ConfigureUserGroup:
+		return &pb.CommandResult{}, t.configureUserGroup(operation.ConfigureUserGroup)
+	case *pb.Command_RecordReads:
+		return &pb.CommandResult{}, t.recordReads(operation.RecordReads)
 	case *pb.Command_ReleaseHold:
 		return &pb.CommandResult{}, t.releaseHold(operation.ReleaseHold)
 	case *pb.Command_ConfirmModes:
@@ -210,7 +214,9 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		result = &pb.CommandResult{}
 		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
 	}
-	result.Revision = entry.Index
+	if result.Revision = entry.Index; err == nil {
+		s.reportOwnCommand(t, command, result)
+	}
 	if !errors.Is(err, errWorkDebt) {
 		t.addWorkDebt(budget)
 		t.setMessage(encodeResultKey(t.time, command), result)
@@ -255,5 +261,5 @@ func (s *Store) checkCallerQuota(t *transaction) error {
 	if t.isFormat1Command {
 		return t.checkFormat1Growth(&reader{rows: rowstore.Reader{Source: s.db}, state: s.state})
 	}
-	return t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()])
+	return cmp.Or(t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()]), t.checkGroupQuotas())
 }

@@ -83,7 +83,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
-	command.Format, command.ProposeTimeUnixNanos = FormatVersion, clock.Wall().UnixNano()
+	command.Format, command.ProposeTimeUnixNanos, command.ProposerId = FormatVersion, clock.Wall().UnixNano(), c.store.proposerID
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)

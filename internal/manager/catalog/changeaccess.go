@@ -67,16 +67,11 @@ func (t *transaction) checkAccessChange(request *pb.ChangeAccessRequest) error {
 	if group == "" || t.access.isMember(group) {
 		return nil
 	}
-	switch exists, err := t.GroupExists(group); {
-	case err != nil:
+	if err := t.checkGroupExists(group); err != nil || t.access.isAdmin {
 		return err
-	case !exists:
-		return reject(connect.CodeNotFound, "there is no group named %q", group)
-	case !t.access.isAdmin:
-		return cmp.Or(t.access.groupsErr, reject(connect.CodePermissionDenied, "%s may not give %q to the group %q without being a member", t.caller.GetName(), request.GetPath(), group))
-	default:
-		return nil
 	}
+	return cmp.Or(t.access.groupsErr, reject(connect.CodePermissionDenied,
+		"%s may not give %q to the group %q without being a member", t.caller.GetName(), request.GetPath(), group))
 }
 
 // changeEntryAccess writes nothing if it fails with CodePermissionDenied.

@@ -65,7 +65,7 @@ func (t *transaction) advanceTime(command *pb.AdvanceTimeCommand) error {
 	previous := t.time
 	t.time = max(t.time, Time(command.GetTime()))
 	t.expireResults(previous)
-	if err := cmp.Or(t.backfillGuards(), t.deleteExpiredRows(), t.expireTokens(previous), t.expireUploads()); !errors.Is(err, errBatchFull) {
+	if err := cmp.Or(t.backfillGuards(), t.backfillGroups(), t.deleteExpiredRows(), t.expireTokens(previous), t.expireUploads()); !errors.Is(err, errBatchFull) {
 		return err
 	}
 	return nil

@@ -11,8 +11,21 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// defaultDeviceName replaces one that is missing or invalid.
-const defaultDeviceName = "device"
+const (
+	// defaultDeviceName replaces one that is missing or invalid.
+	defaultDeviceName = "device"
+	// maxOwnDevices bounds the devices that a user adds without an admin. Revoked ones count, because every node lists them for good.
+	maxOwnDevices = 64
+)
+
+func checkDeviceLimit(user *pb.Principal) error {
+	ownDevices := slices.DeleteFunc(slices.Clone(user.GetDevices()), func(device *pb.Device) bool { return device.GetEnrolledBy() == "" })
+	if len(ownDevices) < maxOwnDevices || identity.Role(user.GetRole()) == identity.RoleAdmin {
+		return nil
+	}
+	return reject(connect.CodeFailedPrecondition, "%s has enrolled %d devices, which is the limit; ask an admin for a token",
+		user.GetName(), maxOwnDevices)
+}
 
 // ListDevices returns a user's devices, including an initial one that has no record yet.
 func ListDevices(user *pb.Principal) []*pb.Device {
@@ -32,8 +45,8 @@ func findDevice(user *pb.Principal, name string) *pb.Device {
 	return nil
 }
 
-// addDevice appends a device to the user's, with a number after its name if that has been used.
-func (t *transaction) addDevice(user *pb.Principal, command *pb.EnrollCommand) {
+// addDevice completes device and appends it to the user's, with a number after its name if that has been used.
+func (t *transaction) addDevice(user *pb.Principal, device *pb.Device, command *pb.EnrollCommand) {
 	user.Devices = ListDevices(user)
 	baseName := command.GetName()
 	if identity.ValidateName(baseName) != nil || baseName == identity.InitialDevice {
@@ -43,7 +56,7 @@ func (t *transaction) addDevice(user *pb.Principal, command *pb.EnrollCommand) {
 	for number := 2; findDevice(user, name) != nil || !t.predatesFormat(4) && slices.Contains(command.GetRevokedDevices(), name); number++ {
 		name = fmt.Sprintf("%s-%d", baseName, number)
 	}
-	device := &pb.Device{Name: name, Site: user.GetSite(), LoginTimeSeconds: command.GetLoginTimeSeconds()}
+	device.Name, device.LoginTimeSeconds = name, command.GetLoginTimeSeconds()
 	if !t.predatesFormat(4) {
 		device.LoginEpoch = t.getEpoch()
 	}
@@ -61,13 +74,22 @@ func (t *transaction) revokeDevice(user *pb.Principal, name string) error {
 	case user.GetName() == t.caller.GetName() && device == findDevice(user, t.caller.GetDevice()): // so the last admin keeps one
 		return reject(connect.CodeFailedPrecondition, "device %q can only be revoked from another device", name)
 	}
-	t.writeDeviceRevocation(user, device)
+	// The owner of a stolen device revokes it from one that it may have enrolled. If a
+	// thief does that, repeating the revocation from any other login ends the spared one.
+	t.writeDeviceRevocation(user, device, func(enrolled *pb.Device) bool {
+		return user.GetName() == t.caller.GetName() && enrolled.GetName() == t.caller.GetDevice()
+	})
 	return nil
 }
 
-// writeDeviceRevocation takes one of user.Devices.
-func (t *transaction) writeDeviceRevocation(user *pb.Principal, device *pb.Device) {
-	device.Revoked = true
+// writeDeviceRevocation revokes one of user.Devices, and all that it has enrolled, directly or not. It does not descend into a spared one.
+func (t *transaction) writeDeviceRevocation(user *pb.Principal, lost *pb.Device, isSpared func(*pb.Device) bool) {
+	revoked := map[string]bool{}
+	for _, device := range user.GetDevices() { // each follows the one that enrolled it
+		if device == lost || revoked[device.GetEnrolledBy()] && !isSpared(device) {
+			device.Revoked, revoked[device.GetName()] = true, true
+			t.setRow(newKey(tableRevoked).withString(identity.Identity{Name: user.GetName(), Device: device.GetName()}.QualifyDevice()), nil)
+		}
+	}
 	t.writePrincipal(user)
-	t.setRow(newKey(tableRevoked).withString(identity.Identity{Name: user.GetName(), Device: device.GetName()}.QualifyDevice()), nil)
 }

@@ -85,7 +85,9 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			rowCounts[tableTrash]++
 			rowCounts[tableTrashPath]++
 		}
-		expected.addEntry(child, 1)
+		if expected.addEntry(child, 1); r.isCountedForGroup(child) {
+			expected.groups.add(groupShare{child.Group, child.Owner}, child.Size)
+		}
 		below := &Directory{parent: entry.Directory, name: child.name}
 		if child.IsDirectory() {
 			rowCounts[tableDirectory]++

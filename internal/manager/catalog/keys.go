@@ -12,6 +12,8 @@ const (
 	tableTask         = '3' // see tasks.go
 	tableTaskContent  = '4' // task, content -> ReplicaAddition
 	tableRule         = '1' // rule -> RuleRecord
+	tableGroup        = '7' // name -> GroupRecord
+	tableTraffic      = '8' // user -> TrafficRecord
 	tableAuditBacklog = 'A' // depot -> earliest period that the audit has missed
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID

@@ -9,16 +9,16 @@ import "cmp"
 func (t *transaction) insertRow(entry Entry) {
 	t.setEntryRow(entry)
 	t.writeErr = cmp.Or(t.updateGuard(entry), t.writeErr)
+	t.countEntry(entry, 1)
 	change := t.getTreeChange(entry.parent)
-	change.summary.addEntry(entry, 1)
 	change.maxPathLength, change.isVisible = max(change.maxPathLength, 1+len(entry.name)), true
 }
 
 // removeRow is the inverse of insertRow.
 func (t *transaction) removeRow(entry Entry) {
 	t.deleteRow(encodeEntryKey(entry.parent, entry.getSortName()))
+	t.countEntry(entry, -1)
 	change := t.getTreeChange(entry.parent)
-	change.summary.addEntry(entry, -1)
 	change.isVisible, change.hasNameChange = true, true
 }
 
@@ -54,7 +54,7 @@ func (t *transaction) createDirectoryRecord(parent DirectoryID, name string) Dir
 // updateEntry replaces the attributes, owner or group of previous by those of updated.
 func (t *transaction) updateEntry(previous, updated Entry) {
 	updated.Revision = t.revision
-	t.getTreeChange(previous.parent).summary.addEntry(previous, -1)
+	t.countEntry(previous, -1)
 	row := updated
 	if row.IsDirectory() && !t.predatesFormat(4) { // findFormerChild would take an ancestor's last move for its arrival
 		row.LinkRevision = cmp.Or(t.readOwnLinkRevision(previous), row.LinkRevision)

@@ -43,7 +43,9 @@ func (t *transaction) repeatRevocation(qualifiedName string) error {
 		if principal.Devices = ListDevices(principal); findDevice(principal, deviceName) == nil {
 			principal.Devices = append(principal.Devices, &pb.Device{Name: deviceName})
 		}
-		t.writeDeviceRevocation(principal, findDevice(principal, deviceName))
+		// The depots list what the lost revocation covered. It could not cover what the device has enrolled since the restore.
+		predatesRestore := func(enrolled *pb.Device) bool { return enrolled.GetLoginEpoch() != t.getEpoch() }
+		t.writeDeviceRevocation(principal, findDevice(principal, deviceName), predatesRestore)
 	}
 	return nil
 }

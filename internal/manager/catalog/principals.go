@@ -92,7 +92,6 @@ func (t *transaction) claimName(name string, grant *pb.Grant) (*pb.Principal, er
 		subject.Role.IsNode() && existing.GetSite() != grant.GetSite():
 		return nil, reject(connect.CodeFailedPrecondition, "the name %q is in use (%s at %s); choose another", name, existing.GetRole(), existing.GetSite())
 	default:
-		existing.Site = grant.GetSite()
 		return existing, nil
 	}
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/units"
@@ -8,12 +10,16 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-func (t *transaction) setQuota(request *pb.SetQuotaRequest) error {
-	if request.GetQuotaBytes() < 0 {
-		return reject(connect.CodeInvalidArgument, "quota_bytes %d is negative", request.GetQuotaBytes())
+func validateQuota(quotaBytes int64) error {
+	if quotaBytes < 0 {
+		return reject(connect.CodeInvalidArgument, "quota_bytes %d is negative", quotaBytes)
 	}
+	return nil
+}
+
+func (t *transaction) setQuota(request *pb.SetQuotaRequest) error {
 	principal, err := t.RequirePrincipal(request.GetName(), string(identity.RoleUser), string(identity.RoleAdmin))
-	if err != nil {
+	if err := cmp.Or(validateQuota(request.GetQuotaBytes()), err); err != nil {
 		return err
 	}
 	principal.QuotaBytes = request.GetQuotaBytes()

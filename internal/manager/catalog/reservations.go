@@ -122,6 +122,9 @@ func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
 			ownerBytes += other.RemainingBytes
 		}
 	}
+	if err := t.checkDestinationGroup(upload.Root, min(remainingBytes, admission.MaxRequestBytes)); err != nil {
+		return err
+	}
 	// The quota is enforced as extents are registered. This check avoids sending bytes that cannot be saved.
 	return cmp.Or(t.checkQuota(upload.Owner, account{dataBytes: ownerBytes}), t.checkSpace(t.space, func(pool admission.Pool) error {
 		pool.Reserved.AddBytes(replaced.Policy, -replaced.getReservedBytes())
@@ -175,7 +178,7 @@ func (t *transaction) consumeReservation(upload Upload) error {
 		upload.RegisteredBytes += t.insertedBytes
 	}
 	t.recordHeartbeat(upload, upload.getReservedBytes()-consumedBytes)
-	return nil
+	return t.addTraffic(upload.Owner, t.insertedBytes, 0)
 }
 
 func (t *transaction) recordHeartbeat(upload Upload, remainingBytes int64) {

@@ -73,13 +73,16 @@ type state struct {
 	lastContent   exnode.ContentID
 	lastDirectory DirectoryID
 	lastTrash     TrashID
-	lastGuarded   DirectoryID // see backfillGuards
-	counters      Counters
-	depots        *DepotTable
-	depotUsage    usageTable
-	ledger        ledger // its maps are replaced, never modified
-	uploadRows    uploadTable
-	rules         []rule // in order of ID
+
+	groupCountCursor string // as in [pb.StateRecord]
+
+	lastGuarded DirectoryID // see backfillGuards
+	counters    Counters
+	depots      *DepotTable
+	depotUsage  usageTable
+	ledger      ledger // its maps are replaced, never modified
+	uploadRows  uploadTable
+	rules       []rule // in order of ID
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest
 	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
@@ -136,6 +139,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		Ledger:              s.ledger.encode(),
 
 		LastGuardedDirectoryId: uint64(s.lastGuarded),
+		GroupCountCursor:       []byte(s.groupCountCursor),
 		FirstFormat5Revision:   uint64(s.firstFormat5Revision),
 	}
 }
@@ -153,7 +157,7 @@ func (r *reader) loadState() error {
 	}
 	r.commandFormat, r.isMigrating, r.migrationCursor = record.GetCommandFormat(), record.GetIsMigrating() || r.format == 1, string(record.GetMigrationCursor())
 	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
-	r.lastGuarded = DirectoryID(record.GetLastGuardedDirectoryId())
+	r.lastGuarded, r.groupCountCursor = DirectoryID(record.GetLastGuardedDirectoryId()), string(record.GetGroupCountCursor())
 	r.revision, r.firstFormat5Revision = Revision(record.GetRevision()), Revision(record.GetFirstFormat5Revision())
 	r.time, r.hasUnconfirmedModes = Time(record.GetTime()), record.GetHasUnconfirmedModes()
 	r.settings = decodeSettings(record.GetSettings())

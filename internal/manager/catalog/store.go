@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +45,9 @@ type StoreConfig struct {
 	OnReplicasLoaded func(depot Depot, lastAdded Revision)
 	// OnRevisionReached is called before a view at revision is published. It must not block.
 	OnRevisionReached func(revision Revision)
+	// OnOwnCommand is called from Apply for each command that was proposed through this Store since it was
+	// opened, and takes effect. So one manager reports a command, and no replay or retry does. It must not block.
+	OnOwnCommand func(AppliedCommand)
 }
 
 // Store is one manager's copy of the catalog.
@@ -52,6 +56,8 @@ type Store struct {
 	options *pebble.Options
 	db      *pebble.DB
 	metrics *storeMetrics
+
+	proposerID uint64 // as in [pb.Command]
 
 	readLeases readlease.Table
 	pacer      bulkPacer
@@ -78,7 +84,7 @@ func OpenStore(config StoreConfig) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open catalog in %s: %w", config.Directory, err)
 	}
-	store := &Store{config: config, options: options, db: db}
+	store := &Store{config: config, options: options, db: db, proposerID: rand.Uint64()}
 	if err := store.reloadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load catalog in %s: %w", config.Directory, err), db.Close())
 	}

@@ -42,9 +42,10 @@ type userShare struct {
 // summary is a sum over a set of entries, contents and marks, or a change to such
 // a sum. Its maps have no zero values. The zero value is empty.
 type summary struct {
-	users map[string]userShare
-	space admission.Demand
-	marks map[UploadID]int64 // the number of directories that each upload has marked
+	users  map[string]userShare
+	groups groupBytes
+	space  admission.Demand
+	marks  map[UploadID]int64 // the number of directories that each upload has marked
 
 	rulePins map[uint64]Totals // the files that each rule has pinned
 }
@@ -86,6 +87,7 @@ func (s *summary) add(other summary, sign int64) {
 	for user, share := range other.users {
 		s.addShare(user, share, sign)
 	}
+	s.groups.addAll(other.groups, sign)
 	for upload, count := range other.marks {
 		s.addMarks(upload, sign*count)
 	}
@@ -132,6 +134,9 @@ func (s summary) encode() *pb.Summary {
 			ChargedDataBytes: charged.dataBytes, ChargedCatalogBytes: charged.catalogBytes,
 		})
 	}
+	for _, share := range s.groups.listShares() {
+		message.Groups = append(message.Groups, &pb.Summary_Group{Name: share.group, Owner: share.owner, Bytes: s.groups[share]})
+	}
 	for _, upload := range slices.Sorted(maps.Keys(s.marks)) {
 		message.Marks = append(message.Marks, &pb.Summary_Marks{UploadId: uint64(upload), Count: s.marks[upload]})
 	}
@@ -148,6 +153,9 @@ func decodeSummary(message *pb.Summary) summary {
 			totals:  Totals{user.GetFiles(), user.GetSymlinks(), user.GetDirectories(), user.GetBytes()},
 			account: account{user.GetChargedDataBytes(), user.GetChargedCatalogBytes()},
 		}, 1)
+	}
+	for _, group := range message.GetGroups() {
+		decoded.groups.add(groupShare{group.GetName(), group.GetOwner()}, group.GetBytes())
 	}
 	for _, marks := range message.GetMarks() {
 		decoded.addMarks(UploadID(marks.GetUploadId()), marks.GetCount())

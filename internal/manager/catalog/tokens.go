@@ -9,13 +9,19 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// tokenPurgeInterval is how often the records of expired tokens are deleted.
-const tokenPurgeInterval = Time(time.Hour)
+const (
+	// tokenPurgeInterval is how often the records of expired tokens are deleted.
+	tokenPurgeInterval = Time(time.Hour)
+	// maxOwnTokens is the number of tokens for a user's own devices that the catalog keeps. A new one replaces the oldest.
+	maxOwnTokens        = 8
+	maxOwnTokenValidity = 7 * 24 * time.Hour
+)
 
 func encodeTokenKey(secretHash []byte) key { return newKey(tableToken).withBytes(secretHash) }
 
@@ -58,6 +64,13 @@ func (t *transaction) createToken(request *pb.CreateTokenRequest) error {
 		if err != nil {
 			return err
 		}
+		if t.isOwnToken(grant, t.caller.GetName()) {
+			if err := t.admitOwnToken(principal, request); err != nil {
+				return err
+			}
+		} else {
+			principal.Site = grant.GetSite()
+		}
 		// A user exists from the invitation on, so that a quota or a revocation can precede the login.
 		if !identity.Role(grant.GetRole()).IsNode() {
 			t.writePrincipal(principal)
@@ -70,6 +83,30 @@ func (t *transaction) createToken(request *pb.CreateTokenRequest) error {
 	}
 	t.setMessage(encodeTokenKey(request.GetSecretHash()), token)
 	return nil
+}
+
+// isOwnToken reports whether a token adds a device for the user who created it.
+func (t *transaction) isOwnToken(grant *pb.Grant, creator string) bool {
+	return grant.GetName() == creator && creator != "" && !t.predatesFormat(5)
+}
+
+// admitOwnToken bounds the rows that a user who is no admin can add. It lists the token in user, which the caller must write.
+func (t *transaction) admitOwnToken(user *pb.Principal, request *pb.CreateTokenRequest) error {
+	_, exists, err := rowstore.Get(&t.rows, encodeTokenKey(request.GetSecretHash()), rowstore.DecodeKeySuffix)
+	switch validity := time.Duration(request.GetValidityNanos()); {
+	case err != nil || t.caller.GetAdmin():
+		return err
+	case exists:
+		return reject(connect.CodeAlreadyExists, "a token with this secret exists")
+	case validity > maxOwnTokenValidity || request.GetGrant().GetUseCount() > 1:
+		return reject(connect.CodeInvalidArgument, "the token has validity %v and use count %d; the limits for your own devices are %v and 1",
+			units.Duration(validity), request.GetGrant().GetUseCount(), units.Duration(maxOwnTokenValidity))
+	}
+	if user.OwnTokenHashes = append(user.OwnTokenHashes, request.GetSecretHash()); len(user.OwnTokenHashes) > maxOwnTokens {
+		t.deleteRow(encodeTokenKey(user.OwnTokenHashes[0]))
+		user.OwnTokenHashes = user.OwnTokenHashes[1:]
+	}
+	return checkDeviceLimit(user)
 }
 
 func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal, error) {
@@ -94,8 +131,17 @@ func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal,
 	if err != nil {
 		return nil, err
 	}
+	device := &pb.Device{Site: grant.GetSite()}
+	if t.isOwnToken(grant, token.GetCreator()) {
+		if err := checkDeviceLimit(principal); err != nil {
+			return nil, err
+		}
+		device.EnrolledBy = cmp.Or(token.GetCreatorDevice(), identity.InitialDevice)
+	} else {
+		principal.Site = grant.GetSite()
+	}
 	if !identity.Role(grant.GetRole()).IsNode() && !t.predatesFormat(3) {
-		t.addDevice(principal, command)
+		t.addDevice(principal, device, command)
 	}
 	grant.UseCount--
 	principal.Enrolled = true

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/activity"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -24,6 +25,7 @@ type page struct {
 	view     *catalog.View
 	access   *catalog.Access
 	resolver *renewal.Resolver
+	onReads  func([]activity.Read)
 	isBrief  bool // as in pb.ListRequest
 	// isInPlace is as in pb.ListRequest.
 	isInPlace bool
@@ -34,8 +36,9 @@ type page struct {
 
 	fileCount, fileBytes int
 	extents              []catalog.Extent
-	resolved             []exnode.Extent // of extents; nil without fetchLeases
-	fields               []extentField   // which encodeExtents fills, in the order of extents
+	resolved             []exnode.Extent             // of extents; nil without fetchLeases
+	fields               []extentField               // which encodeExtents fills, in the order of extents
+	paths                map[exnode.ContentID]string // of every content that extents may belong to
 }
 
 // extentField is a field of the response, and the number of extents that belong in it.
@@ -54,12 +57,13 @@ func (s *Service) openPage(ctx context.Context) (*page, error) {
 }
 
 func (s *Service) newPage(ctx context.Context, view *catalog.View) *page {
-	return &page{view: view, access: view.NewAccess(catalog.GetCaller(ctx)), resolver: s.Resolver}
+	onReads := func(reads []activity.Read) { s.Activity.RecordReads(ctx, reads) }
+	return &page{view: view, access: view.NewAccess(catalog.GetCaller(ctx)), resolver: s.Resolver, onReads: onReads}
 }
 
 // startNext returns an empty page on the same view.
 func (p *page) startNext() *page {
-	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief, isInPlace: p.isInPlace}
+	return &page{view: p.view, access: p.access, resolver: p.resolver, onReads: p.onReads, isBrief: p.isBrief, isInPlace: p.isInPlace}
 }
 
 func (p *page) isFull() bool {
@@ -174,6 +178,10 @@ func encodeMarks(marks []catalog.Mark) (messages []*pb.UnfinishedMark) {
 // addContent describes a saved or pending file, without its attributes or extents.
 func (p *page) addContent(content catalog.Content) *pb.File {
 	p.countFile(content.Path)
+	if p.paths == nil {
+		p.paths = map[exnode.ContentID]string{}
+	}
+	p.paths[content.ID] = content.Path
 	if content.ExpiresAt != 0 {
 		content.Policy.Retention = max(1, content.ExpiresAt.Sub(p.view.Time())) // zero would mean never
 	}
@@ -234,7 +242,19 @@ func (p *page) encodeExtents() []*pb.Depot {
 	for _, field := range p.fields {
 		*field.messages, remaining = append(*field.messages, remaining[:field.count]...), remaining[field.count:]
 	}
+	if !p.omitsReplicas {
+		p.reportReads()
+	}
 	return p.view.Depots().EncodeReferenced(messages)
+}
+
+// reportReads is the one place that sees every read key that a user gets for a saved or pending file.
+func (p *page) reportReads() {
+	reads := make([]activity.Read, len(p.extents))
+	for index, extent := range p.extents {
+		reads[index] = activity.Read{Content: extent.Content, Path: p.paths[extent.Content], ByteCount: extent.Length}
+	}
+	p.onReads(reads)
 }
 
 func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/suvela/depotfs/internal/manager/activity"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -15,6 +16,7 @@ import (
 type Service struct {
 	Catalog  *catalog.Catalog
 	Resolver *renewal.Resolver
+	Activity *activity.Recorder // may be nil
 	// Stopping is closed when the manager stops, which ends the waiting PollChanges calls.
 	Stopping <-chan struct{}
 }

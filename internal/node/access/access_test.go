@@ -9,45 +9,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 )
-
-func encodeSampleToken(t testing.TB) string {
-	text, err := Token{
-		secret: make([]byte, secretSize), authority: identitytest.NewAuthority(t).Certificate,
-		managers: []*pb.ManagerEndpoint{{Address: "127.0.0.1:7100", Site: "site-01"}},
-	}.Encode()
-	require.NoError(t, err)
-	return text
-}
-
-func TestParseTokenIgnoresLineBreaks(t *testing.T) {
-	text := encodeSampleToken(t)
-	token, err := ParseToken(" " + text[:70] + "\r\n" + text[70:] + "\n")
-	require.NoError(t, err)
-	encoded, err := token.Encode()
-	require.NoError(t, err)
-	require.Equal(t, text, encoded)
-}
-
-func TestParseTokenRejectsEveryTruncation(t *testing.T) {
-	text := encodeSampleToken(t)
-	for length := range len(text) {
-		_, err := ParseToken(text[:length])
-		require.ErrorIs(t, err, errMalformedToken, "length %d", length)
-	}
-}
-
-func FuzzParseToken(f *testing.F) {
-	f.Add(encodeSampleToken(f))
-	f.Fuzz(func(t *testing.T, text string) {
-		if token, err := ParseToken(text); err == nil {
-			require.Len(t, token.secret, secretSize)
-			_, err = token.Encode()
-			require.NoError(t, err)
-		}
-	})
-}
 
 func TestParseHost(t *testing.T) {
 	for address, expected := range map[string]string{"depot.example:7101": "depot.example", "127.0.0.1:1": "127.0.0.1", "[::1]:7101": "::1"} {

@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/jointoken"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -33,7 +34,7 @@ type Membership struct {
 
 // Enrollment describes a principal that joins a cluster.
 type Enrollment struct {
-	Token Token
+	Token jointoken.Token
 	// ExpectedRoles are the roles that the token may grant.
 	ExpectedRoles []identity.Role
 	// Name and Address (host:port) describe a node. A name in the token's grant takes precedence.
@@ -48,17 +49,17 @@ type Enrollment struct {
 // Enroll exchanges a token for a certificate. The private key is never sent.
 func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	token := enrollment.Token
-	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(token.authority), SourceAddress: enrollment.SourceAddress}
+	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(token.Authority), SourceAddress: enrollment.SourceAddress}
 	if !slices.ContainsFunc(enrollment.ExpectedRoles, identity.Role.IsNode) {
-		dialer.Router = token.newRouter()
+		dialer.Router = newTokenRouter(token)
 	}
-	managers := managerclient.New(dialer, decodeManagers(token.managers), "", enrollment.Timeout)
+	managers := managerclient.New(dialer, decodeManagers(token.Managers), "", enrollment.Timeout)
 	defer managers.Close()
 	service := managerclient.NewService(managers, pbconnect.NewEnrollmentServiceClient)
 	requestID := fmt.Append(nil, enrollment.ExpectedRoles, enrollment.Name) // the manager adds the token and the key
-	return obtainCertificate(token.authority, enrollment.Key, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+	return obtainCertificate(token.Authority, enrollment.Key, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
 		return service.Enroll(ctx, &pb.EnrollRequest{
-			RequestId: requestID, Secret: token.secret,
+			RequestId: requestID, Secret: token.Secret,
 			ExpectedRoles: pbconv.ConvertStrings[string](enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
 		})
 	})

@@ -597,17 +597,18 @@ func (x *CreateTokenResponse) GetRelays() *EnrollmentRelays {
 }
 
 type Principal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Enrolled      bool                   `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`                       // false for a user who has not logged in
-	QuotaBytes    int64                  `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // before replication; zero means unlimited
-	Groups        []string               `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`                           // sorted
-	Devices       []*Device              `protobuf:"bytes,21,rep,name=devices,proto3" json:"devices,omitempty"`                         // of a user, in order of login
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role           string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Site           string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	Revoked        bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Enrolled       bool                   `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`                                      // false for a user who has not logged in
+	QuotaBytes     int64                  `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`                // before replication; zero means unlimited
+	Groups         []string               `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`                                          // sorted
+	Devices        []*Device              `protobuf:"bytes,21,rep,name=devices,proto3" json:"devices,omitempty"`                                        // of a user, in order of login
+	OwnTokenHashes [][]byte               `protobuf:"bytes,340,rep,name=own_token_hashes,json=ownTokenHashes,proto3" json:"own_token_hashes,omitempty"` // of the last tokens that a user has created under their own name, oldest first
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Principal) Reset() {
@@ -696,6 +697,13 @@ func (x *Principal) GetDevices() []*Device {
 	return nil
 }
 
+func (x *Principal) GetOwnTokenHashes() [][]byte {
+	if x != nil {
+		return x.OwnTokenHashes
+	}
+	return nil
+}
+
 // Device is one login of a user, with all the certificates that renew it.
 type Device struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -703,7 +711,8 @@ type Device struct {
 	Site             string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	LoginTimeSeconds int64                  `protobuf:"varint,3,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"` // since 1970; zero if unknown
 	Revoked          bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	LoginEpoch       uint64                 `protobuf:"varint,5,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"` // of the catalog; its certificates have the same
+	LoginEpoch       uint64                 `protobuf:"varint,5,opt,name=login_epoch,json=loginEpoch,proto3" json:"login_epoch,omitempty"`  // of the catalog; its certificates have the same
+	EnrolledBy       string                 `protobuf:"bytes,340,opt,name=enrolled_by,json=enrolledBy,proto3" json:"enrolled_by,omitempty"` // the user's own device that created its token, if any
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -771,6 +780,13 @@ func (x *Device) GetLoginEpoch() uint64 {
 		return x.LoginEpoch
 	}
 	return 0
+}
+
+func (x *Device) GetEnrolledBy() string {
+	if x != nil {
+		return x.EnrolledBy
+	}
+	return ""
 }
 
 type ListPrincipalsRequest struct {
@@ -857,7 +873,7 @@ type RevokePrincipalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"` // a principal of another role is not_found
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                                    // if set, revoke only this device, which its user may do too
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                                    // if set, revoke only this device and those that it has enrolled, which its user may do too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,7 +1061,7 @@ func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
 }
 
-// ChangeUserGroupRequest adds all the users to a group, or removes them all. A group exists while it has a member.
+// ChangeUserGroupRequest adds all the users to a group, or removes them all.
 type ChangeUserGroupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1150,6 +1166,270 @@ func (*ChangeUserGroupResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
 }
 
+// ConfigureUserGroupRequest keeps what it does not set. A group exists while it has a member, an owner or a quota.
+type ConfigureUserGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Owner         *string                `protobuf:"bytes,3,opt,name=owner,proto3,oneof" json:"owner,omitempty"`                              // empty removes the owner
+	QuotaBytes    *int64                 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"` // zero means unlimited
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureUserGroupRequest) Reset() {
+	*x = ConfigureUserGroupRequest{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureUserGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureUserGroupRequest) ProtoMessage() {}
+
+func (x *ConfigureUserGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureUserGroupRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureUserGroupRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ConfigureUserGroupRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ConfigureUserGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ConfigureUserGroupRequest) GetOwner() string {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return ""
+}
+
+func (x *ConfigureUserGroupRequest) GetQuotaBytes() int64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
+	}
+	return 0
+}
+
+type ConfigureUserGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureUserGroupResponse) Reset() {
+	*x = ConfigureUserGroupResponse{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureUserGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureUserGroupResponse) ProtoMessage() {}
+
+func (x *ConfigureUserGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureUserGroupResponse.ProtoReflect.Descriptor instead.
+func (*ConfigureUserGroupResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
+}
+
+// GroupRecord is the catalog's record of a group. The members' principals list the group.
+type GroupRecord struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner             string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	QuotaBytes        int64                  `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	FormerMemberBytes map[string]int64       `protobuf:"bytes,4,rep,name=former_member_bytes,json=formerMemberBytes,proto3" json:"former_member_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the size of each one's files with the group, at the removal
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GroupRecord) Reset() {
+	*x = GroupRecord{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecord) ProtoMessage() {}
+
+func (x *GroupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
+func (*GroupRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GroupRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GroupRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *GroupRecord) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetFormerMemberBytes() map[string]int64 {
+	if x != nil {
+		return x.FormerMemberBytes
+	}
+	return nil
+}
+
+// TrafficRecord has a user's traffic on at most eight days.
+type TrafficRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Days          []*TrafficRecord_Day   `protobuf:"bytes,1,rep,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficRecord) Reset() {
+	*x = TrafficRecord{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficRecord) ProtoMessage() {}
+
+func (x *TrafficRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficRecord.ProtoReflect.Descriptor instead.
+func (*TrafficRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TrafficRecord) GetDays() []*TrafficRecord_Day {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+// RecordReadsCommand has the lengths of the extents whose read keys one manager has handed out since its last such command.
+type RecordReadsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BytesByUser   map[string]int64       `protobuf:"bytes,1,rep,name=bytes_by_user,json=bytesByUser,proto3" json:"bytes_by_user,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordReadsCommand) Reset() {
+	*x = RecordReadsCommand{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordReadsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordReadsCommand) ProtoMessage() {}
+
+func (x *RecordReadsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordReadsCommand.ProtoReflect.Descriptor instead.
+func (*RecordReadsCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecordReadsCommand) GetBytesByUser() map[string]int64 {
+	if x != nil {
+		return x.BytesByUser
+	}
+	return nil
+}
+
 type ListUserGroupsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1158,7 +1438,7 @@ type ListUserGroupsRequest struct {
 
 func (x *ListUserGroupsRequest) Reset() {
 	*x = ListUserGroupsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1450,7 @@ func (x *ListUserGroupsRequest) String() string {
 func (*ListUserGroupsRequest) ProtoMessage() {}
 
 func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,19 +1463,20 @@ func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{24}
 }
 
 type ListUserGroupsResponse struct {
 	state         protoimpl.MessageState          `protogen:"open.v1"`
-	Groups        []*ListUserGroupsResponse_Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"` // in name order
+	Groups        []*ListUserGroupsResponse_Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`                              // in name order
+	IsCounting    bool                            `protobuf:"varint,340,opt,name=is_counting,json=isCounting,proto3" json:"is_counting,omitempty"` // used_bytes still lacks files that an earlier release has saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUserGroupsResponse) Reset() {
 	*x = ListUserGroupsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1488,7 @@ func (x *ListUserGroupsResponse) String() string {
 func (*ListUserGroupsResponse) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1501,7 @@ func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListUserGroupsResponse) GetGroups() []*ListUserGroupsResponse_Group {
@@ -1228,6 +1509,13 @@ func (x *ListUserGroupsResponse) GetGroups() []*ListUserGroupsResponse_Group {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ListUserGroupsResponse) GetIsCounting() bool {
+	if x != nil {
+		return x.IsCounting
+	}
+	return false
 }
 
 type GetCallerRequest struct {
@@ -1238,7 +1526,7 @@ type GetCallerRequest struct {
 
 func (x *GetCallerRequest) Reset() {
 	*x = GetCallerRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1538,7 @@ func (x *GetCallerRequest) String() string {
 func (*GetCallerRequest) ProtoMessage() {}
 
 func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1551,7 @@ func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCallerRequest.ProtoReflect.Descriptor instead.
 func (*GetCallerRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{26}
 }
 
 // TokenRecord is the catalog's record of a token.
@@ -1281,7 +1569,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1581,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1594,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TokenRecord) GetGrant() *Grant {
@@ -1365,7 +1653,7 @@ type EnrollCommand struct {
 
 func (x *EnrollCommand) Reset() {
 	*x = EnrollCommand{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1665,7 @@ func (x *EnrollCommand) String() string {
 func (*EnrollCommand) ProtoMessage() {}
 
 func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1678,7 @@ func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCommand.ProtoReflect.Descriptor instead.
 func (*EnrollCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnrollCommand) GetSecretHash() []byte {
@@ -1429,16 +1717,18 @@ func (x *EnrollCommand) GetRevokedDevices() []string {
 }
 
 type ListPrincipalsResponse_Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	UsedBytes     int64                  `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Principal      *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	UsedBytes      int64                  `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	WeekSavedBytes int64                  `protobuf:"varint,340,opt,name=week_saved_bytes,json=weekSavedBytes,proto3" json:"week_saved_bytes,omitempty"` // today and on the seven days before, in UTC
+	WeekReadBytes  int64                  `protobuf:"varint,341,opt,name=week_read_bytes,json=weekReadBytes,proto3" json:"week_read_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPrincipalsResponse_Entry) Reset() {
 	*x = ListPrincipalsResponse_Entry{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[24]
+	mi := &file_depotfs_v1_access_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1740,7 @@ func (x *ListPrincipalsResponse_Entry) String() string {
 func (*ListPrincipalsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[24]
+	mi := &file_depotfs_v1_access_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,17 +1770,94 @@ func (x *ListPrincipalsResponse_Entry) GetUsedBytes() int64 {
 	return 0
 }
 
+func (x *ListPrincipalsResponse_Entry) GetWeekSavedBytes() int64 {
+	if x != nil {
+		return x.WeekSavedBytes
+	}
+	return 0
+}
+
+func (x *ListPrincipalsResponse_Entry) GetWeekReadBytes() int64 {
+	if x != nil {
+		return x.WeekReadBytes
+	}
+	return 0
+}
+
+type TrafficRecord_Day struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Day           int64                  `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"` // since 1970, in UTC
+	SavedBytes    int64                  `protobuf:"varint,2,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	ReadBytes     int64                  `protobuf:"varint,3,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficRecord_Day) Reset() {
+	*x = TrafficRecord_Day{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficRecord_Day) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficRecord_Day) ProtoMessage() {}
+
+func (x *TrafficRecord_Day) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficRecord_Day.ProtoReflect.Descriptor instead.
+func (*TrafficRecord_Day) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *TrafficRecord_Day) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *TrafficRecord_Day) GetSavedBytes() int64 {
+	if x != nil {
+		return x.SavedBytes
+	}
+	return 0
+}
+
+func (x *TrafficRecord_Day) GetReadBytes() int64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
 type ListUserGroupsResponse_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"` // sorted
+	Owner         string                 `protobuf:"bytes,340,opt,name=owner,proto3" json:"owner,omitempty"`
+	QuotaBytes    int64                  `protobuf:"varint,341,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // zero means unlimited
+	UsedBytes     int64                  `protobuf:"varint,342,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUserGroupsResponse_Group) Reset() {
 	*x = ListUserGroupsResponse_Group{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[25]
+	mi := &file_depotfs_v1_access_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1869,7 @@ func (x *ListUserGroupsResponse_Group) String() string {
 func (*ListUserGroupsResponse_Group) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[25]
+	mi := &file_depotfs_v1_access_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1882,7 @@ func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse_Group.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse_Group) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ListUserGroupsResponse_Group) GetName() string {
@@ -1530,6 +1897,27 @@ func (x *ListUserGroupsResponse_Group) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *ListUserGroupsResponse_Group) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListUserGroupsResponse_Group) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *ListUserGroupsResponse_Group) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
 }
 
 var File_depotfs_v1_access_proto protoreflect.FileDescriptor
@@ -1580,7 +1968,7 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x13CreateTokenResponse\x127\n" +
 	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1e\n" +
 	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\x124\n" +
-	"\x06relays\x18\x03 \x01(\v2\x1c.depotfs.v1.EnrollmentRelaysR\x06relays\"\xe4\x01\n" +
+	"\x06relays\x18\x03 \x01(\v2\x1c.depotfs.v1.EnrollmentRelaysR\x06relays\"\x8f\x02\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1590,21 +1978,26 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
 	"quotaBytes\x12\x16\n" +
 	"\x06groups\x18\x14 \x03(\tR\x06groups\x12,\n" +
-	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\"\x99\x01\n" +
+	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\x12)\n" +
+	"\x10own_token_hashes\x18\xd4\x02 \x03(\fR\x0eownTokenHashes\"\xbb\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
 	"\x12login_time_seconds\x18\x03 \x01(\x03R\x10loginTimeSeconds\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1f\n" +
 	"\vlogin_epoch\x18\x05 \x01(\x04R\n" +
-	"loginEpoch\"\x17\n" +
-	"\x15ListPrincipalsRequest\"\xb9\x01\n" +
+	"loginEpoch\x12 \n" +
+	"\venrolled_by\x18\xd4\x02 \x01(\tR\n" +
+	"enrolledBy\"\x17\n" +
+	"\x15ListPrincipalsRequest\"\x8e\x02\n" +
 	"\x16ListPrincipalsResponse\x12B\n" +
-	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a[\n" +
+	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a\xaf\x01\n" +
 	"\x05Entry\x123\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x15.depotfs.v1.PrincipalR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\"k\n" +
+	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12)\n" +
+	"\x10week_saved_bytes\x18\xd4\x02 \x01(\x03R\x0eweekSavedBytes\x12'\n" +
+	"\x0fweek_read_bytes\x18\xd5\x02 \x01(\x03R\rweekReadBytes\"k\n" +
 	"\x16RevokePrincipalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x16\n" +
@@ -1623,13 +2016,52 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x14\n" +
 	"\x05users\x18\x03 \x03(\tR\x05users\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\bR\x06remove\"\x19\n" +
-	"\x17ChangeUserGroupResponse\"\x17\n" +
-	"\x15ListUserGroupsRequest\"\x91\x01\n" +
+	"\x17ChangeUserGroupResponse\"\xab\x01\n" +
+	"\x19ConfigureUserGroupRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x19\n" +
+	"\x05owner\x18\x03 \x01(\tH\x00R\x05owner\x88\x01\x01\x12$\n" +
+	"\vquota_bytes\x18\x04 \x01(\x03H\x01R\n" +
+	"quotaBytes\x88\x01\x01B\b\n" +
+	"\x06_ownerB\x0e\n" +
+	"\f_quota_bytes\"\x1c\n" +
+	"\x1aConfigureUserGroupResponse\"\xfe\x01\n" +
+	"\vGroupRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1f\n" +
+	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
+	"quotaBytes\x12^\n" +
+	"\x13former_member_bytes\x18\x04 \x03(\v2..depotfs.v1.GroupRecord.FormerMemberBytesEntryR\x11formerMemberBytes\x1aD\n" +
+	"\x16FormerMemberBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9b\x01\n" +
+	"\rTrafficRecord\x121\n" +
+	"\x04days\x18\x01 \x03(\v2\x1d.depotfs.v1.TrafficRecord.DayR\x04days\x1aW\n" +
+	"\x03Day\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x1f\n" +
+	"\vsaved_bytes\x18\x02 \x01(\x03R\n" +
+	"savedBytes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x03 \x01(\x03R\treadBytes\"\xa9\x01\n" +
+	"\x12RecordReadsCommand\x12S\n" +
+	"\rbytes_by_user\x18\x01 \x03(\v2/.depotfs.v1.RecordReadsCommand.BytesByUserEntryR\vbytesByUser\x1a>\n" +
+	"\x10BytesByUserEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x17\n" +
+	"\x15ListUserGroupsRequest\"\x8d\x02\n" +
 	"\x16ListUserGroupsResponse\x12@\n" +
-	"\x06groups\x18\x01 \x03(\v2(.depotfs.v1.ListUserGroupsResponse.GroupR\x06groups\x1a5\n" +
+	"\x06groups\x18\x01 \x03(\v2(.depotfs.v1.ListUserGroupsResponse.GroupR\x06groups\x12 \n" +
+	"\vis_counting\x18\xd4\x02 \x01(\bR\n" +
+	"isCounting\x1a\x8e\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\tR\amembers\"\x12\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x15\n" +
+	"\x05owner\x18\xd4\x02 \x01(\tR\x05owner\x12 \n" +
+	"\vquota_bytes\x18\xd5\x02 \x01(\x03R\n" +
+	"quotaBytes\x12\x1e\n" +
+	"\n" +
+	"used_bytes\x18\xd6\x02 \x01(\x03R\tusedBytes\"\x12\n" +
 	"\x10GetCallerRequest\"\xe0\x01\n" +
 	"\vTokenRecord\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12!\n" +
@@ -1646,14 +2078,15 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x12login_time_seconds\x18\x04 \x01(\x03R\x10loginTimeSeconds\x12'\n" +
 	"\x0frevoked_devices\x18\x05 \x03(\tR\x0erevokedDevices2W\n" +
 	"\x11EnrollmentService\x12B\n" +
-	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xb8\x05\n" +
+	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\x9d\x06\n" +
 	"\rAccessService\x12Q\n" +
 	"\x10RenewCertificate\x12\x1e.depotfs.v1.CertificateRequest\x1a\x1d.depotfs.v1.IssuedCertificate\x12N\n" +
 	"\vCreateToken\x12\x1e.depotfs.v1.CreateTokenRequest\x1a\x1f.depotfs.v1.CreateTokenResponse\x12W\n" +
 	"\x0eListPrincipals\x12!.depotfs.v1.ListPrincipalsRequest\x1a\".depotfs.v1.ListPrincipalsResponse\x12Z\n" +
 	"\x0fRevokePrincipal\x12\".depotfs.v1.RevokePrincipalRequest\x1a#.depotfs.v1.RevokePrincipalResponse\x12E\n" +
 	"\bSetQuota\x12\x1b.depotfs.v1.SetQuotaRequest\x1a\x1c.depotfs.v1.SetQuotaResponse\x12Z\n" +
-	"\x0fChangeUserGroup\x12\".depotfs.v1.ChangeUserGroupRequest\x1a#.depotfs.v1.ChangeUserGroupResponse\x12W\n" +
+	"\x0fChangeUserGroup\x12\".depotfs.v1.ChangeUserGroupRequest\x1a#.depotfs.v1.ChangeUserGroupResponse\x12c\n" +
+	"\x12ConfigureUserGroup\x12%.depotfs.v1.ConfigureUserGroupRequest\x1a&.depotfs.v1.ConfigureUserGroupResponse\x12W\n" +
 	"\x0eListUserGroups\x12!.depotfs.v1.ListUserGroupsRequest\x1a\".depotfs.v1.ListUserGroupsResponse\x12S\n" +
 	"\tGetCaller\x12\x1c.depotfs.v1.GetCallerRequest\x1a(.depotfs.v1.ListPrincipalsResponse.EntryB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
@@ -1669,7 +2102,7 @@ func file_depotfs_v1_access_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_access_proto_rawDescData
 }
 
-var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_depotfs_v1_access_proto_goTypes = []any{
 	(*ManagerEndpoint)(nil),              // 0: depotfs.v1.ManagerEndpoint
 	(*JoinToken)(nil),                    // 1: depotfs.v1.JoinToken
@@ -1690,52 +2123,65 @@ var file_depotfs_v1_access_proto_goTypes = []any{
 	(*SetQuotaResponse)(nil),             // 16: depotfs.v1.SetQuotaResponse
 	(*ChangeUserGroupRequest)(nil),       // 17: depotfs.v1.ChangeUserGroupRequest
 	(*ChangeUserGroupResponse)(nil),      // 18: depotfs.v1.ChangeUserGroupResponse
-	(*ListUserGroupsRequest)(nil),        // 19: depotfs.v1.ListUserGroupsRequest
-	(*ListUserGroupsResponse)(nil),       // 20: depotfs.v1.ListUserGroupsResponse
-	(*GetCallerRequest)(nil),             // 21: depotfs.v1.GetCallerRequest
-	(*TokenRecord)(nil),                  // 22: depotfs.v1.TokenRecord
-	(*EnrollCommand)(nil),                // 23: depotfs.v1.EnrollCommand
-	(*ListPrincipalsResponse_Entry)(nil), // 24: depotfs.v1.ListPrincipalsResponse.Entry
-	(*ListUserGroupsResponse_Group)(nil), // 25: depotfs.v1.ListUserGroupsResponse.Group
-	(*Depot)(nil),                        // 26: depotfs.v1.Depot
+	(*ConfigureUserGroupRequest)(nil),    // 19: depotfs.v1.ConfigureUserGroupRequest
+	(*ConfigureUserGroupResponse)(nil),   // 20: depotfs.v1.ConfigureUserGroupResponse
+	(*GroupRecord)(nil),                  // 21: depotfs.v1.GroupRecord
+	(*TrafficRecord)(nil),                // 22: depotfs.v1.TrafficRecord
+	(*RecordReadsCommand)(nil),           // 23: depotfs.v1.RecordReadsCommand
+	(*ListUserGroupsRequest)(nil),        // 24: depotfs.v1.ListUserGroupsRequest
+	(*ListUserGroupsResponse)(nil),       // 25: depotfs.v1.ListUserGroupsResponse
+	(*GetCallerRequest)(nil),             // 26: depotfs.v1.GetCallerRequest
+	(*TokenRecord)(nil),                  // 27: depotfs.v1.TokenRecord
+	(*EnrollCommand)(nil),                // 28: depotfs.v1.EnrollCommand
+	(*ListPrincipalsResponse_Entry)(nil), // 29: depotfs.v1.ListPrincipalsResponse.Entry
+	nil,                                  // 30: depotfs.v1.GroupRecord.FormerMemberBytesEntry
+	(*TrafficRecord_Day)(nil),            // 31: depotfs.v1.TrafficRecord.Day
+	nil,                                  // 32: depotfs.v1.RecordReadsCommand.BytesByUserEntry
+	(*ListUserGroupsResponse_Group)(nil), // 33: depotfs.v1.ListUserGroupsResponse.Group
+	(*Depot)(nil),                        // 34: depotfs.v1.Depot
 }
 var file_depotfs_v1_access_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
 	2,  // 1: depotfs.v1.JoinToken.relays:type_name -> depotfs.v1.EnrollmentRelays
 	0,  // 2: depotfs.v1.IssuedCertificate.managers:type_name -> depotfs.v1.ManagerEndpoint
-	26, // 3: depotfs.v1.IssuedCertificate.relays:type_name -> depotfs.v1.Depot
+	34, // 3: depotfs.v1.IssuedCertificate.relays:type_name -> depotfs.v1.Depot
 	4,  // 4: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
 	3,  // 5: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
 	0,  // 6: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
 	2,  // 7: depotfs.v1.CreateTokenResponse.relays:type_name -> depotfs.v1.EnrollmentRelays
 	10, // 8: depotfs.v1.Principal.devices:type_name -> depotfs.v1.Device
-	24, // 9: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
-	25, // 10: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
-	3,  // 11: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
-	9,  // 12: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
-	6,  // 13: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
-	4,  // 14: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
-	7,  // 15: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
-	11, // 16: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
-	13, // 17: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
-	15, // 18: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
-	17, // 19: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
-	19, // 20: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
-	21, // 21: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
-	5,  // 22: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
-	5,  // 23: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
-	8,  // 24: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
-	12, // 25: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
-	14, // 26: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
-	16, // 27: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
-	18, // 28: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
-	20, // 29: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
-	24, // 30: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	29, // 9: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
+	30, // 10: depotfs.v1.GroupRecord.former_member_bytes:type_name -> depotfs.v1.GroupRecord.FormerMemberBytesEntry
+	31, // 11: depotfs.v1.TrafficRecord.days:type_name -> depotfs.v1.TrafficRecord.Day
+	32, // 12: depotfs.v1.RecordReadsCommand.bytes_by_user:type_name -> depotfs.v1.RecordReadsCommand.BytesByUserEntry
+	33, // 13: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
+	3,  // 14: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
+	9,  // 15: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
+	6,  // 16: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
+	4,  // 17: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
+	7,  // 18: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
+	11, // 19: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
+	13, // 20: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
+	15, // 21: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
+	17, // 22: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
+	19, // 23: depotfs.v1.AccessService.ConfigureUserGroup:input_type -> depotfs.v1.ConfigureUserGroupRequest
+	24, // 24: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
+	26, // 25: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
+	5,  // 26: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
+	5,  // 27: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
+	8,  // 28: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
+	12, // 29: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
+	14, // 30: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
+	16, // 31: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
+	18, // 32: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
+	20, // 33: depotfs.v1.AccessService.ConfigureUserGroup:output_type -> depotfs.v1.ConfigureUserGroupResponse
+	25, // 34: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
+	29, // 35: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_access_proto_init() }
@@ -1744,13 +2190,14 @@ func file_depotfs_v1_access_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
+	file_depotfs_v1_access_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_access_proto_rawDesc), len(file_depotfs_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

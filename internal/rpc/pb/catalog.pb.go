@@ -30,6 +30,7 @@ type Command struct {
 	Format               uint32                 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`                                                             // the catalog format whose rules apply; zero stands for 1
 	Space                *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`                                                                // set if the command can take depot space; admission is skipped without it
 	ProposeTimeUnixNanos int64                  `protobuf:"varint,7,opt,name=propose_time_unix_nanos,json=proposeTimeUnixNanos,proto3" json:"propose_time_unix_nanos,omitempty"` // by the proposer's wall clock; no lease or timeout depends on it
+	ProposerId           uint64                 `protobuf:"fixed64,342,opt,name=proposer_id,json=proposerId,proto3" json:"proposer_id,omitempty"`                                // random for each start of a manager; it selects the one that logs the command
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Configure
@@ -76,6 +77,8 @@ type Command struct {
 	//	*Command_RevokePrincipal
 	//	*Command_SetQuota
 	//	*Command_ChangeUserGroup
+	//	*Command_ConfigureUserGroup
+	//	*Command_RecordReads
 	//	*Command_ReleaseHold
 	//	*Command_RecordBackup
 	//	*Command_FinishRestore
@@ -148,6 +151,13 @@ func (x *Command) GetSpace() *ClusterSpace {
 func (x *Command) GetProposeTimeUnixNanos() int64 {
 	if x != nil {
 		return x.ProposeTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *Command) GetProposerId() uint64 {
+	if x != nil {
+		return x.ProposerId
 	}
 	return 0
 }
@@ -555,6 +565,24 @@ func (x *Command) GetChangeUserGroup() *ChangeUserGroupRequest {
 	return nil
 }
 
+func (x *Command) GetConfigureUserGroup() *ConfigureUserGroupRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfigureUserGroup); ok {
+			return x.ConfigureUserGroup
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordReads() *RecordReadsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordReads); ok {
+			return x.RecordReads
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReleaseHold() *ReleaseHoldRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ReleaseHold); ok {
@@ -789,6 +817,14 @@ type Command_ChangeUserGroup struct {
 	ChangeUserGroup *ChangeUserGroupRequest `protobuf:"bytes,65,opt,name=change_user_group,json=changeUserGroup,proto3,oneof"`
 }
 
+type Command_ConfigureUserGroup struct {
+	ConfigureUserGroup *ConfigureUserGroupRequest `protobuf:"bytes,340,opt,name=configure_user_group,json=configureUserGroup,proto3,oneof"`
+}
+
+type Command_RecordReads struct {
+	RecordReads *RecordReadsCommand `protobuf:"bytes,341,opt,name=record_reads,json=recordReads,proto3,oneof"`
+}
+
 type Command_ReleaseHold struct {
 	ReleaseHold *ReleaseHoldRequest `protobuf:"bytes,80,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
@@ -900,6 +936,10 @@ func (*Command_RevokePrincipal) isCommand_Operation() {}
 func (*Command_SetQuota) isCommand_Operation() {}
 
 func (*Command_ChangeUserGroup) isCommand_Operation() {}
+
+func (*Command_ConfigureUserGroup) isCommand_Operation() {}
+
+func (*Command_RecordReads) isCommand_Operation() {}
 
 func (*Command_ReleaseHold) isCommand_Operation() {}
 
@@ -2309,6 +2349,7 @@ type StateRecord struct {
 	MigrationCursor        []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
 	Ledger                 *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	LastGuardedDirectoryId uint64                 `protobuf:"varint,50,opt,name=last_guarded_directory_id,json=lastGuardedDirectoryId,proto3" json:"last_guarded_directory_id,omitempty"` // the directories up to it have their guard; all ones once every directory has
+	GroupCountCursor       []byte                 `protobuf:"bytes,340,opt,name=group_count_cursor,json=groupCountCursor,proto3" json:"group_count_cursor,omitempty"`                     // the entries with lower keys are in the groups of their directories' summaries
 	RowDigest              []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                                       // see rowstore.Digest; absent from the catalogs of earlier releases
 	IsDigestUnconfirmed    bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"`            // row_digest began with the rows of an earlier release, and no majority has matched it yet
 	HasUnconfirmedModes    bool                   `protobuf:"varint,160,opt,name=has_unconfirmed_modes,json=hasUnconfirmedModes,proto3" json:"has_unconfirmed_modes,omitempty"`           // the table of the owners who have not confirmed their restored modes has a row
@@ -2450,6 +2491,13 @@ func (x *StateRecord) GetLastGuardedDirectoryId() uint64 {
 		return x.LastGuardedDirectoryId
 	}
 	return 0
+}
+
+func (x *StateRecord) GetGroupCountCursor() []byte {
+	if x != nil {
+		return x.GroupCountCursor
+	}
+	return nil
 }
 
 func (x *StateRecord) GetRowDigest() []byte {
@@ -3103,6 +3151,7 @@ func (x *GuardedTotals) GetBytes() int64 {
 type Summary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Users         []*Summary_User        `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	Groups        []*Summary_Group       `protobuf:"bytes,340,rep,name=groups,proto3" json:"groups,omitempty"`
 	Space         *Demand                `protobuf:"bytes,2,opt,name=space,proto3" json:"space,omitempty"`
 	Marks         []*Summary_Marks       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	RulePins      []*Summary_RulePins    `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
@@ -3143,6 +3192,13 @@ func (*Summary) Descriptor() ([]byte, []int) {
 func (x *Summary) GetUsers() []*Summary_User {
 	if x != nil {
 		return x.Users
+	}
+	return nil
+}
+
+func (x *Summary) GetGroups() []*Summary_Group {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -4734,19 +4790,81 @@ func (x *Summary_RulePins) GetBytes() int64 {
 	return 0
 }
 
+type Summary_Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"` // of the owner's files that have the group
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary_Group) Reset() {
+	*x = Summary_Group{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary_Group) ProtoMessage() {}
+
+func (x *Summary_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary_Group.ProtoReflect.Descriptor instead.
+func (*Summary_Group) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28, 3}
+}
+
+func (x *Summary_Group) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Summary_Group) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Summary_Group) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x86\x1d\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xca\x1e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
 	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12.\n" +
 	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x125\n" +
-	"\x17propose_time_unix_nanos\x18\a \x01(\x03R\x14proposeTimeUnixNanos\x124\n" +
+	"\x17propose_time_unix_nanos\x18\a \x01(\x03R\x14proposeTimeUnixNanos\x12 \n" +
+	"\vproposer_id\x18\xd6\x02 \x01(\x06R\n" +
+	"proposerId\x124\n" +
 	"\tconfigure\x18\n" +
 	" \x01(\v2\x14.depotfs.v1.SettingsH\x00R\tconfigure\x12C\n" +
 	"\fadvance_time\x18\v \x01(\v2\x1e.depotfs.v1.AdvanceTimeCommandH\x00R\vadvanceTime\x12L\n" +
@@ -4802,7 +4920,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
 	"\x10revoke_principal\x18? \x01(\v2\".depotfs.v1.RevokePrincipalRequestH\x00R\x0frevokePrincipal\x12:\n" +
 	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12P\n" +
-	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12C\n" +
+	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12Z\n" +
+	"\x14configure_user_group\x18\xd4\x02 \x01(\v2%.depotfs.v1.ConfigureUserGroupRequestH\x00R\x12configureUserGroup\x12D\n" +
+	"\frecord_reads\x18\xd5\x02 \x01(\v2\x1e.depotfs.v1.RecordReadsCommandH\x00R\vrecordReads\x12C\n" +
 	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12G\n" +
 	"\rrecord_backup\x18\xaa\x01 \x01(\v2\x1f.depotfs.v1.RecordBackupRequestH\x00R\frecordBackup\x12J\n" +
 	"\x0efinish_restore\x18\xab\x01 \x01(\v2 .depotfs.v1.FinishRestoreRequestH\x00R\rfinishRestore\x12G\n" +
@@ -4931,7 +5051,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x9e\x06\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xcd\x06\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -4950,7 +5070,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
 	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x129\n" +
-	"\x19last_guarded_directory_id\x182 \x01(\x04R\x16lastGuardedDirectoryId\x12\"\n" +
+	"\x19last_guarded_directory_id\x182 \x01(\x04R\x16lastGuardedDirectoryId\x12-\n" +
+	"\x12group_count_cursor\x18\xd4\x02 \x01(\fR\x10groupCountCursor\x12\"\n" +
 	"\n" +
 	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01\x122\n" +
 	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmed\x123\n" +
@@ -5020,9 +5141,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
 	"\bsymlinks\x18\x03 \x01(\x03R\bsymlinks\x12 \n" +
 	"\vdirectories\x18\x04 \x01(\x03R\vdirectories\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xc6\x04\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xc3\x05\n" +
 	"\aSummary\x12.\n" +
-	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
+	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x122\n" +
+	"\x06groups\x18\xd4\x02 \x03(\v2\x19.depotfs.v1.Summary.GroupR\x06groups\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
 	"\x05marks\x18\x03 \x03(\v2\x19.depotfs.v1.Summary.MarksR\x05marks\x12:\n" +
 	"\trule_pins\x18\xac\x02 \x03(\v2\x1c.depotfs.v1.Summary.RulePinsR\brulePins\x1a\xe6\x01\n" +
@@ -5040,6 +5162,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\bRulePins\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\x04R\x06ruleId\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x1aG\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xa6\x03\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
@@ -5165,7 +5291,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                           // 0: depotfs.v1.Command
 	(*CommandResult)(nil),                     // 1: depotfs.v1.CommandResult
@@ -5213,84 +5339,87 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Summary_User)(nil),                      // 43: depotfs.v1.Summary.User
 	(*Summary_Marks)(nil),                     // 44: depotfs.v1.Summary.Marks
 	(*Summary_RulePins)(nil),                  // 45: depotfs.v1.Summary.RulePins
-	(*Settings)(nil),                          // 46: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),              // 47: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),                       // 48: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),                     // 49: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),               // 50: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),               // 51: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),               // 52: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),                 // 53: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),                 // 54: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),                // 55: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),               // 56: depotfs.v1.AbortUploadsRequest
-	(*FinishRunRequest)(nil),                  // 57: depotfs.v1.FinishRunRequest
-	(*MarkReplicasCommand)(nil),               // 58: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),                // 59: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),             // 60: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),               // 61: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),            // 62: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),                // 63: depotfs.v1.SetDrainingRequest
-	(*StartTaskRequest)(nil),                  // 64: depotfs.v1.StartTaskRequest
-	(*CancelTaskRequest)(nil),                 // 65: depotfs.v1.CancelTaskRequest
-	(*AdvanceTaskCommand)(nil),                // 66: depotfs.v1.AdvanceTaskCommand
-	(*UpdateTaskCommand)(nil),                 // 67: depotfs.v1.UpdateTaskCommand
-	(*AddRuleRequest)(nil),                    // 68: depotfs.v1.AddRuleRequest
-	(*RemoveRuleRequest)(nil),                 // 69: depotfs.v1.RemoveRuleRequest
-	(*Principal)(nil),                         // 70: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),                // 71: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),                     // 72: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),            // 73: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),                   // 74: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),            // 75: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),                // 76: depotfs.v1.ReleaseHoldRequest
-	(*RecordBackupRequest)(nil),               // 77: depotfs.v1.RecordBackupRequest
-	(*FinishRestoreRequest)(nil),              // 78: depotfs.v1.FinishRestoreRequest
-	(*ReleasePathsRequest)(nil),               // 79: depotfs.v1.ReleasePathsRequest
-	(*ConfirmModesRequest)(nil),               // 80: depotfs.v1.ConfirmModesRequest
-	(*RepeatRevocationsCommand)(nil),          // 81: depotfs.v1.RepeatRevocationsCommand
-	(*MakeDirectoryResponse)(nil),             // 82: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),                      // 83: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),                    // 84: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),              // 85: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),              // 86: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),              // 87: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),                // 88: depotfs.v1.EmptyTrashResponse
-	(*FinishRestoreResponse)(nil),             // 89: depotfs.v1.FinishRestoreResponse
-	(*ReleasePathsResponse)(nil),              // 90: depotfs.v1.ReleasePathsResponse
-	(*OpenUploadResponse)(nil),                // 91: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),                 // 92: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),               // 93: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),              // 94: depotfs.v1.AbortUploadsResponse
-	(*FinishRunResponse)(nil),                 // 95: depotfs.v1.FinishRunResponse
-	(*ChangePolicyResponse)(nil),              // 96: depotfs.v1.ChangePolicyResponse
-	(*RuleInfo)(nil),                          // 97: depotfs.v1.RuleInfo
-	(*RemoveRuleResponse)(nil),                // 98: depotfs.v1.RemoveRuleResponse
-	(*OpenUploadRequest)(nil),                 // 99: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),               // 100: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),                       // 101: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                        // 102: depotfs.v1.FileUpdate
-	(*Confirmation)(nil),                      // 103: depotfs.v1.Confirmation
-	(*UploadCompletion)(nil),                  // 104: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),                // 105: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                            // 106: depotfs.v1.Demand
-	(*Depot)(nil),                             // 107: depotfs.v1.Depot
-	(*Attributes)(nil),                        // 108: depotfs.v1.Attributes
-	(*OutputRecord)(nil),                      // 109: depotfs.v1.OutputRecord
-	(*Policy)(nil),                            // 110: depotfs.v1.Policy
-	(*Checksums)(nil),                         // 111: depotfs.v1.Checksums
-	(*Piece)(nil),                             // 112: depotfs.v1.Piece
-	(*RulePin)(nil),                           // 113: depotfs.v1.RulePin
-	(UploadKind)(0),                           // 114: depotfs.v1.UploadKind
-	(*UploadProgress)(nil),                    // 115: depotfs.v1.UploadProgress
-	(*UploadRun)(nil),                         // 116: depotfs.v1.UploadRun
-	(*Shard)(nil),                             // 117: depotfs.v1.Shard
-	(*TreeRestore)(nil),                       // 118: depotfs.v1.TreeRestore
+	(*Summary_Group)(nil),                     // 46: depotfs.v1.Summary.Group
+	(*Settings)(nil),                          // 47: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),              // 48: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),                       // 49: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),                     // 50: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),               // 51: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),               // 52: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),               // 53: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),                 // 54: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),                 // 55: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),                // 56: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),               // 57: depotfs.v1.AbortUploadsRequest
+	(*FinishRunRequest)(nil),                  // 58: depotfs.v1.FinishRunRequest
+	(*MarkReplicasCommand)(nil),               // 59: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),                // 60: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),             // 61: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),               // 62: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),            // 63: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),                // 64: depotfs.v1.SetDrainingRequest
+	(*StartTaskRequest)(nil),                  // 65: depotfs.v1.StartTaskRequest
+	(*CancelTaskRequest)(nil),                 // 66: depotfs.v1.CancelTaskRequest
+	(*AdvanceTaskCommand)(nil),                // 67: depotfs.v1.AdvanceTaskCommand
+	(*UpdateTaskCommand)(nil),                 // 68: depotfs.v1.UpdateTaskCommand
+	(*AddRuleRequest)(nil),                    // 69: depotfs.v1.AddRuleRequest
+	(*RemoveRuleRequest)(nil),                 // 70: depotfs.v1.RemoveRuleRequest
+	(*Principal)(nil),                         // 71: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),                // 72: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),                     // 73: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),            // 74: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),                   // 75: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),            // 76: depotfs.v1.ChangeUserGroupRequest
+	(*ConfigureUserGroupRequest)(nil),         // 77: depotfs.v1.ConfigureUserGroupRequest
+	(*RecordReadsCommand)(nil),                // 78: depotfs.v1.RecordReadsCommand
+	(*ReleaseHoldRequest)(nil),                // 79: depotfs.v1.ReleaseHoldRequest
+	(*RecordBackupRequest)(nil),               // 80: depotfs.v1.RecordBackupRequest
+	(*FinishRestoreRequest)(nil),              // 81: depotfs.v1.FinishRestoreRequest
+	(*ReleasePathsRequest)(nil),               // 82: depotfs.v1.ReleasePathsRequest
+	(*ConfirmModesRequest)(nil),               // 83: depotfs.v1.ConfirmModesRequest
+	(*RepeatRevocationsCommand)(nil),          // 84: depotfs.v1.RepeatRevocationsCommand
+	(*MakeDirectoryResponse)(nil),             // 85: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),                      // 86: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),                    // 87: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),              // 88: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),              // 89: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),              // 90: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),                // 91: depotfs.v1.EmptyTrashResponse
+	(*FinishRestoreResponse)(nil),             // 92: depotfs.v1.FinishRestoreResponse
+	(*ReleasePathsResponse)(nil),              // 93: depotfs.v1.ReleasePathsResponse
+	(*OpenUploadResponse)(nil),                // 94: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),                 // 95: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),               // 96: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),              // 97: depotfs.v1.AbortUploadsResponse
+	(*FinishRunResponse)(nil),                 // 98: depotfs.v1.FinishRunResponse
+	(*ChangePolicyResponse)(nil),              // 99: depotfs.v1.ChangePolicyResponse
+	(*RuleInfo)(nil),                          // 100: depotfs.v1.RuleInfo
+	(*RemoveRuleResponse)(nil),                // 101: depotfs.v1.RemoveRuleResponse
+	(*OpenUploadRequest)(nil),                 // 102: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),               // 103: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),                       // 104: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                        // 105: depotfs.v1.FileUpdate
+	(*Confirmation)(nil),                      // 106: depotfs.v1.Confirmation
+	(*UploadCompletion)(nil),                  // 107: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),                // 108: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                            // 109: depotfs.v1.Demand
+	(*Depot)(nil),                             // 110: depotfs.v1.Depot
+	(*Attributes)(nil),                        // 111: depotfs.v1.Attributes
+	(*OutputRecord)(nil),                      // 112: depotfs.v1.OutputRecord
+	(*Policy)(nil),                            // 113: depotfs.v1.Policy
+	(*Checksums)(nil),                         // 114: depotfs.v1.Checksums
+	(*Piece)(nil),                             // 115: depotfs.v1.Piece
+	(*RulePin)(nil),                           // 116: depotfs.v1.RulePin
+	(UploadKind)(0),                           // 117: depotfs.v1.UploadKind
+	(*UploadProgress)(nil),                    // 118: depotfs.v1.UploadProgress
+	(*UploadRun)(nil),                         // 119: depotfs.v1.UploadRun
+	(*Shard)(nil),                             // 120: depotfs.v1.Shard
+	(*TreeRestore)(nil),                       // 121: depotfs.v1.TreeRestore
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,   // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	14,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	46,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	47,  // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,   // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,   // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	7,   // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -5298,123 +5427,126 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	9,   // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	10,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	12,  // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	47,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	48,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	49,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	50,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	51,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	52,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	53,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	54,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	48,  // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	49,  // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	50,  // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	51,  // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	52,  // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	53,  // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	54,  // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	55,  // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	16,  // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	17,  // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	19,  // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	55,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	56,  // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	20,  // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	56,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	57,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
+	57,  // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	58,  // 24: depotfs.v1.Command.finish_run:type_name -> depotfs.v1.FinishRunRequest
 	18,  // 25: depotfs.v1.Command.record_heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand
-	58,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	59,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	60,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	61,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	62,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	63,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	59,  // 26: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	60,  // 27: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	61,  // 28: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	62,  // 29: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	63,  // 30: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	64,  // 31: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,   // 32: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
 	6,   // 33: depotfs.v1.Command.set_audit_backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand
-	64,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
-	65,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
-	66,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
-	67,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
-	68,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
-	69,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
-	70,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	71,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	72,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	73,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	74,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	75,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	76,  // 46: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	77,  // 47: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
-	78,  // 48: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
-	79,  // 49: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
-	80,  // 50: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
-	81,  // 51: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
-	8,   // 52: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	11,  // 53: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	82,  // 54: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	83,  // 55: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	84,  // 56: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	85,  // 57: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	86,  // 58: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	87,  // 59: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	88,  // 60: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	89,  // 61: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
-	90,  // 62: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
-	91,  // 63: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	92,  // 64: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	93,  // 65: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	94,  // 66: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	95,  // 67: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
-	96,  // 68: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	97,  // 69: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
-	98,  // 70: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
-	70,  // 71: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	24,  // 72: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	38,  // 73: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
-	39,  // 74: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	39,  // 75: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40,  // 76: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	41,  // 77: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	99,  // 78: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	15,  // 79: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	100, // 80: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	15,  // 81: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	42,  // 82: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
-	101, // 83: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	102, // 84: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	103, // 85: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	104, // 86: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	105, // 87: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	103, // 88: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	46,  // 89: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	22,  // 90: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	106, // 91: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	106, // 92: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	107, // 93: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	108, // 94: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	109, // 95: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
-	28,  // 96: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	27,  // 97: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
-	43,  // 98: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	106, // 99: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	44,  // 100: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	45,  // 101: depotfs.v1.Summary.rule_pins:type_name -> depotfs.v1.Summary.RulePins
-	33,  // 102: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	31,  // 103: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
-	29,  // 104: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
-	25,  // 105: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
-	30,  // 106: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
-	110, // 107: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	111, // 108: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	23,  // 109: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	112, // 110: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
-	113, // 111: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
-	101, // 112: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	110, // 113: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	114, // 114: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	115, // 115: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
-	33,  // 116: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	116, // 117: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
-	117, // 118: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
-	118, // 119: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
-	101, // 120: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
-	115, // 121: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	65,  // 34: depotfs.v1.Command.start_task:type_name -> depotfs.v1.StartTaskRequest
+	66,  // 35: depotfs.v1.Command.cancel_task:type_name -> depotfs.v1.CancelTaskRequest
+	67,  // 36: depotfs.v1.Command.advance_task:type_name -> depotfs.v1.AdvanceTaskCommand
+	68,  // 37: depotfs.v1.Command.update_task:type_name -> depotfs.v1.UpdateTaskCommand
+	69,  // 38: depotfs.v1.Command.add_rule:type_name -> depotfs.v1.AddRuleRequest
+	70,  // 39: depotfs.v1.Command.remove_rule:type_name -> depotfs.v1.RemoveRuleRequest
+	71,  // 40: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	72,  // 41: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	73,  // 42: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	74,  // 43: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	75,  // 44: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	76,  // 45: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	77,  // 46: depotfs.v1.Command.configure_user_group:type_name -> depotfs.v1.ConfigureUserGroupRequest
+	78,  // 47: depotfs.v1.Command.record_reads:type_name -> depotfs.v1.RecordReadsCommand
+	79,  // 48: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	80,  // 49: depotfs.v1.Command.record_backup:type_name -> depotfs.v1.RecordBackupRequest
+	81,  // 50: depotfs.v1.Command.finish_restore:type_name -> depotfs.v1.FinishRestoreRequest
+	82,  // 51: depotfs.v1.Command.release_paths:type_name -> depotfs.v1.ReleasePathsRequest
+	83,  // 52: depotfs.v1.Command.confirm_modes:type_name -> depotfs.v1.ConfirmModesRequest
+	84,  // 53: depotfs.v1.Command.repeat_revocations:type_name -> depotfs.v1.RepeatRevocationsCommand
+	8,   // 54: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	11,  // 55: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	85,  // 56: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	86,  // 57: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	87,  // 58: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	88,  // 59: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	89,  // 60: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	90,  // 61: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	91,  // 62: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	92,  // 63: depotfs.v1.CommandResult.finish_restore:type_name -> depotfs.v1.FinishRestoreResponse
+	93,  // 64: depotfs.v1.CommandResult.release_paths:type_name -> depotfs.v1.ReleasePathsResponse
+	94,  // 65: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	95,  // 66: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	96,  // 67: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	97,  // 68: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	98,  // 69: depotfs.v1.CommandResult.finish_run:type_name -> depotfs.v1.FinishRunResponse
+	99,  // 70: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	100, // 71: depotfs.v1.CommandResult.add_rule:type_name -> depotfs.v1.RuleInfo
+	101, // 72: depotfs.v1.CommandResult.remove_rule:type_name -> depotfs.v1.RemoveRuleResponse
+	71,  // 73: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	24,  // 74: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	38,  // 75: depotfs.v1.SetAuditBacklogsCommand.backlogs:type_name -> depotfs.v1.SetAuditBacklogsCommand.Backlog
+	39,  // 76: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	39,  // 77: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40,  // 78: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	41,  // 79: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	102, // 80: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	15,  // 81: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	103, // 82: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	15,  // 83: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	42,  // 84: depotfs.v1.RecordHeartbeatsCommand.heartbeats:type_name -> depotfs.v1.RecordHeartbeatsCommand.Heartbeat
+	104, // 85: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	105, // 86: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	106, // 87: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	107, // 88: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	108, // 89: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	106, // 90: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	47,  // 91: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	22,  // 92: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	109, // 93: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	109, // 94: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	110, // 95: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	111, // 96: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	112, // 97: depotfs.v1.EntryRecord.output:type_name -> depotfs.v1.OutputRecord
+	28,  // 98: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	27,  // 99: depotfs.v1.DirectoryRecord.guarded_totals:type_name -> depotfs.v1.GuardedTotals
+	43,  // 100: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	46,  // 101: depotfs.v1.Summary.groups:type_name -> depotfs.v1.Summary.Group
+	109, // 102: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	44,  // 103: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	45,  // 104: depotfs.v1.Summary.rule_pins:type_name -> depotfs.v1.Summary.RulePins
+	33,  // 105: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	31,  // 106: depotfs.v1.TrashRecord.file_marks:type_name -> depotfs.v1.FileMark
+	29,  // 107: depotfs.v1.FileMark.record:type_name -> depotfs.v1.MarkRecord
+	25,  // 108: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	30,  // 109: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	113, // 110: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	114, // 111: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	23,  // 112: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	115, // 113: depotfs.v1.ContentRecord.piece:type_name -> depotfs.v1.Piece
+	116, // 114: depotfs.v1.ContentRecord.rule_pins:type_name -> depotfs.v1.RulePin
+	104, // 115: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	113, // 116: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	117, // 117: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	118, // 118: depotfs.v1.UploadRecord.progress:type_name -> depotfs.v1.UploadProgress
+	33,  // 119: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	119, // 120: depotfs.v1.UploadRecord.run:type_name -> depotfs.v1.UploadRun
+	120, // 121: depotfs.v1.UploadRecord.shard:type_name -> depotfs.v1.Shard
+	121, // 122: depotfs.v1.RestoreRecord.restore:type_name -> depotfs.v1.TreeRestore
+	104, // 123: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.token:type_name -> depotfs.v1.UploadToken
+	118, // 124: depotfs.v1.RecordHeartbeatsCommand.Heartbeat.progress:type_name -> depotfs.v1.UploadProgress
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -5479,6 +5611,8 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_RevokePrincipal)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_ChangeUserGroup)(nil),
+		(*Command_ConfigureUserGroup)(nil),
+		(*Command_RecordReads)(nil),
 		(*Command_ReleaseHold)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_FinishRestore)(nil),
@@ -5516,7 +5650,7 @@ func file_depotfs_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

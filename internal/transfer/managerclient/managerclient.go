@@ -131,7 +131,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	if len(c.listEndpoints()) == 0 {
 		return nil, errors.New("no manager address is configured")
 	}
-	if isStream(request) {
+	if transport.SetPurposeHeader(request); isStream(request) {
 		index := c.preferred.Load() // before the list, which may grow
 		return c.listEndpoints()[index].openStream(request)
 	}

@@ -55,6 +55,9 @@ const (
 	// AccessServiceChangeUserGroupProcedure is the fully-qualified name of the AccessService's
 	// ChangeUserGroup RPC.
 	AccessServiceChangeUserGroupProcedure = "/depotfs.v1.AccessService/ChangeUserGroup"
+	// AccessServiceConfigureUserGroupProcedure is the fully-qualified name of the AccessService's
+	// ConfigureUserGroup RPC.
+	AccessServiceConfigureUserGroupProcedure = "/depotfs.v1.AccessService/ConfigureUserGroup"
 	// AccessServiceListUserGroupsProcedure is the fully-qualified name of the AccessService's
 	// ListUserGroups RPC.
 	AccessServiceListUserGroupsProcedure = "/depotfs.v1.AccessService/ListUserGroups"
@@ -146,6 +149,7 @@ type AccessServiceClient interface {
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
 	ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error)
+	ConfigureUserGroup(context.Context, *pb.ConfigureUserGroupRequest) (*pb.ConfigureUserGroupResponse, error)
 	ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error)
 	GetCaller(context.Context, *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error)
 }
@@ -197,6 +201,12 @@ func NewAccessServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(accessServiceMethods.ByName("ChangeUserGroup")),
 			connect.WithClientOptions(opts...),
 		),
+		configureUserGroup: connect.NewClient[pb.ConfigureUserGroupRequest, pb.ConfigureUserGroupResponse](
+			httpClient,
+			baseURL+AccessServiceConfigureUserGroupProcedure,
+			connect.WithSchema(accessServiceMethods.ByName("ConfigureUserGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		listUserGroups: connect.NewClient[pb.ListUserGroupsRequest, pb.ListUserGroupsResponse](
 			httpClient,
 			baseURL+AccessServiceListUserGroupsProcedure,
@@ -214,14 +224,15 @@ func NewAccessServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // accessServiceClient implements AccessServiceClient.
 type accessServiceClient struct {
-	renewCertificate *connect.Client[pb.CertificateRequest, pb.IssuedCertificate]
-	createToken      *connect.Client[pb.CreateTokenRequest, pb.CreateTokenResponse]
-	listPrincipals   *connect.Client[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse]
-	revokePrincipal  *connect.Client[pb.RevokePrincipalRequest, pb.RevokePrincipalResponse]
-	setQuota         *connect.Client[pb.SetQuotaRequest, pb.SetQuotaResponse]
-	changeUserGroup  *connect.Client[pb.ChangeUserGroupRequest, pb.ChangeUserGroupResponse]
-	listUserGroups   *connect.Client[pb.ListUserGroupsRequest, pb.ListUserGroupsResponse]
-	getCaller        *connect.Client[pb.GetCallerRequest, pb.ListPrincipalsResponse_Entry]
+	renewCertificate   *connect.Client[pb.CertificateRequest, pb.IssuedCertificate]
+	createToken        *connect.Client[pb.CreateTokenRequest, pb.CreateTokenResponse]
+	listPrincipals     *connect.Client[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse]
+	revokePrincipal    *connect.Client[pb.RevokePrincipalRequest, pb.RevokePrincipalResponse]
+	setQuota           *connect.Client[pb.SetQuotaRequest, pb.SetQuotaResponse]
+	changeUserGroup    *connect.Client[pb.ChangeUserGroupRequest, pb.ChangeUserGroupResponse]
+	configureUserGroup *connect.Client[pb.ConfigureUserGroupRequest, pb.ConfigureUserGroupResponse]
+	listUserGroups     *connect.Client[pb.ListUserGroupsRequest, pb.ListUserGroupsResponse]
+	getCaller          *connect.Client[pb.GetCallerRequest, pb.ListPrincipalsResponse_Entry]
 }
 
 // RenewCertificate calls depotfs.v1.AccessService.RenewCertificate.
@@ -278,6 +289,15 @@ func (c *accessServiceClient) ChangeUserGroup(ctx context.Context, req *pb.Chang
 	return nil, err
 }
 
+// ConfigureUserGroup calls depotfs.v1.AccessService.ConfigureUserGroup.
+func (c *accessServiceClient) ConfigureUserGroup(ctx context.Context, req *pb.ConfigureUserGroupRequest) (*pb.ConfigureUserGroupResponse, error) {
+	response, err := c.configureUserGroup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListUserGroups calls depotfs.v1.AccessService.ListUserGroups.
 func (c *accessServiceClient) ListUserGroups(ctx context.Context, req *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error) {
 	response, err := c.listUserGroups.CallUnary(ctx, connect.NewRequest(req))
@@ -304,6 +324,7 @@ type AccessServiceHandler interface {
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
 	ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error)
+	ConfigureUserGroup(context.Context, *pb.ConfigureUserGroupRequest) (*pb.ConfigureUserGroupResponse, error)
 	ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error)
 	GetCaller(context.Context, *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error)
 }
@@ -351,6 +372,12 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(accessServiceMethods.ByName("ChangeUserGroup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	accessServiceConfigureUserGroupHandler := connect.NewUnaryHandlerSimple(
+		AccessServiceConfigureUserGroupProcedure,
+		svc.ConfigureUserGroup,
+		connect.WithSchema(accessServiceMethods.ByName("ConfigureUserGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	accessServiceListUserGroupsHandler := connect.NewUnaryHandlerSimple(
 		AccessServiceListUserGroupsProcedure,
 		svc.ListUserGroups,
@@ -377,6 +404,8 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 			accessServiceSetQuotaHandler.ServeHTTP(w, r)
 		case AccessServiceChangeUserGroupProcedure:
 			accessServiceChangeUserGroupHandler.ServeHTTP(w, r)
+		case AccessServiceConfigureUserGroupProcedure:
+			accessServiceConfigureUserGroupHandler.ServeHTTP(w, r)
 		case AccessServiceListUserGroupsProcedure:
 			accessServiceListUserGroupsHandler.ServeHTTP(w, r)
 		case AccessServiceGetCallerProcedure:
@@ -412,6 +441,10 @@ func (UnimplementedAccessServiceHandler) SetQuota(context.Context, *pb.SetQuotaR
 
 func (UnimplementedAccessServiceHandler) ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.ChangeUserGroup is not implemented"))
+}
+
+func (UnimplementedAccessServiceHandler) ConfigureUserGroup(context.Context, *pb.ConfigureUserGroupRequest) (*pb.ConfigureUserGroupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.ConfigureUserGroup is not implemented"))
 }
 
 func (UnimplementedAccessServiceHandler) ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error) {

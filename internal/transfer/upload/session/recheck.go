@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -45,6 +46,7 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 	if unsaved, err := s.cluster.FindUnsaved(ctx, []exnode.ContentID{content}); err != nil || !unsaved[content] {
 		return err
 	}
+	ctx = transport.WithPurpose(ctx, transport.PurposeInspect)
 	_, err := s.cluster.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Limit: 1})
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil // the file was saved, and has since been replaced or removed

@@ -1,0 +1,139 @@
+package activity_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/manager/activity"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+type logLine struct {
+	User, Action, Path, Destination string
+	Files, Bytes                    int64
+	TrashedBytes                    int64 `json:"trashed_bytes"`
+	DroppedCount                    int64 `json:"line_count"`
+}
+
+func openCatalog(t *testing.T, recorder *activity.Recorder) *catalogtest.Fixture {
+	f := catalogtest.Open(t, catalog.StoreConfig{Directory: "catalog", FileSystem: vfs.NewMem(), OnOwnCommand: recorder.RecordCommand})
+	f.AddSites(3)
+	return f
+}
+
+func takeLines(t *testing.T, recorder *activity.Recorder) (lines []logLine) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var output bytes.Buffer
+	recorder.RunLog(ctx, slog.New(slog.NewJSONHandler(&output, nil)))
+	for text := range bytes.Lines(output.Bytes()) {
+		var line logLine
+		require.NoError(t, json.Unmarshal(text, &line))
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func newRemoval(path string) *pb.Command {
+	return &pb.Command{RequestId: []byte(path), Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path), Recursive: true}}}
+}
+
+func TestEachChangeIsLoggedOnce(t *testing.T) {
+	recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
+	f := openCatalog(t, recorder)
+	token := f.MustOpenUpload(ctx, nil)
+	f.SaveFiles(ctx, token, catalogtest.NewFile("/run/a/1", 1), catalogtest.NewFile("/run/ab/2", 2), catalogtest.NewFile("invalid", 1))
+	f.SaveFiles(ctx, token, catalogtest.NewFile("/run/a/1", 3))
+	f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_Move{Move: &pb.MoveRequest{Source: []byte("/run"), Destination: []byte("/old")}}})
+	f.MustPropose(ctx, newRemoval("/old/a"))
+	require.True(t, f.MustPropose(ctx, newRemoval("/old/a")).GetReplayed())
+	_, err := f.Propose(ctx, newRemoval("/absent"))
+	require.Error(t, err)
+
+	// Another manager, or this one before a restart, has proposed this entry.
+	foreign := newRemoval("/old")
+	foreign.Format, foreign.Caller, foreign.ProposerId = catalog.FormatVersion, &pb.Caller{Name: "mira"}, 1
+	encoded, err := proto.Marshal(foreign)
+	require.NoError(t, err)
+	results, err := f.Store.Apply([]consensus.Entry{{Index: f.Store.AppliedIndex() + 1, Command: encoded}})
+	require.NoError(t, err)
+	require.EqualValues(t, 200, results[0].(*pb.CommandResult).GetRemove().GetBytes())
+
+	require.Equal(t, []logLine{
+		{User: "mira", Action: "save_files", Path: "/run", Files: 2, Bytes: 300},
+		{User: "mira", Action: "save_files", Path: "/run/a/1", Files: 1, Bytes: 300, TrashedBytes: 100},
+		{User: "mira", Action: "move", Path: "/run", Destination: "/old", Bytes: 500},
+		{User: "mira", Action: "remove", Path: "/old/a", Bytes: 300, TrashedBytes: 300},
+	}, takeLines(t, recorder))
+}
+
+func TestLoggedPathIsPrintableAndLossless(t *testing.T) {
+	const path = "/a\n\x1b[2J\u009b\u202e\xff\"\\"
+	recorder := activity.NewRecorder()
+	recorder.RecordReads(t.Context(), []activity.Read{{Path: path}})
+	logged := takeLines(t, recorder)[0].Path
+	require.Regexp(t, `^[ -~]+$`, logged)
+	decoded, err := strconv.Unquote(`"` + logged + `"`)
+	require.NoError(t, err)
+	require.Equal(t, path, decoded)
+}
+
+func TestBlockedLogDropsAndCountsLines(t *testing.T) {
+	const lineCount = 10_000
+	recorder := activity.NewRecorder()
+	for range lineCount {
+		recorder.RecordReads(t.Context(), []activity.Read{{Path: "/a"}})
+	}
+	lines := takeLines(t, recorder)
+	index := slices.IndexFunc(lines, func(line logLine) bool { return line.DroppedCount > 0 })
+	require.NotEqual(t, -1, index)
+	require.EqualValues(t, lineCount, lines[index].DroppedCount+int64(len(lines)-1))
+}
+
+func TestTrafficCoversAWeekInFewCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
+		f := openCatalog(t, recorder)
+		requireTraffic := func(expectedSaved, expectedRead int64) {
+			t.Helper()
+			savedBytes, readBytes, err := f.GetView().GetTraffic("mira", time.Now())
+			require.NoError(t, err)
+			require.Equal(t, []int64{expectedSaved, expectedRead}, []int64{savedBytes, readBytes})
+		}
+		flushCtx, stop := context.WithCancel(t.Context())
+		go recorder.RunFlush(flushCtx, f.Catalog)
+		firstIndex := f.Store.AppliedIndex()
+		for range 120 {
+			recorder.RecordReads(ctx, []activity.Read{{Path: "/a", ByteCount: 1}})
+			time.Sleep(100 * time.Millisecond)
+		}
+		stop()
+		synctest.Wait()
+		requireTraffic(0, 120)
+		require.EqualValues(t, 4, f.Store.AppliedIndex()-firstIndex)
+
+		token := f.MustOpenUpload(ctx, nil)
+		for day := range int64(10) {
+			f.SaveFiles(ctx, token, catalogtest.NewFile("/a", 1))
+			if day == 7 {
+				requireTraffic(800, 120)
+			}
+			time.Sleep(24 * time.Hour)
+		}
+		requireTraffic(700, 0)
+	})
+}
