@@ -18,6 +18,9 @@ import (
 // maxTaskWalks bounds the walks over a tree in which entries keep being moved.
 const maxTaskWalks = 4
 
+// The open tasks of one user may have rows for twice the catalog's files, and for at least minUserTaskFiles.
+var minUserTaskFiles int64 = 1 << 24
+
 func encodeTaskContentKey(taskID uint64, content exnode.ContentID) key {
 	return newKey(tableTaskContent).withUint64(taskID).withContent(content)
 }
@@ -149,7 +152,26 @@ func (r *reader) CheckTaskPage(task *pb.TaskRecord, command *pb.AdvanceTaskComma
 	}
 	cost := decodePolicyCost(command.GetCost()).add(page.cost)
 	command.Cost, command.Checked = cost.encode(), page.addToTotals(command.GetChecked())
-	return []byte(page.nextCursor), r.admitPolicyCost(task.GetOwner(), space, cost)
+	if page.nextCursor == "" && len(cursor) > 0 && !task.GetDryRun() { // maxUserTasks bounds the rows of the tasks with one page
+		err = r.checkTaskFileCount(task.GetOwner(), command.GetChecked().GetFiles())
+	}
+	return []byte(page.nextCursor), cmp.Or(err, r.admitPolicyCost(task.GetOwner(), space, cost))
+}
+
+// checkTaskFileCount fails if the open tasks of owner may not cover fileCount more files.
+func (r *reader) checkTaskFileCount(owner string, fileCount int64) error {
+	for task, err := range r.ScanTasks(0, true) {
+		if err != nil {
+			return err
+		} else if task.GetOwner() == owner && !HasTaskEnded(task) {
+			fileCount += task.GetApplied().GetFiles()
+		}
+	}
+	if limit := max(minUserTaskFiles, 2*r.counters.Files); fileCount > limit {
+		return reject(connect.CodeResourceExhausted,
+			"the open tasks of %s would cover %d files, and the limit is %d; wait for one, or cancel one", owner, fileCount, limit)
+	}
+	return nil
 }
 
 func (p policyPage) addToTotals(totals *pb.TaskTotals) *pb.TaskTotals {
