@@ -11,8 +11,8 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
-// runTask augments a large tree twice while another user works on small files. It cancels the first augment, and kills the leader
-// halfway through the pages of the second. The tree is the seeded one, which stub depots cannot copy, or else that of the scenario ingest.
+// runTask augments a large tree twice while another user works on small files. Halfway through the pages, it cancels the first
+// augment, and kills the leader of the second. The tree is the seeded one, which stub depots cannot copy, or else that of ingest.
 func (b *benchmark) runTask(ctx context.Context) error {
 	admin, err := b.cluster.NewClient(b.cluster.Sites()[1])
 	if err != nil {
@@ -58,10 +58,9 @@ func (b *benchmark) runTask(ctx context.Context) error {
 	steps := []step{
 		{"idle", func() error { return wait.Sleep(ctx, 5*time.Second) }},
 		{"check", startAugment},
-		{"apply", func() error { return waitForFiles(usage.Files) }},
-		{"running", func() error { return wait.Sleep(ctx, 10*time.Second) }},
+		{"apply half", func() error { return waitForFiles(usage.Files / 2) }},
 		{"cancel", cancelAugment},
-		{"apply, leader killed", func() error {
+		{"check and apply, leader killed", func() error {
 			err := cmp.Or(startAugment(), waitForFiles(usage.Files/2))
 			leader, findErr := b.findManager(ctx, client.RoleLeader)
 			if err = cmp.Or(err, findErr); err != nil {

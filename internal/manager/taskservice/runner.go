@@ -98,6 +98,11 @@ func waitForChange(ctx context.Context, view *catalog.View, timeout time.Duratio
 	}
 }
 
+// editsPolicies is false for the tasks of rules, because their pins are independent of the files' own policies.
+func editsPolicies(task *pb.TaskRecord) bool {
+	return task.GetKind() != pb.TaskKind_TASK_KIND_DRAIN && !catalog.IsRuleTask(task) && !task.GetDryRun()
+}
+
 // addRun also returns what the task must wait for, so that one user's changes reach each file in the order of their start.
 func (r *Runner) addRun(task *pb.TaskRecord) (run *taskRun, predecessors []chan struct{}) {
 	run = &taskRun{Runner: r, initial: task, applied: make(chan struct{}), progressTracker: newProgressTracker()}
@@ -106,7 +111,7 @@ func (r *Runner) addRun(task *pb.TaskRecord) (run *taskRun, predecessors []chan 
 	defer r.mutex.Unlock()
 	for _, earlier := range r.runs {
 		path, earlierPath := string(task.GetPath()), string(earlier.initial.GetPath())
-		if earlier.initial.GetOwner() == task.GetOwner() && path != "" && earlierPath != "" &&
+		if earlier.initial.GetOwner() == task.GetOwner() && editsPolicies(task) && editsPolicies(earlier.initial) &&
 			(exnode.IsWithin(path, earlierPath) || exnode.IsWithin(earlierPath, path)) {
 			predecessors = append(predecessors, earlier.applied)
 		}
