@@ -22,7 +22,7 @@ const (
 	limitingRateShare = 0.25
 	// A transfer asks at most maxDiagnosedDepots, once in each remoteDiagnosisInterval and at its end.
 	maxDiagnosedDepots, remoteDiagnosisInterval = 64, 10 * time.Second
-	finalDiagnosisTimeout                       = 3 * time.Second
+	finalDiagnosisTimeout, probeInterval        = 3 * time.Second, 100 * time.Millisecond
 )
 
 // diagnosis finds the links and disks that limit a client's transfers. A nil one finds none.
@@ -38,7 +38,7 @@ type diagnosis struct {
 // queueTimes has the total times for which this host's links were full.
 type queueTimes struct{ host, site time.Duration }
 
-// probeLinks runs until ctx ends. Without the list of depots it finds nothing.
+// probeLinks runs until ctx ends, unless all depots are on loopback. Without the list of depots it finds nothing.
 func (d *diagnosis) probeLinks(ctx context.Context) {
 	depots, _ := d.client.ListDepots(ctx)
 	depots = slices.DeleteFunc(depots, func(depot DepotStatus) bool { return !depot.Online })
@@ -51,10 +51,13 @@ func (d *diagnosis) probeLinks(ctx context.Context) {
 	targets := link.ChooseProbeTargets(candidates, d.client.config.Site, hostname+":0")
 	locator := link.QueueLocator{Site: d.client.config.Site, MeasureRoundTrip: d.client.dialer.MeasureRoundTrip}
 	locator.RestoreRoundTrips(d.client.depots.network.ListRoundTrips())
-	for lastAt := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, time.Second/2) {
+	d.mutex.Lock()
+	d.depots = depots
+	d.mutex.Unlock()
+	for lastAt := time.Now(); len(targets) > 0 && ctx.Err() == nil; _ = wait.Sleep(ctx, probeInterval) {
 		location := locator.LocateQueue(ctx, targets)
 		d.mutex.Lock()
-		switch d.depots = depots; location {
+		switch location {
 		case link.QueueAtHost:
 			d.queues.host += time.Since(lastAt)
 		case link.QueueAtSite:

@@ -23,7 +23,7 @@ const (
 	// rateRequestTimeout allows for a handshake across a full link.
 	rateRequestTimeout, maxRateRequestCount = 10 * time.Second, 128
 	// minSaturatedTime separates a limit from the bursts of a transfer that is limited elsewhere.
-	minSaturatedTime = 2 * time.Second
+	minSaturatedTime = 3 * time.Second
 )
 
 // RateHistory has the rates of a period that has just ended.
@@ -213,8 +213,8 @@ func (h *RateHistory) addSaturation(limit *Limit, index int, saturation *pb.Satu
 }
 
 func (h *RateHistory) addLimit(limit Limit) {
-	if limit.Duration >= minSaturatedTime {
-		limit.Rate = int64(statistics.ComputeRate(limit.byteCount, limit.Duration))
+	if limit.Duration >= minSaturatedTime && limit.byteCount > 0 { // what moves nothing has failed
+		limit.Rate, limit.Duration = int64(statistics.ComputeRate(limit.byteCount, limit.Duration)), limit.Duration.Round(time.Second)
 		h.Limits = append(h.Limits, limit)
 	}
 }

@@ -17,9 +17,11 @@ import (
 const (
 	// A report covers the time of this many earlier ones.
 	reportsPerWindow = 5
-	// A rate limit, the cores or the local files are named if saturatedShare of them was used for at least minDiagnosedTime.
+	// A rate limit or the cores are named if saturatedShare of them was used for at least minDiagnosedTime.
 	saturatedShare   = 0.85
 	minDiagnosedTime = 2 * time.Second
+	// fileWaitShare is that share for the local files, which are idle while the last bytes travel.
+	fileWaitShare = 0.7
 )
 
 // SpeedReport says how fast the transfers of one direction went. It covers all of a client's concurrent transfers.
@@ -80,7 +82,7 @@ func (m speedMonitor) buildReport(earlier, later speedSample, remote remoteLimit
 		report.Bottleneck = "this host's link"
 	case (later.queues.site - earlier.queues.site).Seconds() >= limitingSeconds:
 		report.Bottleneck = Limit{Resource: ResourceSiteLink, Site: m.site}.String()
-	case m.diagnosis != nil && (later.fileTime-earlier.fileTime).Seconds() >= saturatedSeconds:
+	case m.diagnosis != nil && (later.fileTime-earlier.fileTime).Seconds() >= fileWaitShare*elapsed.Seconds():
 		report.Bottleneck = cmp.Or(remote.bottleneck, "this host's disk")
 	default:
 		report.Bottleneck = remote.bottleneck

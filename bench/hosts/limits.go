@@ -44,7 +44,7 @@ type limitCase struct {
 	expected  string // a part of limited_by
 }
 
-func (t *trial) listLimitCases(source, slowSource string) []limitCase {
+func (t *trial) listLimitCases(source, largeSource, slowSource string) []limitCase {
 	clientLink := []string{wan.FormatHostResource(host{}.getAddress(), wan.AnyKind)}
 	listSiteLink := func(siteIndex int) []string { return []string{wan.FormatSiteResource(siteIndex, wan.AnyKind)} }
 	listDepots := func(siteIndex int, kind string) (patterns []string) {
@@ -58,7 +58,7 @@ func (t *trial) listLimitCases(source, slowSource string) []limitCase {
 		{"healthy pool", nil, 1, []string{"put", source, "/a", rateLimit}, "--bwlimit"},
 		{"writer's link", clientLink, capFactor, []string{"put", source, "/b"}, "this host's link"},
 		{"writer's site", listSiteLink(0), capFactor, []string{"put", source, "/c"}, "the link of site-01"},
-		{"avoidable site at 1%", listSiteLink(2), 0.01, []string{"put", source, "/d", rateLimit}, "--bwlimit"},
+		{"avoidable site at 1%", listSiteLink(2), 0.01, []string{"put", largeSource, "/d"}, "link"}, // the host's and the site's are equal
 		{"required site", listSiteLink(3), capFactor, []string{"put", source, "/e", "--site=site-04"}, "the link of site-04"},
 		{"depots' links", listDepots(4, wan.AnyKind), capFactor / 3, []string{"put", source, "/f", "--site=site-05"}, "the link of depot"},
 		{"depots' disks", listDepots(diskSite, wan.HardDisk), capFactor / 3, []string{"put", source, "/g", "--site=site-06"}, "the disk of depot"},
@@ -75,17 +75,19 @@ func (t *trial) getCappedRate() float64 { return capFactor * t.network[0].getCli
 
 func checkLimits(t *trial) error {
 	source, slowSource := t.joinPath("source"), filepath.Join(t.depots[diskSite][0].DataDirectory(), "source")
-	files := sampledata.PlanUniform(4, int64(t.getCappedRate()*runDuration.Seconds()/4))
+	largeSource, fileSize := t.joinPath("large-source"), int64(t.getCappedRate()*runDuration.Seconds()/4)
+	files := sampledata.PlanUniform(4, fileSize)
 	observer, err := t.NewClient(t.Sites()[1])
 	if err != nil {
 		return err
 	}
 	defer observer.Close()
-	if err := errors.Join(sampledata.Generate(source, files, 1), sampledata.Generate(slowSource, files, 2), harddisk.EvictFiles(slowSource)); err != nil {
+	err = errors.Join(sampledata.Generate(source, files, 1), sampledata.Generate(largeSource, sampledata.PlanUniform(4/capFactor, fileSize), 2))
+	if err := errors.Join(err, sampledata.Generate(slowSource, files, 3), harddisk.EvictFiles(slowSource)); err != nil {
 		return err
 	}
 	time.Sleep(5 * time.Second) // the depots learn their round trips
-	for _, c := range t.listLimitCases(source, slowSource) {
+	for _, c := range t.listLimitCases(source, largeSource, slowSource) {
 		if err := t.checkLimitCase(observer, c); err != nil {
 			return fmt.Errorf("%s: %w", c.name, err)
 		}

@@ -48,7 +48,7 @@ func (a *app) printRates(ctx context.Context, c *client.Client, period time.Dura
 	}
 	table = terminal.NewTable(a.stdout)
 	for _, limit := range history.Limits[:min(len(history.Limits), maxPrintedLimits)] {
-		table.AddRow("Limiting:", fmt.Sprintf("%s, %s ago", describeLimit(limit), terminal.FormatDuration(limit.Age)))
+		table.AddRow("Limiting:", fmt.Sprintf("%s, last seen under %s ago", describeLimit(limit), terminal.FormatDuration(limit.Age+history.Step)))
 	}
 	if omittedCount := len(history.Limits) - maxPrintedLimits; omittedCount > 0 {
 		table.AddRow("", fmt.Sprintf("and %d more; --json lists them all", omittedCount))

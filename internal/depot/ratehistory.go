@@ -23,9 +23,8 @@ const (
 	saturatedShare = 0.8
 	// A fast disk serves many requests at once, so it is saturated only with a backlog of this time.
 	minFastDiskBacklog = 100 * time.Millisecond
-	// A depot probes its links for probeDuration after a user transfer, or an interval with minProbedBytes. A slow
-	// site's depots get transfers in turn, and none would otherwise see all of the time for which its link is full.
-	probeDuration, minProbedBytes = 10 * time.Second, 2 * exnode.BlockSize
+	// Below minProbedBytes in an interval, a depot without user transfers has no work that could wait for a link.
+	minProbedBytes = exnode.BlockSize
 	// The probe targets are replaced after intervals that grow from sampleInterval, because other depots may still be starting.
 	targetIntervalFactor, maxTargetInterval = 3, time.Hour
 )
@@ -53,6 +52,8 @@ type rateSample struct {
 	duration         time.Duration
 	saturated        saturationFlags
 	isSiteLinkProbed bool
+	// busyDiskRate is measured at the disk, whereas diskBytes counts a write when it enters the page cache.
+	busyDiskRate float64
 }
 
 // rateHistory has the last maxSampleCount samples in which the depot was not idle. It is safe for concurrent use.
@@ -104,7 +105,7 @@ func (s rateSample) addTo(sum *pb.RateSample) {
 		}
 	}
 	addSaturation(s.saturated.link, sum.Link, max(s.receivedBytes, s.sentBytes))
-	addSaturation(s.saturated.disk, sum.Disk, s.diskBytes)
+	addSaturation(s.saturated.disk, sum.Disk, int64(s.busyDiskRate*s.duration.Seconds()))
 	addSaturation(s.saturated.siteLink, sum.SiteLink, max(s.remoteReceivedBytes, s.remoteSentBytes))
 	if s.isSiteLinkProbed {
 		sum.SiteLinkProbedMillis += s.duration.Milliseconds()
@@ -142,17 +143,13 @@ func (s *Server) RecordRates(ctx context.Context, listTargets func() []exnode.De
 	})
 	locator := link.QueueLocator{Site: s.getSite(), MeasureRoundTrip: s.config.Dialer.MeasureRoundTrip}
 	var targets []exnode.Depot
-	var activeAt time.Time
 	for last, lastAt := s.readCounters(), time.Now(); wait.Sleep(ctx, sampleInterval-time.Since(lastAt)) == nil; {
 		counters, now := s.readCounters(), time.Now()
 		sample, location := rateSample{rateCounters: counters.subtract(last), endedAt: clock.Wall(), duration: now.Sub(lastAt)}, link.QueueUnknown
-		if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
-			activeAt = now
-		}
 		if len(newTargets) > 0 {
 			targets = <-newTargets
 			location = locator.LocateQueue(ctx, targets) // an idle depot learns the round trips without queues
-		} else if now.Sub(activeAt) < probeDuration {
+		} else if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
 			location = locator.LocateQueue(ctx, targets)
 		}
 		disk, minWait := s.diskQueue.GetLoad(), time.Duration(saturatedShare*float64(sample.duration))
@@ -161,7 +158,7 @@ func (s *Server) RecordRates(ctx context.Context, listTargets func() []exnode.De
 			disk:     sample.diskWait >= minWait && (disk.IsSlow || float64(disk.BacklogBytes) >= minFastDiskBacklog.Seconds()*disk.BytesPerSecond),
 			siteLink: location == link.QueueAtSite,
 		}
-		sample.isSiteLinkProbed = location == link.QueueAtSite || location == link.QueueNowhere
+		sample.isSiteLinkProbed, sample.busyDiskRate = location == link.QueueAtSite || location == link.QueueNowhere, disk.BytesPerSecond
 		s.rates.addSample(sample)
 		last, lastAt = counters, now
 	}

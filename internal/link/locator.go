@@ -12,13 +12,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (
 	// A link counts as full only if all targets behind it show a queue. Several make it unlikely that each has one of its own.
 	localTargetCount, remoteTargetCount = 3, 4
-	// locatorTimeout lets a caller locate the queue once a second.
-	locatorTimeout = 900 * time.Millisecond
+	// The probes of one round start probeSpacing apart, so that a brief stall of the network or the host does not delay them all.
+	probeSpacing, locatorTimeout = 100 * time.Millisecond, 900 * time.Millisecond
 	// A round trip without queues is remembered for one to two of these periods, after which a longer route is the new base.
 	baseRetention = time.Hour
 )
@@ -102,13 +103,16 @@ func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) 
 
 // probeTargets returns locatorTimeout for a probe that timed out, as in a deep queue, and zero for one that was refused.
 func (l *QueueLocator) probeTargets(ctx context.Context, targets []exnode.Depot) []time.Duration {
-	startedAt := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, locatorTimeout)
-	defer cancel()
 	roundTrips := make([]time.Duration, len(targets))
 	var probes sync.WaitGroup
 	for index, target := range targets {
 		probes.Go(func() {
+			if wait.Sleep(ctx, time.Duration(index)*probeSpacing) != nil {
+				return
+			}
+			startedAt := time.Now()
+			ctx, cancel := context.WithTimeout(ctx, locatorTimeout)
+			defer cancel()
 			if roundTrip, err := l.MeasureRoundTrip(ctx, target.Address); err == nil {
 				roundTrips[index] = roundTrip
 			} else if time.Since(startedAt) >= locatorTimeout {

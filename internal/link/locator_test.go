@@ -96,3 +96,15 @@ func TestProbeTargetsAreFewStableAndOnOtherHosts(t *testing.T) {
 	require.Equal(t, targets, ChooseProbeTargets(depots, "0", "host-0:1"))
 	require.NotEqual(t, targets, ChooseProbeTargets(depots, "0", "host-40:1"))
 }
+
+func TestLocatorTakesABriefStallForNoQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stallEnd time.Time
+		locator := QueueLocator{Site: "own", MeasureRoundTrip: func(context.Context, string) (time.Duration, error) {
+			return time.Millisecond + max(0, time.Until(stallEnd)), nil
+		}}
+		locator.LocateQueue(t.Context(), locatorTargets[2:])
+		stallEnd = time.Now().Add(80 * time.Millisecond)
+		require.Equal(t, QueueNowhere, locator.LocateQueue(t.Context(), locatorTargets[2:]))
+	})
+}

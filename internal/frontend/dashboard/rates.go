@@ -134,6 +134,14 @@ func (m *ratesModel) addPlot(plot ratePlot, rates client.Rates, isOwnLimit func(
 	m.Plots = append(m.Plots, plot)
 }
 
+// FindLimit returns the first limit of site in the overview, or nil.
+func (m ratesModel) FindLimit(site exnode.Site) *client.Limit {
+	if index := slices.IndexFunc(m.Plots, func(plot ratePlot) bool { return plot.Site == site }); index >= 0 {
+		return m.Plots[index].Limit
+	}
+	return nil
+}
+
 // formatStepPath draws each rate one unit wide. It rounds up, so that any traffic is visible.
 func formatStepPath(rates []int64, maxRate int64) string {
 	var path strings.Builder

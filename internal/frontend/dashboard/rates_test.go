@@ -33,10 +33,10 @@ func TestPlotsShareOneScaleAndNamesStayText(t *testing.T) {
 		},
 	}
 	body := cluster.getPage(t, "", http.StatusOK)
-	require.Regexp(t, `(?s)>fast</a>\s*</figcaption>.*"M0 100H1V0H2V100H3V100".*>slow</a>.*disk saturated.*"M0 100H1V99H2V100H3V100"`, body)
+	require.Regexp(t, `(?s)>fast</a>\s*</figcaption>.*"M0 100H1V0H2V100H3V100".*>slow</a>.*disk limited to.*"M0 100H1V99H2V100H3V100"`, body)
 	require.Contains(t, body, "augment <span class=\"name\">/&lt;marquee&gt;")
 	body += cluster.getPage(t, "site?name=slow", http.StatusOK)
-	require.Equal(t, 2, strings.Count(body, "disk saturated"))
+	require.Equal(t, 3, strings.Count(body, "disk limited to"))
 	require.NotContains(t, body, "<marquee")
 }
 
