@@ -53,7 +53,7 @@ type Attributes struct {
 
 // Policy says how many replicas each extent of a file has, and where.
 type Policy struct {
-	MinReplicas    int // k, fixed at upload
+	MinReplicas    int // k
 	TargetReplicas int // at least MinReplicas
 	PinnedSites    []Site
 	ExcludedSites  []Site
@@ -86,6 +86,8 @@ type File struct {
 	Checksums Checksums
 	// OutputPath is the path of the published output that the entry is or lies in. It is empty if there is none.
 	OutputPath string
+	// LastReadDay is a day after which nothing at or below Path was read, saved or moved there. A brief listing omits it.
+	LastReadDay Day
 }
 
 // Checksums are digests of a whole file, in lower-case hexadecimal. Each is empty if it is unknown.

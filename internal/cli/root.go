@@ -105,6 +105,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Files",
 		a.newListCommand(),
 		a.newStatCommand(),
+		a.newFindCommand(),
 		a.newUsageCommand(),
 		a.newChecksumCommand(),
 		a.newMoveCommand(),

@@ -54,6 +54,7 @@ type entryReport struct {
 	RuleSites        []exnode.Site           `json:"rule_sites,omitempty"`
 	ExcludedSites    []exnode.Site           `json:"excluded_sites,omitempty"`
 	RetentionSeconds float64                 `json:"retention_remaining_seconds,omitempty"`
+	LastReadDay      string                  `json:"last_read_day,omitempty"`
 	Unreadable       bool                    `json:"unreadable,omitempty"`
 	Unfinished       []exnode.UnfinishedMark `json:"unfinished,omitempty"`
 }
@@ -80,7 +81,7 @@ func newEntryReport(file exnode.File) entryReport {
 		Mode: fmt.Sprintf("%04o", pbconv.EncodeMode(file.Mode)), ModTime: file.ModTime.UTC().Format(time.RFC3339Nano), LinkTarget: file.LinkTarget,
 		MinReplicas: file.Policy.MinReplicas, TargetReplicas: file.Policy.TargetReplicas, RuleSites: file.Policy.RuleSites,
 		PinnedSites: file.Policy.PinnedSites, ExcludedSites: file.Policy.ExcludedSites, RetentionSeconds: file.Policy.Retention.Seconds(),
-		Group: file.Group, Unreadable: file.Unreadable, Unfinished: file.Tree.Unfinished,
+		Group: file.Group, Unreadable: file.Unreadable, Unfinished: file.Tree.Unfinished, LastReadDay: file.LastReadDay.String(),
 	}
 }
 
@@ -198,6 +199,9 @@ type exNodeTextWriter struct{ getDepotNames func() depotNames }
 
 func (w exNodeTextWriter) writeExNode(output *bufio.Writer, file exnode.File, extents iter.Seq2[exnode.Extent, error]) error {
 	fmt.Fprintln(output, formatEntry(file, "", true))
+	if file.LastReadDay != 0 {
+		fmt.Fprintf(output, "  not read after %v\n", file.LastReadDay)
+	}
 	if file.Type != exnode.TypeFile {
 		return nil
 	}

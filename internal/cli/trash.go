@@ -82,6 +82,8 @@ func (a *app) listTrash(ctx context.Context, c *client.Client, arguments []strin
 		action, shownPath := "removed", report.Path
 		if report.Overwritten {
 			action = "overwritten"
+		} else if report.RemovedBy == "" {
+			action = "expired"
 		}
 		if report.Type == exnode.TypeDirectory {
 			shownPath += "/"

@@ -38,14 +38,15 @@ type Recorder struct {
 	lines        chan slog.Record
 	droppedCount atomic.Int64
 
-	hasPending chan struct{}
-	mutex      sync.Mutex
-	readBytes  map[string]int64 // by user, since the last command
+	hasPending  chan struct{}
+	mutex       sync.Mutex
+	readBytes   map[string]int64 // by user, since the last command
+	directories readDirectories
 }
 
 // NewRecorder returns a Recorder, which needs [Recorder.RunLog] and [Recorder.RunFlush].
 func NewRecorder() *Recorder {
-	return &Recorder{lines: make(chan slog.Record, maxQueuedLines), hasPending: make(chan struct{}, 1), readBytes: map[string]int64{}}
+	return &Recorder{lines: make(chan slog.Record, maxQueuedLines), hasPending: make(chan struct{}, 1), readBytes: map[string]int64{}, directories: readDirectories{}}
 }
 
 // RecordReads takes the reads of one response to the request of ctx. A nil Recorder ignores them.
@@ -71,6 +72,7 @@ func (r *Recorder) RecordReads(ctx context.Context, reads []Read) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.readBytes[caller.GetName()] += byteCount
+	r.directories.addReads(reads)
 	select {
 	case r.hasPending <- struct{}{}:
 	default:
@@ -88,23 +90,27 @@ func (r *Recorder) RunFlush(ctx context.Context, target *catalog.Catalog) {
 		case <-ctx.Done():
 		}
 		isLast = ctx.Err() != nil
-		// The command keeps its request ID, so a repetition after an unknown outcome counts once.
-		for command := r.takeCommand(); command != nil; {
-			if _, err := target.Propose(proposalCtx, command); err == nil || wait.Sleep(proposalCtx, flushInterval) != nil {
-				break
+		for _, command := range r.takeCommands(target) {
+			// The command keeps its request ID, so a repetition after an unknown outcome counts once.
+			for {
+				if _, err := target.Propose(proposalCtx, command); err == nil || wait.Sleep(proposalCtx, flushInterval) != nil {
+					break
+				}
 			}
 		}
 	}
 }
 
-// takeCommand returns nil if nothing has been recorded since the last call.
-func (r *Recorder) takeCommand() *pb.Command {
+// takeCommands returns none if nothing has been recorded since the last call.
+func (r *Recorder) takeCommands(target *catalog.Catalog) (commands []*pb.Command) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.readBytes) == 0 {
-		return nil
+	readBytes, directories := r.readBytes, r.directories
+	r.readBytes, r.directories = map[string]int64{}, readDirectories{}
+	r.mutex.Unlock()
+	for contents := directories.listUnrecorded(target); len(readBytes)+len(contents) > 0; {
+		count := min(len(contents), catalog.BatchLimit)
+		operation := &pb.Command_RecordReads{RecordReads: &pb.RecordReadsCommand{BytesByUser: readBytes, Contents: contents[:count]}}
+		commands, readBytes, contents = append(commands, &pb.Command{RequestId: []byte(rand.Text()), Operation: operation}), nil, contents[count:]
 	}
-	reads := &pb.RecordReadsCommand{BytesByUser: r.readBytes}
-	r.readBytes = map[string]int64{}
-	return &pb.Command{RequestId: []byte(rand.Text()), Operation: &pb.Command_RecordReads{RecordReads: reads}}
+	return commands
 }

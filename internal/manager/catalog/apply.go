@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -247,6 +248,9 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 	}
 	if t.predatesFormat(4) && command.GetFormat() >= 4 {
 		t.format, t.commandFormat = 4, 4 // no row needs a conversion
+	}
+	if t.firstReadDay == 0 && command.GetFormat() >= 5 {
+		t.firstReadDay = exnode.GetDay(t.proposeTime)
 	}
 	if t.predatesFormat(5) && command.GetFormat() >= 5 {
 		return t.beginFormat5()

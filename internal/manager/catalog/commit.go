@@ -101,6 +101,7 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 		return s.issueReceipt(*existing, content, entry.Attributes.GetSourceFingerprint())
 	}
 	content.Version = s.revision
+	s.reportLostExpiry(content, s.upload.Policy)
 	s.setRetention(&content, s.upload.Policy.Retention, content)
 	s.writeContent(&content)
 	if _, err := s.updateAttributes(*existing, s.inheritOnlyCopy(commit, existing).GetAttributes()); err != nil {
@@ -133,6 +134,7 @@ func (t *transaction) inheritPolicy(content *Content, commit *pb.FileCommit, exi
 		replaced, err = t.withdrawAdditionsOverQuota(replaced, commit.GetSize())
 	}
 	if err == nil && replaced.ID != 0 {
+		t.reportLostExpiry(replaced, content.Policy)
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
 		content.Additions = fitAdditions(replaced.Additions, content.Policy)
 	}
@@ -272,18 +274,22 @@ func (t *transaction) computeExpiryTime(retention time.Duration) Time {
 // setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with
 // the same bytes, whose life is never shortened. The caller must call writeContent afterwards.
 func (t *transaction) setRetention(content *Content, retention time.Duration, unchanged Content) {
-	if content.ExpiresAt != 0 {
-		t.deleteRow(encodeExpiryKey(*content))
-	}
 	if t.isFormat1Command {
 		unchanged = Content{}
 	}
 	if unchanged.ID != 0 && unchanged.ExpiresAt == 0 {
 		retention = 0
 	}
-	content.Policy.Retention, content.ExpiresAt = retention, 0
-	if retention > 0 {
-		content.ExpiresAt = max(t.computeExpiryTime(retention), unchanged.ExpiresAt)
-		t.setRow(encodeExpiryKey(*content), nil)
+	var expiresAt Time
+	if content.Policy.Retention = retention; retention > 0 {
+		expiresAt = max(t.computeExpiryTime(retention), unchanged.ExpiresAt)
+	}
+	t.setExpiryTime(content, expiresAt)
+}
+
+// reportLostExpiry tells the client if the file that it saves with policy makes the path of replaced permanent.
+func (t *transaction) reportLostExpiry(replaced Content, policy exnode.Policy) {
+	if t.saving.result != nil && !t.predatesFormat(5) {
+		t.saving.result.HasLostExpiry = replaced.ExpiresAt != 0 && policy.Retention == 0
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -49,6 +50,8 @@ type Directory struct {
 
 	protectionHash, protectionSum uint64 // as in [pb.DirectoryRecord]
 
+	readDay, treeReadDay exnode.Day // as in [pb.DirectoryRecord]
+
 	parent DirectoryID
 	name   string
 	// firstSortName is a lower bound of the children of a hidden directory, which are deleted
@@ -68,6 +71,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 		isPublishedOutput: record.GetIsPublishedOutput(), hasNoOnlyCopy: record.GetHasNoOnlyCopy(),
 		guard: record.GetGuard(), guarded: decodeGuardedTotals(record.GetGuardedTotals()), hasTooManyGuards: record.GetHasTooManyGuards(),
 		protectionHash: record.GetProtectionHash(), protectionSum: record.GetProtectionSum(),
+		readDay: exnode.Day(record.GetReadDay()), treeReadDay: exnode.Day(record.GetTreeReadDay()),
 	}
 	for _, upload := range record.GetDirectMarks() {
 		directory.directMarks = append(directory.directMarks, UploadID(upload))
@@ -82,7 +86,7 @@ func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName), NameChangeTimeUnixNanos: d.nameChangeTime,
 		Guard: d.guard, GuardedTotals: d.guarded.encode(), HasTooManyGuards: d.hasTooManyGuards,
 		IsPublishedOutput: d.isPublishedOutput, HasNoOnlyCopy: d.hasNoOnlyCopy,
-		ProtectionHash: d.protectionHash, ProtectionSum: d.protectionSum,
+		ProtectionHash: d.protectionHash, ProtectionSum: d.protectionSum, ReadDay: uint32(d.readDay), TreeReadDay: uint32(d.treeReadDay),
 	}
 	for _, upload := range d.directMarks {
 		record.DirectMarks = append(record.DirectMarks, uint64(upload))
@@ -182,12 +186,14 @@ type treeChange struct {
 	hasOnlyCopy   bool // see Entry.mayBecomeOnlyCopy
 	// nameChangeTime, if set, replaces that of the directory. Its ancestors keep theirs.
 	nameChangeTime *int64
+	// readDay applies to the directory, and treeReadDay to its ancestors too.
+	readDay, treeReadDay exnode.Day
 }
 
 func (c *treeChange) add(other *treeChange, pathLength int) {
 	c.summary.add(other.summary, 1)
 	c.protectionSum += other.protectionSum
-	c.maxPathLength = max(c.maxPathLength, pathLength)
+	c.maxPathLength, c.treeReadDay = max(c.maxPathLength, pathLength), max(c.treeReadDay, other.treeReadDay)
 	c.isVisible, c.hasRemoval, c.hasMove = c.isVisible || other.isVisible, c.hasRemoval || other.hasRemoval, c.hasMove || other.hasMove
 	c.hasNameChange, c.hasOnlyCopy = c.hasNameChange || other.hasNameChange, c.hasOnlyCopy || other.hasOnlyCopy
 }
@@ -274,6 +280,7 @@ func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	d.summary.add(change.summary, 1)
 	d.protectionSum += change.protectionSum
 	d.maxPathLength = max(d.maxPathLength, change.maxPathLength)
+	d.readDay, d.treeReadDay = max(d.readDay, change.readDay), max(d.treeReadDay, change.treeReadDay)
 	if change.isVisible {
 		d.version = revision
 	}

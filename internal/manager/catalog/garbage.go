@@ -15,12 +15,6 @@ func (r *reader) ScanGarbage() Scan[exnode.ContentID] {
 	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableGarbage)), func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix), nil })
 }
 
-// ScanExpired iterates over the saved contents whose retention has ended.
-func (r *reader) ScanExpired() Scan[exnode.ContentID] {
-	keys := rowstore.WithPrefix(newKey(tableExpiry)).EndBefore(encodeExpiryKey(Content{ExpiresAt: r.time + 1}))
-	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix[8:]), nil })
-}
-
 func (t *transaction) collectGarbage(command *pb.CollectGarbageCommand) (*pb.CollectGarbageResult, error) {
 	result, extentBudget := &pb.CollectGarbageResult{}, BatchLimit
 	for _, id := range command.GetContents() {
@@ -58,19 +52,4 @@ func (t *transaction) collectContent(id exnode.ContentID, limit int) (extentCoun
 		t.deleteRow(garbageKey)
 	}
 	return len(extents), more, nil
-}
-
-func (t *transaction) expireFiles(command *pb.ExpireFilesCommand) error {
-	for _, id := range command.GetContents() {
-		content, _, err := t.GetContent(exnode.ContentID(id))
-		if err != nil {
-			return err
-		}
-		if content.ExpiresAt != 0 && content.ExpiresAt <= t.time {
-			if err := t.expireFile(content); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

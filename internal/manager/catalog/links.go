@@ -1,6 +1,10 @@
 package catalog
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/suvela/depotfs/exnode"
+)
 
 // These are the only functions that write entries. They keep the directories' summaries
 // up to date, check no permission, and fail only if the database does.
@@ -12,6 +16,9 @@ func (t *transaction) insertRow(entry Entry) {
 	t.countEntry(entry, 1)
 	change := t.getTreeChange(entry.parent)
 	change.maxPathLength, change.isVisible = max(change.maxPathLength, 1+len(entry.name)), true
+	if !t.predatesFormat(5) {
+		change.treeReadDay = max(change.treeReadDay, exnode.GetDay(entry.ArrivalTimeUnixNanos))
+	}
 }
 
 // removeRow is the inverse of insertRow.
@@ -166,10 +173,7 @@ func (t *transaction) deleteEntry(entry Entry) error {
 // unless that is empty. Replacing a file is no removal.
 func (t *transaction) recordRemoval(entry Entry, destination string) error {
 	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory()}
-	if removal.OutputPath = entry.GetOutputPath(); entry.above == nil && !t.predatesFormat(5) { // it was found by its content
-		found, _, err := t.GetEntry(entry.Path)
-		removal.OutputPath, t.writeErr = found.GetOutputPath(), cmp.Or(t.writeErr, err)
-	}
+	removal.OutputPath = entry.GetOutputPath()
 	if entry.IsDirectory() {
 		directory, err := t.readDirectory(entry.Directory)
 		if err != nil {

@@ -46,6 +46,7 @@ func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand) (na
 			}
 		}
 		names = slices.DeleteFunc(slices.Clone(revocations.GetNames()), func(name string) bool { return isRevoked[name] })
+		t.firstReadDay = 0 // later reads are lost
 		if err := t.suspendModes(); err != nil {
 			return err
 		}

@@ -74,7 +74,7 @@ func TestReplacedTailStaysInTheTrash(t *testing.T) {
 	require.Error(t, s.restore("/log.~from-200~", ""), "a plain append has no tail")
 }
 
-func TestReplacedTailExpiresWithItsFile(t *testing.T) {
+func TestReplacedTailStaysInTheTrashWithItsExpiredFile(t *testing.T) {
 	s := startSession(t)
 	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Minute)})
 	s.mustSaveFile(newAppend(s.mustSaveFile(catalogtest.NewFile("/log", 3)), 1, 1))
@@ -89,7 +89,8 @@ func TestReplacedTailExpiresWithItsFile(t *testing.T) {
 	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
 
 	require.Len(t, command.GetContents(), 2)
-	require.Empty(t, s.listTrash())
+	require.Equal(t, []string{"/log", "/log.~from-100~"}, s.listTrash())
+	require.Empty(t, collectAll(t, s.GetView().ScanExpired()))
 }
 
 func TestEmptyingTheTrashOfAFilePurgesOnlyItsTails(t *testing.T) {

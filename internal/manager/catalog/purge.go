@@ -276,8 +276,8 @@ func (t *transaction) deleteChildren(parent Entry, budget *int) (isEmpty bool, e
 	return true, nil
 }
 
-// expireFile deletes a saved content whose retention has ended, wherever its entry is.
-func (t *transaction) expireFile(content Content) error {
+// deleteExpiredFile deletes a saved content whose retention has ended, wherever its entry is, as commands before format 5 do.
+func (t *transaction) deleteExpiredFile(content Content) error {
 	if content.directory == trashDirectory {
 		item, err := t.requireTrashItem(content.name)
 		if err != nil {

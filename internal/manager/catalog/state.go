@@ -88,6 +88,8 @@ type state struct {
 	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
 	isDigestUnconfirmed bool
 	hasUnconfirmedModes bool // see restoredmodes.go
+	// firstReadDay is the day from which reads are recorded. It is zero from an upgrade or a restore until the next command.
+	firstReadDay exnode.Day
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
@@ -141,6 +143,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		LastGuardedDirectoryId: uint64(s.lastGuarded),
 		GroupCountCursor:       []byte(s.groupCountCursor),
 		FirstFormat5Revision:   uint64(s.firstFormat5Revision),
+		FirstReadDay:           uint32(s.firstReadDay),
 	}
 }
 
@@ -162,6 +165,7 @@ func (r *reader) loadState() error {
 	r.time, r.hasUnconfirmedModes = Time(record.GetTime()), record.GetHasUnconfirmedModes()
 	r.settings = decodeSettings(record.GetSettings())
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
+	r.firstReadDay = exnode.Day(record.GetFirstReadDay())
 	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}
 	r.ledger, r.lastUnsettled = decodeLedger(record.GetLedger()), r.revision
 	if r.digest, err = rowstore.DecodeDigest(record.GetRowDigest()); err != nil {

@@ -52,7 +52,7 @@ func (t *transaction) recordReads(command *pb.RecordReadsCommand) error {
 			return err
 		}
 	}
-	return nil
+	return t.recordReadDays(command.GetContents())
 }
 
 // AppliedCommand is a command that has taken effect. The sizes are before replication.

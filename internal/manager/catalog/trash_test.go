@@ -82,19 +82,3 @@ func TestTrashCountsAgainstNoQuotaUntilItIsRestored(t *testing.T) {
 	require.NoError(t, s.purgeTree("/second"))
 	require.NoError(t, s.restore("/first", ""))
 }
-
-func TestRetentionEndsInTheTrashToo(t *testing.T) {
-	s := startSession(t)
-	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
-	command := &pb.ExpireFilesCommand{}
-	for _, path := range []string{"/file", "/tree/file", "/kept/file"} {
-		command.Contents = append(command.Contents, s.mustSaveFile(catalogtest.NewFile(path, 1)).GetContentId())
-	}
-	require.NoError(t, s.removeTree("/file"))
-	require.NoError(t, s.removeTree("/tree"))
-	s.AdvanceTime(time.Minute)
-	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
-	require.Equal(t, []string{"/tree"}, s.listTrash())
-	require.Empty(t, collectAll(t, s.GetView().ScanContents(0)))
-	checkInvariants(t, s.GetView())
-}

@@ -2,7 +2,6 @@ package catalog_test
 
 import (
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -70,27 +69,23 @@ func TestEmptyingTheTrashPurgesAPartOfARemovedTree(t *testing.T) {
 	checkInvariants(t, s.GetView())
 }
 
-func TestExpiryInsideARemovedTreeCountsAsAPurge(t *testing.T) {
+func TestPurgeInsideARemovedTreeIsRecorded(t *testing.T) {
 	s := startSession(t)
-	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
-	command := &pb.ExpireFilesCommand{Contents: []uint64{s.saveFileWithMode("/run/file", 0o644).GetContentId()}}
+	s.saveFileWithMode("/run/file", 0o644)
 	require.NoError(t, s.removeTree("/run"))
 	item := collectAll(t, s.GetView().ScanTrash("/run", ""))[0]
-	s.AdvanceTime(time.Minute)
-	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
+	require.NoError(t, s.emptyTrash("/run/file"))
 	revisions := map[string]uint64{}
 	require.NoError(t, s.GetView().NewAccess(nil).AddPurgedRemovals(revisions, "/run"))
 	require.EqualValues(t, item.Entry.Revision, revisions["alice"])
 }
 
-func TestRestoreOfAnOverwrittenTreeReportsAnExpiredPart(t *testing.T) {
+func TestRestoreOfAnOverwrittenTreeReportsAPurgedPart(t *testing.T) {
 	s := startSession(t)
 	s.saveFileWithMode("/run/whole/file", 0o644)
-	s.token = s.MustOpenUpload(s.ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
-	command := &pb.ExpireFilesCommand{Contents: []uint64{s.saveFileWithMode("/run/expiring/file", 0o644).GetContentId()}}
+	s.saveFileWithMode("/run/purged/file", 0o644)
 	s.startPublisher("/run", "disk", nil).publish("/run", "file=1")
-	s.AdvanceTime(time.Minute)
-	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
+	require.NoError(t, s.emptyTrash("/run/purged/file"))
 	for _, path := range []string{"/run/whole", "/run"} {
 		request := &pb.RestoreTrashRequest{Path: []byte(path), Destination: []byte("/restored-" + path[len("/run"):] + "tree")}
 		result := s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_RestoreTrash{RestoreTrash: request}})

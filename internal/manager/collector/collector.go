@@ -1,5 +1,5 @@
 // Package collector returns the space of removed data. On the leader, it
-// purges expired files and trash, deletes the entries and extents of purged files
+// expires files and trash, deletes the entries and extents of purged files
 // in bounded batches, and frees delisted and orphaned allocations on their depots.
 //
 // It acts only on committed removals, so a deposed leader that keeps running
@@ -21,6 +21,9 @@ import (
 // passInterval is the pause between passes. It batches the removals of a busy cluster.
 const passInterval = 200 * time.Millisecond
 
+// expiryBatchSize keeps a command, which other requests wait for, to a few milliseconds.
+const expiryBatchSize = 128
+
 // DepotClient is the part of [depotclient.Client] that a Collector uses.
 type DepotClient interface {
 	Free(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey) error
@@ -33,6 +36,7 @@ type Collector struct {
 	catalog *catalog.Catalog
 	depots  DepotClient
 	logger  *slog.Logger
+	expiry  catalog.ExpiryPlanner
 
 	// indexScanMutex keeps the search for orphans on many depots from taking more than one core from renewal.
 	indexScanMutex sync.Mutex
@@ -40,7 +44,7 @@ type Collector struct {
 
 // New returns a Collector. The caller must call Run.
 func New(replicated *catalog.Catalog, depots DepotClient, logger *slog.Logger) *Collector {
-	return &Collector{catalog: replicated, depots: depots, logger: logger}
+	return &Collector{catalog: replicated, depots: depots, logger: logger, expiry: catalog.NewExpiryPlanner()}
 }
 
 // Run collects garbage whenever this manager leads, until ctx ends.
@@ -74,8 +78,11 @@ func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(co
 }
 
 func (c *Collector) expireFiles(ctx context.Context, view *catalog.View) error {
-	return forEachBatch(view.ScanExpired(), func(contents []uint64) error {
-		_, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: &pb.ExpireFilesCommand{Contents: contents}}})
+	return forEachBatch(view.ScanExpired(), expiryBatchSize, func(contents []uint64) error {
+		command, err := c.expiry.PlanCommand(view, contents)
+		if err == nil {
+			_, err = c.catalog.Propose(ctx, command)
+		}
 		return err
 	})
 }
@@ -107,7 +114,7 @@ func (c *Collector) deleteEntries(ctx context.Context, _ *catalog.View) error {
 }
 
 func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error {
-	return forEachBatch(view.ScanGarbage(), func(contents []uint64) error {
+	return forEachBatch(view.ScanGarbage(), catalog.BatchLimit, func(contents []uint64) error {
 		for len(contents) > 0 {
 			command := &pb.CollectGarbageCommand{Contents: contents}
 			result, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
@@ -120,13 +127,13 @@ func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error
 	})
 }
 
-func forEachBatch(scan catalog.Scan[exnode.ContentID], process func(contents []uint64) error) error {
+func forEachBatch(scan catalog.Scan[exnode.ContentID], batchSize int, process func(contents []uint64) error) error {
 	var batch []uint64
 	for id, err := range scan {
 		if err != nil {
 			return err
 		}
-		if batch = append(batch, uint64(id)); len(batch) == catalog.BatchLimit {
+		if batch = append(batch, uint64(id)); len(batch) == batchSize {
 			if err := process(batch); err != nil {
 				return err
 			}

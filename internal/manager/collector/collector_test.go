@@ -58,18 +58,23 @@ func (d *fakeDepots) getFreeCountsAfter(delay time.Duration) map[exnode.Site]int
 	return maps.Clone(d.freeCounts)
 }
 
-// startCollector saves a permanent file, and one of extentCount extents whose retention has just ended.
+// startCollector saves a permanent file, and one of extentCount extents whose retention and time in the trash have ended.
 func startCollector(t *testing.T, extentCount int, stallDuration time.Duration) *fakeDepots {
 	fixture, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "alice")
 	fixture.AddSites(3)
-	fixture.SaveFiles(ctx, fixture.MustOpenUpload(ctx, nil), catalogtest.NewFile("/permanent", 1))
-	fixture.SaveFiles(ctx, fixture.MustOpenUpload(ctx, &pb.Policy{RetentionNanos: 1}), catalogtest.NewFile("/expired", extentCount))
+	for retentionNanos, file := range []*pb.FileUpdate{catalogtest.NewFile("/permanent", 1), catalogtest.NewFile("/expired", extentCount)} {
+		closing := &pb.CloseUploadRequest{Token: fixture.MustOpenUpload(ctx, &pb.Policy{RetentionNanos: int64(retentionNanos)}), Completed: true}
+		fixture.SaveFiles(ctx, closing.GetToken(), file)
+		fixture.MustPropose(ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: closing}})
+	}
 	fixture.AdvanceTime(time.Minute)
 
 	depots := &fakeDepots{t: t, fixture: fixture, stalledUntil: time.Now().Add(stallDuration), freeCounts: map[exnode.Site]int{}}
 	var running sync.WaitGroup
 	running.Go(func() { New(fixture.Catalog, depots, slog.Default()).Run(t.Context()) })
 	t.Cleanup(running.Wait)
+	time.Sleep(passInterval + passInterval/2)
+	fixture.AdvanceTime(7 * catalog.DefaultSettings.RepairWindow)
 	return depots
 }
 

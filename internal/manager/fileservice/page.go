@@ -91,7 +91,11 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	file.ArrivalTimeUnixNanos, file.AccessChangeTimeUnixNanos = entry.ArrivalTimeUnixNanos, entry.AccessChangeTimeUnixNanos
 	if !p.isBrief {
 		file.LinkRevision, file.HasSourceMode = uint64(entry.LinkRevision), entry.HasSourceMode()
-		file.RelativeLinkRevision = uint64(entry.RelativeLinkRevision)
+		day, err := p.view.GetLastReadDay(entry)
+		if err != nil {
+			return nil, err
+		}
+		file.RelativeLinkRevision, file.LastReadDay = uint64(entry.RelativeLinkRevision), uint32(day)
 	}
 	if file.OutputPathLength = uint32(len(entry.GetOutputPath())); !entry.IsFile() {
 		file.Version = uint64(entry.Revision)

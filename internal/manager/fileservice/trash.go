@@ -70,14 +70,6 @@ func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.T
 
 func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {
 	expiry := item.GetExpiryTime(p.view.Settings())
-	if item.Entry.IsFile() {
-		content, err := p.view.RequireContent(item.Entry.Content)
-		if err != nil {
-			return err
-		} else if content.ExpiresAt != 0 {
-			expiry = min(expiry, content.ExpiresAt)
-		}
-	}
 	file, err := p.addEntry(item.Entry, false)
 	response.Items = append(response.Items, &pb.TrashItem{
 		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,

@@ -983,6 +983,7 @@ type File struct {
 	RedirectsPrivatePath bool `protobuf:"varint,50,opt,name=redirects_private_path,json=redirectsPrivatePath,proto3" json:"redirects_private_path,omitempty"`
 	// If the entry is a published output or lies in one, the length of the path of the outermost such output.
 	OutputPathLength uint32 `protobuf:"varint,100,opt,name=output_path_length,json=outputPathLength,proto3" json:"output_path_length,omitempty"`
+	LastReadDay      uint32 `protobuf:"varint,320,opt,name=last_read_day,json=lastReadDay,proto3" json:"last_read_day,omitempty"` // since 1970 in UTC; nothing at or below path was read later. It is omitted from brief listings
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1167,6 +1168,13 @@ func (x *File) GetRedirectsPrivatePath() bool {
 func (x *File) GetOutputPathLength() uint32 {
 	if x != nil {
 		return x.OutputPathLength
+	}
+	return 0
+}
+
+func (x *File) GetLastReadDay() uint32 {
+	if x != nil {
+		return x.LastReadDay
 	}
 	return 0
 }
@@ -1476,7 +1484,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xef\x06\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x94\a\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1505,7 +1513,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x17arrival_time_unix_nanos\x18( \x01(\x10R\x14arrivalTimeUnixNanos\x12@\n" +
 	"\x1daccess_change_time_unix_nanos\x18) \x01(\x10R\x19accessChangeTimeUnixNanos\x124\n" +
 	"\x16redirects_private_path\x182 \x01(\bR\x14redirectsPrivatePath\x12,\n" +
-	"\x12output_path_length\x18d \x01(\rR\x10outputPathLength\"\xc0\x02\n" +
+	"\x12output_path_length\x18d \x01(\rR\x10outputPathLength\x12#\n" +
+	"\rlast_read_day\x18\xc0\x02 \x01(\rR\vlastReadDay\"\xc0\x02\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +

@@ -1539,6 +1539,7 @@ type FileResult struct {
 	Mode            *uint32     `protobuf:"varint,20,opt,name=mode,proto3,oneof" json:"mode,omitempty"` // set if the entry got a stricter mode than the commit's, which would have opened it to more users
 	Seal            *SealResult `protobuf:"bytes,100,opt,name=seal,proto3" json:"seal,omitempty"`
 	Join            *JoinResult `protobuf:"bytes,260,opt,name=join,proto3" json:"join,omitempty"`
+	HasLostExpiry   bool        `protobuf:"varint,320,opt,name=has_lost_expiry,json=hasLostExpiry,proto3" json:"has_lost_expiry,omitempty"` // the file is permanent, and its path had one with a retention
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1634,6 +1635,13 @@ func (x *FileResult) GetJoin() *JoinResult {
 		return x.Join
 	}
 	return nil
+}
+
+func (x *FileResult) GetHasLostExpiry() bool {
+	if x != nil {
+		return x.HasLostExpiry
+	}
+	return false
 }
 
 type CloseUploadRequest struct {
@@ -2666,7 +2674,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12H\n" +
 	"\x12confirmation_clock\x18\xc8\x01 \x01(\v2\x18.depotfs.v1.ClockReadingR\x11confirmationClock\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
-	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\x84\x03\n" +
+	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xad\x03\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2679,7 +2687,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\x12\x17\n" +
 	"\x04mode\x18\x14 \x01(\rH\x00R\x04mode\x88\x01\x01\x12*\n" +
 	"\x04seal\x18d \x01(\v2\x16.depotfs.v1.SealResultR\x04seal\x12+\n" +
-	"\x04join\x18\x84\x02 \x01(\v2\x16.depotfs.v1.JoinResultR\x04joinB\a\n" +
+	"\x04join\x18\x84\x02 \x01(\v2\x16.depotfs.v1.JoinResultR\x04join\x12'\n" +
+	"\x0fhas_lost_expiry\x18\xc0\x02 \x01(\bR\rhasLostExpiryB\a\n" +
 	"\x05_mode\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +

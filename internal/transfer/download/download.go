@@ -47,6 +47,7 @@ type Engine struct {
 	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
 	readerFetches *semaphore.Weighted
 	reads         *readCache
+	readReports   readReports
 	getDiskSpace  diskSpaceFunc
 }
 
@@ -55,7 +56,7 @@ func NewEngine(config Config) *Engine {
 	engine := &Engine{
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive, cache: newSiteCache(config),
 		syncer: destination.DiskSyncer{}, buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
-		getDiskSpace: platform.GetDiskSpace,
+		getDiskSpace: platform.GetDiskSpace, readReports: newReadReports(),
 	}
 	fetchConfig := fetch.Config{Loader: config.Depots, CacheLoader: config.Caches, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {

@@ -33,7 +33,7 @@ func (e *Engine) NewReader(entry listing.Entry) (*Reader, error) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q is a %s, not a file", entry.Path, entry.Type))
 	}
 	r := &Reader{cache: e.reads, entry: entry}
-	if len(entry.FirstExtents)+len(entry.RangeExtents) > 0 {
+	if e.reportRead(&r.entry); len(entry.FirstExtents)+len(entry.RangeExtents) > 0 {
 		r.getExtentIndex().addPages(entry.FirstExtents, entry.RangeExtents)
 	}
 	return r, nil
@@ -91,6 +91,7 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver fu
 	if offset < 0 || length < 0 {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d and length %d must not be negative", offset, length))
 	}
+	r.cache.engine.reportRead(&r.entry)
 	end := offset + min(length, r.entry.Size-offset)
 	for isRetry := false; ; isRetry = true {
 		read := rangeRead{ctx: ctx, cache: r.cache, entry: &r.entry, start: offset, end: end}
