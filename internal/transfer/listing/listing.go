@@ -92,6 +92,8 @@ type Reader struct {
 	SkipLeaseWait bool
 	// InPlace makes Stat return placeholders, as [Options.IncludeMarkers] does for List.
 	InPlace bool
+	// OmitReplicas leaves the extents from StatPaths only their ranges and digests.
+	OmitReplicas bool
 }
 
 // Stat returns the entry at path.

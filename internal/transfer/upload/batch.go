@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -39,8 +38,7 @@ func (e *Engine) RunBatch(
 	declareNames := func(names, confirmedNames []string) error {
 		d := newDeclarations(map[string]bool{})
 		if o.isRootNew {
-			attributes := exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now()}
-			d.addDirectory("", &sourceFile{path: o.root, attributes: attributes}, true)
+			d.addNewRoot(o.root)
 		}
 		for _, directory := range directories {
 			declared := d.getDirectory(path.Join("/", directory[len(ancestor):])[1:])

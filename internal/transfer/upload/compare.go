@@ -86,30 +86,28 @@ func (p *pipeline) compareAll(tasks []task, check replicaCheck) ([]task, error) 
 
 // comparePage fills in the tasks of page. It fetches no extents if the status of each file decides, as it does in most pages.
 func (p *pipeline) comparePage(ctx context.Context, page []task, check replicaCheck, includeExtents bool) error {
-	var paths []string
-	for _, t := range page {
-		paths = append(paths, p.getTaskPath(t))
-	}
-	remotes, err := p.statPaths(ctx, paths, includeExtents)
-	comparisons := make([]comparison, len(page))
+	remotes, err := p.reader.StatPaths(ctx, mapItems(page, p.getTaskPath), includeExtents)
 	for index := 0; index < len(page) && err == nil; index++ {
-		var isDecided bool
-		if comparisons[index], isDecided = p.compareStatus(page[index].Entry, &remotes[index].File); isDecided {
+		t, remote, isDecided := &page[index], &remotes[index], false
+		t.remote = newRemoteStatus(remote)
+		if t.comparison, isDecided = p.compareStatus(t.Entry, &remote.File); isDecided {
 			continue
-		} else if remotes[index].OutputPath == "" && page[index].output == nil && !p.hasShare(page[index]) {
+		} else if remote.OutputPath == "" && t.output == nil && !p.hasShare(*t) {
 			continue // all shards must agree on whether an output has changed, but need not hash any other file of each other
 		} else if !includeExtents {
 			return p.comparePage(ctx, page, check, true)
 		}
-		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
+		t.comparison, err = p.compareContent(ctx, *t, *remote)
 	}
-	if err == nil {
-		err = p.confirmWithDepots(ctx, comparisons, p.selectOwnRemotes(page, remotes), check)
+	if err != nil {
+		return err
 	}
-	for index := range remotes {
-		page[index].comparison, page[index].remote = comparisons[index], newRemoteStatus(&remotes[index])
-	}
-	return err
+	return p.confirmWithDepots(ctx, remotes, check, func(index int) *comparison {
+		if piece, hasShare := p.findPiece(page[index]); !hasShare || piece.Index > 0 {
+			return &comparison{} // another shard checks its replicas
+		}
+		return &page[index].comparison
+	})
 }
 
 // compareStatus reports false if only the bytes of entry can tell.
@@ -148,15 +146,30 @@ func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.En
 	// An output that repeats itself is no new version.
 	if c = newMismatch(&remote.File); t.output == nil && p.isSuccessorOfRemoved(entry, remote) {
 		return c, nil
-	} else if c.prefix, err = p.findPrefix(ctx, entry, file, remote); c.prefix == nil || remote.Size < entry.Size() {
+	}
+	c.prefix, err = p.findPrefix(ctx, entry, file, remote)
+	isSame := c.prefix != nil && remote.Size == entry.Size() && entry.CheckUnchanged() == nil
+	if !isSame && p.isRemovedByOther(entry, remote) {
+		return p.options.newMatch(remote.Attributes, &remote.File), err
+	} else if c.prefix == nil || remote.Size < entry.Size() {
 		return c, err
-	} else if entry.CheckUnchanged() != nil {
-		return newMismatch(&remote.File), nil //nolint:nilerr // the send stage saves the new version
+	} else if !isSame {
+		return newMismatch(&remote.File), nil // the send stage saves the new version
 	}
 	attributes, err := readAttributes(entry)
 	c = p.options.newMatch(attributes, &remote.File)
 	c.saved.needsCommit = c.saved.needsCommit || isFromOtherDisk(entry, &remote.File) // a reboot may change the number, and the next put should skip the file
 	return c, err
+}
+
+// isRemovedByOther reports whether entry has vanished because another Put has saved it as remote. It is then no new version.
+func (p *pipeline) isRemovedByOther(entry *localsource.Entry, remote listing.Entry) bool {
+	identity, _ := fingerprint.GetIdentity(remote.SourceFingerprint)
+	if !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) || identity != entry.GetIdentity() || p.removals.isCandidate(entry.RelativePath) {
+		return false
+	}
+	_, err := os.Lstat(entry.Path)
+	return localsource.IsAbsent(err)
 }
 
 // isSuccessorOfRemoved reports whether entry is new since the removal of remote's source. It may still begin with

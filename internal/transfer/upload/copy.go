@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
@@ -28,38 +27,25 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
 			return err
 		}
-		o.saveFile(newCopiedFile(source, remotePath, resumedCopy{}))
+		copied := newCopiedFile(source, remotePath)
+		o.startFile(copied, func(saved session.Saved, err error) { o.recordFile(copied, saved, err) })
 		o.expectCompletion()
 		return nil
 	})
 }
 
-// resumedCopy is what an interrupted import has registered of one file.
-type resumedCopy struct {
-	digests     map[int64]exnode.Digest     // by offset
-	damaged     map[int64]*replicate.Extent // by offset
-	intactBytes int64
-}
-
-// newCopiedFile returns the copy of node at remotePath, without the extents that resumed has intact.
-func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *sourceFile {
+// newCopiedFile returns the copy of node at remotePath.
+func newCopiedFile(node exnode.ExNode, remotePath string) *sourceFile {
 	source := &sourceFile{path: remotePath, attributes: node.Attributes}
 	// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
 	source.attributes.SourceFingerprint = fingerprint.RecordCopy(node.SourceFingerprint, uint64(node.Content))
 	if node.Type != exnode.TypeFile {
 		return source
 	}
-	source.size, source.skippedBytes = node.Size, resumed.intactBytes
-	source.checksums = pbconv.EncodeChecksums(node.Checksums)
+	source.size, source.checksums = node.Size, pbconv.EncodeChecksums(node.Checksums)
 	source.extents = func(yield func(*replicate.Extent, error) bool) {
 		for extent, err := range node.CheckedExtents() {
-			copied := &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}
-			if damaged := resumed.damaged[extent.Offset]; damaged != nil {
-				copied.Sites, copied.Sources = damaged.Sites, slices.Concat(damaged.Sources, copied.Sources)
-			} else if _, isRegistered := resumed.digests[extent.Offset]; isRegistered && err == nil {
-				continue
-			}
-			if !yield(copied, err) {
+			if !yield(&replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}, err) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -41,7 +42,7 @@ type declaredDirectory struct {
 	source       *sourceFile // set if the directory needs a commit
 	// hasWork means that the directory is new, or that something below it is going to be saved.
 	hasWork        bool
-	hasListedEntry bool // see confirmListedCopy
+	hasListedEntry bool // see confirmListed
 }
 
 func newDeclarations(marked map[string]bool) *declarations {
@@ -63,23 +64,38 @@ func (d *declarations) getDirectory(relativePath string) *declaredDirectory {
 func (d *declarations) addWork(relativePath string) *declaredDirectory {
 	directory := d.getDirectory(relativePath)
 	if !directory.hasWork && relativePath != "" {
-		parent := d.addWork(localsource.GetParent(relativePath))
-		parent.Names = append(parent.Names, path.Base(relativePath)+"/")
+		d.declareNames(localsource.GetParent(relativePath), path.Base(relativePath)+"/")
 	}
 	directory.hasWork = true
 	return directory
 }
 
-// addFile declares a regular file or a symbolic link, or confirms it if it is saved.
+func (d *declarations) declareNames(directoryPath string, names ...string) {
+	directory := d.addWork(directoryPath)
+	directory.Names = append(directory.Names, names...)
+}
+
+// confirmNames does nothing in a directory without a mark, where no name can be missing.
+func (d *declarations) confirmNames(directoryPath string, names ...string) {
+	if d.marked[directoryPath] {
+		directory := d.getDirectory(directoryPath)
+		directory.ConfirmedNames = append(directory.ConfirmedNames, names...)
+	}
+}
+
+// addName declares a name, or confirms it if it is saved.
+func (d *declarations) addName(directoryPath, name string, isSaved bool) {
+	if isSaved {
+		d.confirmNames(directoryPath, name)
+	} else {
+		d.declareNames(directoryPath, name)
+	}
+}
+
+// addFile is addName for a regular file or a symbolic link.
 func (d *declarations) addFile(relativePath string, isSaved bool) {
-	switch parentPath := localsource.GetParent(relativePath); {
-	case relativePath == "":
-	case !isSaved:
-		parent := d.addWork(parentPath)
-		parent.Names = append(parent.Names, path.Base(relativePath))
-	case d.marked[parentPath]:
-		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames = append(parent.ConfirmedNames, path.Base(relativePath))
+	if relativePath != "" {
+		d.addName(localsource.GetParent(relativePath), path.Base(relativePath), isSaved)
 	}
 }
 
@@ -102,6 +118,12 @@ func (d *declarations) addDirectory(relativePath string, source *sourceFile, isW
 	}
 }
 
+// addNewRoot declares a root for which no source stands.
+func (d *declarations) addNewRoot(remotePath string) {
+	attributes := exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now()}
+	d.addDirectory("", &sourceFile{path: remotePath, attributes: attributes}, true)
+}
+
 // addStaged takes an entry of the output at outputPath. Staged trees have no marks, so only the output's directory has work.
 func (d *declarations) addStaged(outputPath string, source *sourceFile) {
 	if source.isUnchanged() {
@@ -122,8 +144,7 @@ func (d *declarations) confirmReleasedNames(relativePath string) {
 		if match := releasedSuffixPattern.FindStringSubmatch(name); match != nil {
 			finalName = match[1]
 		}
-		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames = append(parent.ConfirmedNames, "./"+finalName, "./"+name+"/")
+		d.confirmNames(parentPath, "./"+finalName, "./"+name+"/")
 	}
 }
 
@@ -178,23 +199,16 @@ func (o *operation) checkComparedDirectories(d *declarations) error {
 		// The loss of the root ends the upload.
 		return !directory.hasWork || d.comparedVersions[directory.relativePath] == 0 || directory.relativePath == ""
 	})
-	for page := range slices.Chunk(compared, maxPageEntries) {
-		var paths []string
-		for _, directory := range page {
-			_, _ = directory.Wait() // the caller gets the result from startDeclarations
-			paths = append(paths, directory.Path)
-		}
-		remotes, err := o.statPaths(o.ctx, paths, false)
-		if err != nil {
-			return err
-		}
-		for index, remote := range remotes {
-			if remote.Type == "" || remote.LinkRevision > d.comparedVersions[page[index].relativePath] {
-				return newDisplacedError(page[index].Path)
-			}
+	remotes, err := statItems(o, compared, func(directory *declaredDirectory) string {
+		_, _ = directory.Wait() // the caller gets the result from startDeclarations
+		return directory.Path
+	})
+	for index, remote := range remotes {
+		if remote.Type == "" || remote.LinkRevision > d.comparedVersions[compared[index].relativePath] {
+			return newDisplacedError(compared[index].Path)
 		}
 	}
-	return nil
+	return err
 }
 
 func newDisplacedError(remotePath string) error {

@@ -2,16 +2,12 @@ package upload
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/filemode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
-	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -93,34 +89,9 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 	return c
 }
 
-// statPaths returns the entry at each remote path. That of an unused path has no Type.
-func (o *operation) statPaths(ctx context.Context, remotePaths []string, includeExtents bool) ([]listing.Entry, error) {
-	request := &pb.StatBatchRequest{IncludeExtents: includeExtents, OmitReplicas: true}
-	for _, remotePath := range remotePaths {
-		request.Paths = append(request.Paths, []byte(remotePath))
-	}
-	entries := make([]listing.Entry, 0, len(remotePaths))
-	for len(request.GetPaths()) > 0 {
-		sentAt := time.Now()
-		page, err := o.reader.Files.StatBatch(ctx, request)
-		if err != nil {
-			return nil, err
-		} else if fileCount := len(page.GetFiles()); fileCount == 0 || fileCount > len(request.GetPaths()) {
-			return nil, fmt.Errorf("manager returned %d entries for %d paths", fileCount, len(request.GetPaths()))
-		}
-		depots := pbconv.NewDepotTable(page.GetDepots())
-		for _, file := range page.GetFiles() {
-			var entry listing.Entry
-			if file.GetAttributes() != nil {
-				if entry, err = listing.DecodeEntry(file, depots, sentAt); err != nil {
-					return nil, err
-				}
-			}
-			entries = append(entries, entry)
-		}
-		request.Paths = request.GetPaths()[len(page.GetFiles()):]
-	}
-	return entries, nil
+// statItems returns the remote entry of each item. That of an unused path has no Type.
+func statItems[Item any](o *operation, items []Item, getRemotePath func(Item) string) ([]listing.Entry, error) {
+	return o.reader.StatPaths(o.ctx, mapItems(items, getRemotePath), false)
 }
 
 // replicaCheck says what a comparison requires of the replicas of a remote file.
@@ -132,13 +103,14 @@ const (
 	rereadReplicas
 )
 
-// confirmWithDepots takes back each comparison whose remote file, at the same index, lacks the
-// requested policy or is not confirmed by its depots.
-func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, check replicaCheck) error {
+// confirmWithDepots takes back the comparison with each of remotes that lacks the requested policy, or is not confirmed by its depots.
+func (o *operation) confirmWithDepots(
+	ctx context.Context, remotes []listing.Entry, check replicaCheck, getComparison func(index int) *comparison,
+) error {
 	isUnsaved := map[exnode.ContentID]bool{}
 	var contents, uncheckedContents []exnode.ContentID
-	for index, c := range comparisons {
-		switch remote := &remotes[index]; {
+	for index := range remotes {
+		switch c, remote := getComparison(index), &remotes[index]; {
 		case remote.Type != exnode.TypeFile || c.saved == nil && c.prefix == nil:
 		case !o.options.isSatisfiedBy(remote.Policy):
 			isUnsaved[remote.Content] = true
@@ -160,11 +132,13 @@ func (o *operation) confirmWithDepots(ctx context.Context, comparisons []compari
 		}
 		maps.Copy(isUnsaved, unsaved)
 	}
-	for index, c := range comparisons {
+	for index := range remotes {
 		if isUnsaved[remotes[index].Content] {
-			if comparisons[index] = (comparison{replacedPolicy: c.replacedPolicy, hasOnlyCopy: c.hasOnlyCopy}); c.saved != nil {
-				comparisons[index].sameContent = c.saved.Content
+			c := getComparison(index)
+			if c.saved != nil {
+				c.sameContent = c.saved.Content
 			}
+			c.saved, c.prefix = nil, nil
 		}
 	}
 	return nil

@@ -119,7 +119,7 @@ type Engine struct {
 func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Engine{
-		cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
+		cluster: cluster, reader: listing.Reader{Files: cluster.Files, OmitReplicas: true}, cancel: cancel,
 		shared: newSessionPool(ctx, cluster), md5s: newMD5Budget(),
 	}
 }

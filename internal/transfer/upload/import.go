@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -24,12 +24,21 @@ import (
 // treeImport is the state of one Import.
 type treeImport struct {
 	*operation
-	portable    *exnode.Portable
-	modes       localsource.DirectoryModes
-	comparisons map[string]comparison      // by remote path
-	resumed     map[string]resumedCopy     // by remote path
-	remotes     map[string]remoteStatus    // by remote path; only for the entries that may be outputs
-	outputs     map[string]*importedOutput // by final path
+	portable *exnode.Portable
+	modes    localsource.DirectoryModes
+	entries  []*importedEntry // in the order of the exNodes, which are too large to keep
+}
+
+type importedEntry struct {
+	path string // at which it is saved
+	size int64
+	comparison
+	remote                remoteStatus
+	isDirectory, isOutput bool
+	isNewOutput           bool // it is staged as an output whose path is unused
+	hasFailed             bool
+	// unsent, if not nil, has the extents that an interrupted import has not registered, or that need more replicas.
+	unsent []*replicate.Extent
 }
 
 // Import is Copy for the file or tree in a portable exNode. Like Put, it copies only what the
@@ -44,8 +53,7 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 		return Result{}, err
 	}
 	source := sha256.Sum256([]byte(portable.Root))
-	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable, comparisons: map[string]comparison{}}
-	u.remotes = map[string]remoteStatus{}
+	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable}
 	defer u.cancel(nil)
 	u.setRoot(root)
 	if err := u.openSession(session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree), GetClosedBits: u.getClosedBits}); err != nil {
@@ -54,19 +62,26 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 	return u.run(u.saveTree)
 }
 
-// saveTree has the stages of a pipeline. A portable exNode can only be read in order, so each reads all of it.
+// saveTree has the stages of a pipeline.
 func (u *treeImport) saveTree() error {
+	for node, err := range u.portable.ExNodes() {
+		if err != nil {
+			return err
+		}
+		u.entries = append(u.entries, &importedEntry{
+			path: path.Join(u.root, strings.TrimPrefix(node.Path, u.portable.Root)), size: node.Size,
+			isDirectory: node.Type == exnode.TypeDirectory, isOutput: node.OutputPath != "",
+		})
+	}
 	if !u.isRootNew {
-		if err := u.compareExported(func(string) bool { return true }); err != nil {
+		if err := u.compareEntries(func(string) bool { return true }); err != nil {
 			return err
 		}
 	}
-	if u.portable.IsTree {
-		if err := u.planOutputs(); err != nil {
-			return err
-		}
-	}
-	if err := u.resumePendingFiles(); err != nil {
+	outputs, err := u.planOutputs()
+	if err != nil {
+		return err
+	} else if err := u.resumePendingFiles(); err != nil {
 		return err
 	}
 	d, err := u.reserveAndCollectDeclarations()
@@ -77,198 +92,206 @@ func (u *treeImport) saveTree() error {
 	if err := u.checkComparedDirectories(d); err != nil {
 		return err
 	}
-	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		if source := u.newSourceFile(remotePath, node); node.Type != exnode.TypeDirectory {
+	for e := range u.listEntries(&err) {
+		if source := u.newSourceFile(e); !e.isDirectory {
 			source.declaration = d.last
-			u.startFile(source, func(saved session.Saved, err error) { u.recordEntry(source, saved, err) })
+			u.startFile(source, func(saved session.Saved, err error) {
+				e.hasFailed = err != nil
+				u.recordFile(source, saved, err)
+			})
 		}
-		return nil
-	})
+	}
 	if err != nil {
 		return err
 	}
 	u.expectCompletion()
-	if err := waitForDeclarations(u.recordEntry); err != nil {
+	hasFailed := map[string]bool{} // by the path of a directory
+	if err := waitForDeclarations(func(source *sourceFile, saved session.Saved, err error) {
+		hasFailed[source.path] = err != nil
+		u.recordFile(source, saved, err)
+	}); err != nil {
 		return err
 	}
-	return u.sealOutputs()
+	_ = u.commits.Wait() // the commits record their own errors
+	return updateEach(outputs, func(output []*importedEntry) error {
+		if !slices.ContainsFunc(output, func(e *importedEntry) bool { return e.hasFailed || hasFailed[e.path] }) {
+			u.sealOutput(output)
+		}
+		return nil
+	})
 }
 
-func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
+// exportedEntry is an entry with its exNode.
+type exportedEntry struct {
+	*importedEntry
+	node exnode.ExNode
+}
+
+// listEntries reads the portable exNode again. It sets *readErr if it ends early.
+func (u *treeImport) listEntries(readErr *error) iter.Seq[exportedEntry] {
+	return func(yield func(exportedEntry) bool) {
+		rest := u.entries
+		for node, err := range u.portable.ExNodes() {
+			if *readErr = cmp.Or(err, u.session.Err()); *readErr != nil || len(rest) == 0 || !yield(exportedEntry{rest[0], node}) {
+				return
+			}
+			rest = rest[1:]
+		}
+	}
+}
+
+func (u *treeImport) newSourceFile(e exportedEntry) *sourceFile {
+	source := newCopiedFile(e.node, e.path)
+	source.comparison, source.attributes.SourceFingerprint = e.comparison, u.options.CopyRecords[e.node.Path]
+	if e.saved != nil {
+		source.extents, source.skippedBytes = nil, source.size
+	} else if e.unsent != nil {
+		source.extents, source.skippedBytes = withoutErrors(slices.Values(e.unsent)), source.size-sumLengths(e.unsent)
+	}
+	return source
+}
+
+func (u *treeImport) reserveAndCollectDeclarations() (_ *declarations, err error) {
 	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
 	reservedBytes, d := int64(0), newDeclarations(map[string]bool{})
 	var unfinished exnode.UnfinishedError
 	isUnfinished := map[string]bool{} // by the relative path of a directory
 	// An export does not say what is missing. No source has a file of this name, so only the import of a later export confirms it.
 	restName := fmt.Sprintf("./export-%x", sha256.Sum256([]byte(u.portable.Root)))
-	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(getFinalPath(remotePath))
+	for e := range u.listEntries(&err) {
+		source, relativePath := u.newSourceFile(e), u.getRelativePath(getFinalPath(e.path))
 		progress.Bytes += source.skippedBytes
 		reservedBytes += u.scaleReservation(source.comparison, source.size-source.skippedBytes)
-		if node.Type == exnode.TypeDirectory {
-			u.modes.SetDirectory(relativePath, node.Mode)
+		if e.isDirectory {
+			u.modes.SetDirectory(relativePath, e.node.Mode)
 		}
-		if staged, isStaged := exnode.ParseStagedPath(remotePath); isStaged {
-			d.addStaged(u.getRelativePath(staged.OutputPath), source)
-			if staged.FinalPath == staged.OutputPath && u.remotes[staged.OutputPath].entryCount == 0 {
+		hasMarks := len(e.node.Tree.Unfinished) > 0 && !u.options.Partial
+		switch staged, isStaged := exnode.ParseStagedPath(e.path); {
+		case isStaged:
+			if d.addStaged(u.getRelativePath(staged.OutputPath), source); e.isNewOutput {
 				d.addFile(relativePath, false) // so that only its publication finishes the tree
 			}
-			return nil
-		} else if node.Type != exnode.TypeDirectory {
-			d.addFile(relativePath, source.saved != nil)
-			d.declareFileState(relativePath, isUnfinished[localsource.GetParent(relativePath)])
-			if u.options.Partial {
-				return nil
+		case e.isDirectory:
+			if d.addDirectory(relativePath, source, true); hasMarks {
+				unfinished.AddDirectory(e.node.File)
+				isUnfinished[relativePath] = true
 			}
-			return listing.WrapUnfinished(exnode.UnfinishedError{Path: node.Path, Marks: node.Tree.Unfinished}) // the copy of a lone file could have no mark
+			d.addName(relativePath, restName, !hasMarks)
+		case hasMarks: // the copy of a lone file could have no mark
+			return nil, listing.WrapUnfinished(exnode.UnfinishedError{Path: e.node.Path, Marks: e.node.Tree.Unfinished})
+		default:
+			d.addFile(relativePath, source.saved != nil)
+			// A program would read the files of a directory that lacks unknown names in place, and take those names for absent.
+			parentPath := localsource.GetParent(relativePath)
+			d.addName(parentPath, "./"+path.Base(relativePath)+"/", !isUnfinished[parentPath])
 		}
-		if d.addDirectory(relativePath, source, true); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
-			unfinished.AddDirectory(node.File)
-			isUnfinished[relativePath] = true
-			directory := d.addWork(relativePath)
-			directory.Names = append(directory.Names, restName)
-		} else if source.isMarked {
-			directory := d.getDirectory(relativePath)
-			directory.ConfirmedNames = append(directory.ConfirmedNames, restName)
-		}
-		return nil
-	})
+	}
 	if err != nil {
 		return nil, err
-	}
-	if err := listing.WrapUnfinished(unfinished); err != nil {
+	} else if err := listing.WrapUnfinished(unfinished); err != nil {
 		u.recordError(fmt.Errorf("the export has only a part of its tree: %w", err))
 	}
 	u.addProgress(progress)
 	return d, u.session.Reserve(u.ctx, reservedBytes)
 }
 
-// declareFileState keeps the files of a directory that lacks unknown names from being read in place, until a later import has them all.
-// A program would otherwise read them, and take the other names for absent.
-func (d *declarations) declareFileState(relativePath string, isUnfinished bool) {
-	parentPath, openName := localsource.GetParent(relativePath), "./"+path.Base(relativePath)+"/"
-	if isUnfinished {
-		parent := d.addWork(parentPath)
-		parent.Names = append(parent.Names, openName)
-	} else if d.marked[parentPath] {
-		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames = append(parent.ConfirmedNames, openName)
-	}
-}
-
 func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
 	return u.modes.GetClosedBits(u.getRelativePath(getFinalPath(remotePath)))
 }
 
-// newUncomparedFile may be called while compareExported writes u.comparisons.
-func (u *treeImport) newUncomparedFile(remotePath string, node exnode.ExNode) *sourceFile {
-	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
-	source.attributes.SourceFingerprint = u.options.CopyRecords[node.Path]
-	return source
-}
-
-func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourceFile {
-	source := u.newUncomparedFile(remotePath, node)
-	if source.comparison = u.comparisons[remotePath]; source.saved != nil {
-		source.extents, source.skippedBytes = nil, source.size
-	}
-	return source
-}
-
-func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNode) error) error {
-	for node, err := range u.portable.ExNodes() {
-		if err = cmp.Or(err, u.session.Err()); err == nil {
-			err = visit(u.findStagedPath(path.Join(u.root, strings.TrimPrefix(node.Path, u.portable.Root))), node)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// exportedEntry is an entry of the portable exNode, with its extents reduced to a digest.
-type exportedEntry struct {
-	*sourceFile
-	contentKey contentKey
-	isOutput   bool
-	remote     remoteStatus
-}
-
-// compareExported adds the selected paths to u.comparisons and u.remotes.
-func (u *treeImport) compareExported(isSelected func(remotePath string) bool) error {
+func (u *treeImport) compareEntries(isSelected func(remotePath string) bool) error {
 	var readErr error
-	entries := func(yield func(exportedEntry) bool) {
-		readErr = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-			if !isSelected(remotePath) {
-				return nil
-			}
-			key, err := computeContentKey(node.Type, node.Extents)
-			entry := exportedEntry{sourceFile: u.newUncomparedFile(remotePath, node), contentKey: key, isOutput: node.OutputPath != ""}
-			if err == nil && !yield(entry) {
-				return context.Canceled
-			}
-			return err
-		})
+	selected := func(yield func(exportedEntry) bool) {
+		u.listEntries(&readErr)(func(e exportedEntry) bool { return !isSelected(e.path) || yield(e) })
 	}
-	for entry, err := range mapPages(u.ctx, entries, func(entry exportedEntry) int64 { return entry.size }, u.comparePage) {
-		if err != nil {
-			return err
-		} else if entry.comparison != (comparison{}) {
-			u.comparisons[entry.path] = entry.comparison
-		}
-		u.recordRemote(entry)
-	}
-	return readErr
+	_, err := collectItems(mapPages(u.ctx, selected, func(e exportedEntry) int64 { return e.size }, u.comparePage))
+	return cmp.Or(err, readErr)
 }
 
-func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]exportedEntry, error) {
-	var paths []string
-	for _, entry := range page {
-		paths = append(paths, entry.path)
-	}
-	remotes, err := u.statPaths(ctx, paths, true)
+// comparePage updates the entries of page, and so has no results.
+func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]struct{}, error) {
+	remotes, err := u.reader.StatPaths(ctx, mapItems(page, func(e exportedEntry) string { return e.path }), true)
 	if err != nil {
 		return nil, err
 	}
-	comparisons := make([]comparison, len(page))
 	for index, remote := range remotes {
-		page[index].remote = newRemoteStatus(&remote)
-		if comparisons[index] = newMismatch(&remote.File); remote.Type != page[index].attributes.Type || remote.Unreadable {
+		e := page[index]
+		if e.comparison, e.remote = newMismatch(&remote.File), newRemoteStatus(&remote); remote.Type != e.node.Type || remote.Unreadable {
 			continue
 		}
-		key, err := computeContentKey(remote.Type, u.reader.Extents(ctx, remote))
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		exportedKey, exportedErr := computeContentKey(e.node.Extents)
+		key, err := computeContentKey(u.reader.Extents(ctx, remote))
+		if err = cmp.Or(exportedErr, err); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return nil, err
-		} else if attributes := page[index].attributes; key == page[index].contentKey {
-			comparisons[index] = u.options.newMatch(attributes, &remote.File)
-			comparisons[index].saved.needsCommit = !comparisons[index].isUnchanged() || !maps.Equal(attributes.Metadata, remote.Metadata)
+		} else if attributes := u.newSourceFile(e).attributes; key == exportedKey {
+			e.comparison = u.options.newMatch(attributes, &remote.File)
+			e.saved.needsCommit = e.saved.needsCommit || !maps.Equal(attributes.Metadata, remote.Metadata)
 		}
 	}
-	err = u.confirmWithDepots(ctx, comparisons, remotes, rereadReplicas)
-	for index, entry := range page {
-		entry.comparison = comparisons[index]
-	}
-	return page, err
+	return nil, u.confirmWithDepots(ctx, remotes, rereadReplicas, func(index int) *comparison { return &page[index].comparison })
 }
 
-// contentKey is equal for two entries of one type whose extents have the same lengths and digests.
-type contentKey [sha256.Size]byte
-
-func computeContentKey(fileType exnode.FileType, extents iter.Seq2[exnode.Extent, error]) (contentKey, error) {
+// computeContentKey returns the same key for two lists of extents that have the same lengths and digests.
+func computeContentKey(extents iter.Seq2[exnode.Extent, error]) (string, error) {
 	hash := sha256.New()
-	_, _ = fmt.Fprintf(hash, "%s\x00", fileType)
 	for extent, err := range extents {
 		if err != nil {
-			return contentKey{}, err
+			return "", err
 		}
 		_, _ = fmt.Fprintf(hash, "%d\x00%s", extent.Length, extent.Digest[:])
 	}
-	return contentKey(hash.Sum(nil)), nil
+	return string(hash.Sum(nil)), nil
 }
 
-// resumePendingFiles sets u.resumed to the files of an interrupted import whose registered extents
-// all match the exported ones. It discards the other files.
+// planOutputs follows the comparison with the final paths, and returns the entries of each output that it has given staged paths.
+// An import publishes an exported output that has an unused path, replaces a published output as a whole, and merges into any other.
+func (u *treeImport) planOutputs() (outputs [][]*importedEntry, _ error) {
+	for rest := u.entries; len(rest) > 0 && u.portable.IsTree; {
+		root, outputPath, count := rest[0], rest[0].path, 1
+		isOutput := root.remote.outputPath == outputPath || root.isOutput && root.remote.entryCount == 0
+		for isOutput && count < len(rest) && exnode.IsWithin(rest[count].path, outputPath) {
+			count++
+		}
+		output, isChanged := rest[:count], func(e *importedEntry) bool { return !e.hasContent() }
+		if rest = rest[count:]; isOutput && (root.remote.entryCount != int64(count) || slices.ContainsFunc(output, isChanged)) {
+			outputs, root.isNewOutput = append(outputs, output), root.remote.entryCount == 0
+			for _, e := range output {
+				e.path = u.session.GetStagedPath(outputPath) + e.path[len(outputPath):]
+			}
+		}
+	}
+	if len(outputs) == 0 {
+		return nil, nil
+	} else if err := u.compareEntries(exnode.IsStagedPath); err != nil {
+		return nil, err
+	}
+	return outputs, updateEach(outputs, u.discardStaleOutput)
+}
+
+// discardStaleOutput deletes what an interrupted import has staged, if that has an entry which the export lacks.
+func (u *treeImport) discardStaleOutput(output []*importedEntry) error {
+	present := selectItems(output, func(e *importedEntry) bool { return e.remote.entryCount != 0 && e.remote.isDirectory == e.isDirectory })
+	if output[0].remote.entryCount == int64(len(present)) {
+		return nil
+	}
+	for _, e := range output {
+		e.comparison = comparison{}
+	}
+	return u.session.DiscardStaged(u.ctx, output[0].path)
+}
+
+func (u *treeImport) sealOutput(output []*importedEntry) {
+	outputPath, part := getFinalPath(output[0].path), session.Part{EntryCount: int64(len(output))}
+	for _, e := range output {
+		part.ByteCount += e.size
+	}
+	if _, err := u.session.Seal(u.ctx, outputPath, part); err != nil {
+		u.recordError(fmt.Errorf("publishing %s: %w", outputPath, err))
+	}
+}
+
+// resumePendingFiles continues the files of an interrupted import whose registered extents all match the exported ones.
+// It discards the other files.
 func (u *treeImport) resumePendingFiles() error {
 	pending := map[string]exnode.ContentID{}
 	err := u.session.FilterPendingFiles(u.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
@@ -278,54 +301,43 @@ func (u *treeImport) resumePendingFiles() error {
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	u.resumed = map[string]resumedCopy{}
-	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		if pending[remotePath] == 0 || u.newSourceFile(remotePath, node).saved != nil {
-			return nil
+	for e := range u.listEntries(&err) {
+		if content := pending[e.path]; content != 0 && e.saved == nil && e.node.Type == exnode.TypeFile {
+			if e.unsent, err = u.listUnsentExtents(e, content); err != nil {
+				return err
+			} else if e.unsent != nil {
+				delete(pending, e.path)
+			}
 		}
-		digests, byteCount, err := matchRegisteredExtents(u.listPendingExtents(pending[remotePath]), node.Extents)
-		if errors.Is(err, errMismatch) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		damaged, err := u.findDamagedExtents(pending[remotePath])
-		resumed := resumedCopy{digests: digests, damaged: map[int64]*replicate.Extent{}, intactBytes: byteCount}
-		for _, extent := range damaged {
-			resumed.damaged[extent.Offset], resumed.intactBytes = extent, resumed.intactBytes-extent.Length
-		}
-		u.resumed[remotePath] = resumed
-		return err
-	})
+	}
 	if err != nil {
 		return err
 	}
-	return u.session.FilterPendingFiles(u.ctx, func(remotePath string, _ exnode.ContentID) (bool, error) {
-		return u.resumed[remotePath].digests != nil, nil
-	})
+	return updateEach(slices.Collect(maps.Keys(pending)), func(remotePath string) error { return u.session.DiscardPendingFile(u.ctx, remotePath) })
 }
 
-// matchRegisteredExtents returns the digests of registered by offset, and their total length. It
-// returns errMismatch unless exported has each of them.
-func matchRegisteredExtents(registered, exported iter.Seq2[exnode.Extent, error]) (digests map[int64]exnode.Digest, byteCount int64, err error) {
-	digests = map[int64]exnode.Digest{}
-	for extent, err := range registered {
-		if err != nil {
-			return nil, 0, err
-		}
-		digests[extent.Offset] = extent.Digest
+// listUnsentExtents returns nil unless e has every extent that is registered for content.
+func (u *treeImport) listUnsentExtents(e exportedEntry, content exnode.ContentID) ([]*replicate.Extent, error) {
+	exported, exportedErr := collectItems(newCopiedFile(e.node, e.path).extents)
+	damaged, err := u.findDamagedExtents(content)
+	if err = cmp.Or(exportedErr, err); err != nil {
+		return nil, err
 	}
-	matchCount := 0
-	for extent, err := range exported {
-		if err != nil {
-			return nil, 0, err
+	findExported := func(offset int64) (int, bool) {
+		return slices.BinarySearchFunc(exported, offset, func(e *replicate.Extent, offset int64) int { return cmp.Compare(e.Offset, offset) })
+	}
+	isIntact := map[int64]bool{} // by offset
+	for extent, err := range u.listPendingExtents(content) {
+		if index, found := findExported(extent.Offset); err != nil || !found || exported[index].Digest != extent.Digest {
+			return nil, err
 		}
-		if digest, isRegistered := digests[extent.Offset]; isRegistered && digest == extent.Digest {
-			matchCount, byteCount = matchCount+1, byteCount+extent.Length
+		isIntact[extent.Offset] = true
+	}
+	for _, extent := range damaged {
+		if index, found := findExported(extent.Offset); found {
+			exported[index].Sites, exported[index].Sources = extent.Sites, append(extent.Sources, exported[index].Sources...)
+			isIntact[extent.Offset] = false
 		}
 	}
-	if matchCount < len(digests) {
-		return nil, 0, errMismatch
-	}
-	return digests, byteCount, nil
+	return slices.DeleteFunc(exported, func(extent *replicate.Extent) bool { return isIntact[extent.Offset] }), nil
 }

@@ -16,15 +16,14 @@ func (p *pipeline) declareLostFiles() error {
 	if !p.isCatalogRebuilt || !p.tree.IsDirectory() {
 		return nil
 	}
-	isLost := map[removedFile]bool{}
-	var relativePaths []string
-	for file, err := range p.listLostFiles() {
-		if err != nil {
-			return err
+	lost, err := p.listLostFiles()
+	if err != nil {
+		return err
+	} else if len(lost) > 0 {
+		isLost, relativePaths := map[removedFile]bool{}, []string{}
+		for _, file := range lost {
+			isLost[file], relativePaths = true, append(relativePaths, file.relativePath)
 		}
-		isLost[file], relativePaths = true, append(relativePaths, file.relativePath)
-	}
-	if len(relativePaths) > 0 {
 		if err := p.declareMissingFiles(relativePaths); err != nil {
 			return err
 		}
@@ -38,11 +37,7 @@ func (p *pipeline) declareLostFiles() error {
 
 // declareMissingFiles declares files that have no source. If a directory has none either, it declares that instead.
 func (p *pipeline) declareMissingFiles(relativePaths []string) error {
-	d, batch := newDeclarations(p.marked), newAncestorBatch(p.tree)
-	p.addImplicitRoot(d)
-	if root, err := p.tree.Lookup(""); err == nil {
-		batch.tasks = append(batch.tasks, task{Entry: root})
-	}
+	batch := newAncestorBatch(p.tree)
 	names := map[string][]string{} // by parent
 	for _, relativePath := range relativePaths {
 		suffix := ""
@@ -55,16 +50,12 @@ func (p *pipeline) declareMissingFiles(relativePaths []string) error {
 		parentPath := localsource.GetParent(relativePath)
 		names[parentPath] = append(names[parentPath], path.Base(relativePath)+suffix)
 	}
-	for t, err := range p.compareTasks(slices.Values(batch.tasks), skipReplicas) {
-		if err != nil {
-			return err
-		}
-		source, _ := p.newSourceFile(t) // only a symbolic link can fail
-		d.addDirectory(t.RelativePath, source, false)
+	d, err := p.declareDirectories(batch.tasks)
+	if err != nil {
+		return err
 	}
 	for parentPath, missingNames := range names {
-		parent := d.addWork(parentPath)
-		parent.Names = append(parent.Names, missingNames...)
+		d.declareNames(parentPath, missingNames...)
 	}
 	p.wasUnfinished = true
 	return p.startDeclarations(d)(p.recordFile)
@@ -81,11 +72,9 @@ func (p *pipeline) checkEarlierSessions() error {
 	} else if p.watch != nil {
 		return nil
 	}
-	for file, err := range p.listLostFiles() {
-		if err != nil {
-			return err
-		}
-		return newDisplacedError(p.getRemotePath(file.relativePath))
+	lost, err := p.listLostFiles()
+	if len(lost) > 0 {
+		return newDisplacedError(p.getRemotePath(lost[0].relativePath))
 	}
-	return nil
+	return err
 }

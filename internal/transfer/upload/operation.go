@@ -125,11 +125,6 @@ func (o *operation) expectCompletion() {
 	}
 }
 
-// saveFile is startFile, and records the result.
-func (o *operation) saveFile(source *sourceFile) {
-	o.startFile(source, func(saved session.Saved, err error) { o.recordFile(source, saved, err) })
-}
-
 // startFile queues a file's extents, and then commits it and calls onDone in the background. Calls come
 // from one goroutine, so files are sent one after another and each is saved as early as possible.
 func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, error)) {

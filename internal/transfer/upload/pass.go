@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -154,16 +153,14 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 		d.addStaged(t.output.name, source)
 		return
 	case t.IsDir():
-		if d.addDirectory(t.RelativePath, source, isWalked); isWalked {
-			d.confirmListed(t.Entry)
-		}
+		d.addDirectory(t.RelativePath, source, isWalked)
 	case isWalked || t.hasContent():
 		d.addFile(t.RelativePath, t.hasContent())
 	case t.RelativePath != "": // a watch may never save a name that it has seen
 		d.addWork(localsource.GetParent(t.RelativePath))
 	}
 	if isWalked {
-		d.confirmListedCopy(t.Entry)
+		d.confirmListed(t.Entry)
 	}
 }
 
@@ -174,10 +171,24 @@ func (p *pipeline) addImplicitRoot(d *declarations) {
 	}
 	d.marked[""] = d.marked[""] || p.wasUnfinished
 	if p.isRootNew {
-		d.addDirectory("", &sourceFile{path: p.root, attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now()}}, true)
+		d.addNewRoot(p.root)
 	} else if d.marked[""] {
 		d.getDirectory("").IsComplete = true
 	}
+}
+
+// declareDirectories returns the declarations of the root and of directories, each of which follows its parent.
+func (p *pipeline) declareDirectories(directories []task) (*declarations, error) {
+	d := newDeclarations(p.marked)
+	p.addImplicitRoot(d)
+	if root, err := p.tree.Lookup(""); err == nil {
+		directories = slices.Insert(directories, 0, task{Entry: root})
+	}
+	compared, err := p.compareAll(directories, skipReplicas)
+	for _, t := range compared {
+		p.addTask(d, t, false)
+	}
+	return d, err
 }
 
 // walkTree yields the savable entries, and adds the errors to walkErrs.

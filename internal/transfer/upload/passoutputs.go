@@ -101,12 +101,13 @@ func (p *pass) planOutputs() error {
 		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
 	}
 	p.selectStaged(changed)
-	compared, err := p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck())
-	for _, t := range slices.Concat(compared...) {
-		if err == nil {
-			err = p.discardOtherType(t)
+	err = p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck())
+	for _, c := range p.staged {
+		for _, t := range c.compared {
+			err = cmp.Or(err, p.discardOtherType(t))
 			p.planTask(t)
 		}
+		c.compared = nil
 	}
 	return err
 }

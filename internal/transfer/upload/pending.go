@@ -54,11 +54,15 @@ type resumedFile struct {
 }
 
 func (f resumedFile) getUnsentBytes() int64 {
-	var byteCount int64
+	byteCount := sumLengths(f.damaged)
 	for _, r := range f.missing {
 		byteCount += r.end - r.start
 	}
-	for _, extent := range f.damaged {
+	return byteCount
+}
+
+func sumLengths(extents []*replicate.Extent) (byteCount int64) {
+	for _, extent := range extents {
 		byteCount += extent.Length
 	}
 	return byteCount

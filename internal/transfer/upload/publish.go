@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -19,9 +18,6 @@ import (
 )
 
 // This file is the publish stage. It compares an output with the cluster, and seals it if exactly its entries are staged.
-
-// maxConcurrentSeals is enough for the seals of small outputs to share requests.
-const maxConcurrentSeals = 4096
 
 type outputState int
 
@@ -35,8 +31,10 @@ const (
 type candidate struct {
 	*output
 	entries []*localsource.Entry // each directory before its contents
-	// compared has the entries' comparisons with the published output. It is nil until they are known.
+	// compared has the last comparisons of the entries. findUnchanged takes them to be those with the published output.
 	compared []task
+	// stagedVersion, if set, is that of the staged tree before its comparison. Other shards may change that tree.
+	stagedVersion exnode.Version
 	// sealedPath is set if this part has sealed the output, which then waits there for the others.
 	sealedPath string
 	// isInherited means that this attempt has not changed the output, and that the caller has not declared the output complete.
@@ -53,16 +51,10 @@ type candidate struct {
 	err        error
 }
 
-// surveyOutput walks o. The result is nil if o has vanished.
-func (p *pipeline) surveyOutput(o *output) (entries []*localsource.Entry, _ error) {
-	for entry, err := range p.tree.EntriesAt(o.source) {
-		if err != nil {
-			return nil, err
-		} else if entry.IsSavable() {
-			entries = append(entries, entry)
-		}
-	}
-	return entries, nil
+// surveyOutput walks o. The result is empty if o has vanished.
+func (p *pipeline) surveyOutput(o *output) ([]*localsource.Entry, error) {
+	entries, err := collectItems(p.tree.EntriesAt(o.source))
+	return slices.DeleteFunc(entries, func(entry *localsource.Entry) bool { return !entry.IsSavable() }), err
 }
 
 // recordSurvey takes all entries of o, and reads its marker after them.
@@ -102,52 +94,45 @@ func (o *output) newTask(entry *localsource.Entry, remotePath string) task {
 
 func (p *pipeline) getPublishedPath(o *output) string { return p.getRemotePath(o.name) }
 
-func (p *pipeline) getStagedPath(o *output) string {
-	return p.session.GetStagedPath(p.getPublishedPath(o))
+func (p *pipeline) getStagedPath(c *candidate) string {
+	return p.session.GetStagedPath(p.getPublishedPath(c.output))
 }
 
-// compareOutputs returns, for each of candidates, the comparisons of its entries with the version at getPath.
-func (p *pipeline) compareOutputs(candidates []*candidate, getPath func(*output) string, check replicaCheck) ([][]task, error) {
+// compareOutputs sets the comparisons of each of candidates, with the version at getPath.
+func (p *pipeline) compareOutputs(candidates []*candidate, getPath func(*candidate) string, check replicaCheck) error {
 	var tasks []task
 	for _, c := range candidates {
-		remotePath := getPath(c.output)
+		remotePath := getPath(c)
 		for _, entry := range c.entries {
 			tasks = append(tasks, c.newTask(entry, remotePath))
 		}
 	}
 	tasks, err := p.compareAll(tasks, check)
-	byCandidate := make([][]task, len(candidates))
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		entryCount := len(candidates[index].entries)
-		byCandidate[index], tasks = tasks[:entryCount], tasks[entryCount:]
+		candidates[index].compared, tasks = tasks[:entryCount], tasks[entryCount:]
 	}
-	return byCandidate, err
+	return err
 }
 
 func lacksContent(t task) bool { return !t.hasContent() }
 
 // findUnchanged sets the result of each candidate that is sealed or published as it is, and returns the others.
 func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate, _ error) {
-	var uncompared []*candidate
-	for _, c := range candidates {
-		if c.sealedPath != "" { // first, since another part may publish it at any time
-			compared, err := p.compareOutputs([]*candidate{c}, func(*output) string { return c.sealedPath }, skipReplicas)
-			if err != nil {
-				return nil, err
-			} else if c.compared = nil; !slices.ContainsFunc(compared[0], lacksContent) {
-				c.compared, c.result = compared[0], outputSealed
-			}
-		}
-		if c.compared == nil {
-			uncompared = append(uncompared, c)
-		}
-	}
-	compared, err := p.compareOutputs(uncompared, p.getPublishedPath, skipReplicas)
-	if err != nil {
+	sealed := selectItems(candidates, func(c *candidate) bool { return c.sealedPath != "" }) // first, since another part may publish them
+	if err := p.compareOutputs(sealed, func(c *candidate) string { return c.sealedPath }, skipReplicas); err != nil {
 		return nil, err
 	}
-	for index, c := range uncompared {
-		c.compared = compared[index]
+	for _, c := range sealed {
+		if slices.ContainsFunc(c.compared, lacksContent) {
+			c.compared = nil
+		} else {
+			c.result = outputSealed
+		}
+	}
+	uncompared := selectItems(candidates, func(c *candidate) bool { return c.compared == nil })
+	if err := p.compareOutputs(uncompared, func(c *candidate) string { return p.getPublishedPath(c.output) }, skipReplicas); err != nil {
+		return nil, err
 	}
 	for _, c := range candidates {
 		if c.result == outputUnsealed && p.isPublished(c) {
@@ -161,24 +146,16 @@ func (p *pipeline) findUnchanged(candidates []*candidate) (changed []*candidate,
 
 // discardRepetitions deletes what was staged of each output that this attempt has written again exactly as it is published.
 func (p *pipeline) discardRepetitions(candidates []*candidate) error {
-	var stagedPaths []string
-	for _, c := range candidates {
-		if c.result == outputPublished && c.isComplete && c.isFromAttempt && p.watch != nil {
-			stagedPaths = append(stagedPaths, p.getStagedPath(c.output))
+	repeated := selectItems(candidates, func(c *candidate) bool {
+		return c.result == outputPublished && c.isComplete && c.isFromAttempt && p.watch != nil
+	})
+	remotes, err := statItems(p.operation, repeated, p.getStagedPath)
+	for index, remote := range remotes {
+		if err == nil && remote.Type != "" && !p.hasTemporarySource(repeated[index].name) {
+			err = p.session.DiscardStaged(p.ctx, p.getStagedPath(repeated[index]))
 		}
 	}
-	for page := range slices.Chunk(stagedPaths, maxPageEntries) {
-		remotes, err := p.statPaths(p.ctx, page, false)
-		for index, remote := range remotes {
-			if name := p.getRelativePath(getFinalPath(page[index])); err == nil && remote.Type != "" && !p.hasTemporarySource(name) {
-				err = p.session.DiscardStaged(p.ctx, page[index])
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // isPublished reports whether the remote output has all that c has, so that c is no new version.
@@ -202,48 +179,29 @@ func (p *pipeline) sealOutputs(candidates []*candidate) error {
 	if err := p.compareAndSeal(candidates); err != nil {
 		return err
 	}
-	return p.compareAndSeal(slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !c.isPrepared || c.err != nil }))
-}
-
-// readStagedVersions returns the version of each candidate's staged tree if other shards may change that, and otherwise zeros.
-func (p *pipeline) readStagedVersions(candidates []*candidate) ([]exnode.Version, error) {
-	versions := make([]exnode.Version, len(candidates))
-	for start := 0; start < len(candidates) && p.isSharded(); start += maxPageEntries {
-		var paths []string
-		for _, c := range candidates[start:min(start+maxPageEntries, len(candidates))] {
-			paths = append(paths, p.getStagedPath(c.output))
-		}
-		remotes, err := p.statPaths(p.ctx, paths, false)
-		if err != nil {
-			return nil, err
-		}
-		for index, remote := range remotes {
-			versions[start+index] = max(1, remote.Version, remote.Tree.Version)
-		}
-	}
-	return versions, nil
+	return p.compareAndSeal(selectItems(candidates, func(c *candidate) bool { return c.isPrepared && c.err == nil }))
 }
 
 func (p *pipeline) compareAndSeal(candidates []*candidate) error {
-	versions, err := p.readStagedVersions(candidates)
-	if err != nil {
+	if p.isSharded() {
+		remotes, err := statItems(p.operation, candidates, p.getStagedPath)
+		if err != nil {
+			return err
+		}
+		for index, remote := range remotes {
+			candidates[index].stagedVersion = max(1, remote.Version, remote.Tree.Version)
+		}
+	}
+	if err := p.compareOutputs(candidates, p.getStagedPath, skipReplicas); err != nil {
 		return err
 	}
-	staged, err := p.compareOutputs(candidates, p.getStagedPath, skipReplicas)
-	if err != nil {
-		return err
-	}
-	var seals errgroup.Group
-	seals.SetLimit(maxConcurrentSeals)
-	for index, c := range candidates {
-		seals.Go(func() error {
-			if c.err = p.sealOutput(c, staged[index], versions[index]); c.err != nil {
-				c.err = fmt.Errorf("publishing %s: %w", p.getPublishedPath(c.output), c.err)
-			}
-			return nil
-		})
-	}
-	_ = seals.Wait() // each candidate has its error
+	_ = updateEach(candidates, func(c *candidate) error { // each candidate has its error
+		if c.err = p.sealOutput(c); c.err != nil {
+			c.err = fmt.Errorf("publishing %s: %w", p.getPublishedPath(c.output), c.err)
+		}
+		c.compared = nil
+		return nil
+	})
 	return p.session.Err()
 }
 
@@ -271,12 +229,12 @@ func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
 	return len(directories) > 0, nil
 }
 
-// sealOutput takes a result of readStagedVersions from before the comparisons in staged.
-func (p *pipeline) sealOutput(c *candidate, staged []task, version exnode.Version) error {
+// sealOutput follows the comparison of c with its staged version.
+func (p *pipeline) sealOutput(c *candidate) error {
 	part := session.Part{
-		EntryCount: int64(len(staged)), NeedsEveryPart: c.needsEveryPart, IfVersion: version, IsIdentical: p.isIdenticalToSource,
+		EntryCount: int64(len(c.compared)), NeedsEveryPart: c.needsEveryPart, IfVersion: c.stagedVersion, IsIdentical: p.isIdenticalToSource,
 	}
-	for _, t := range staged {
+	for _, t := range c.compared {
 		switch part.ByteCount += t.Size(); {
 		case t.IsDir() || t.hasContent():
 		case p.assignShare(&t) && (t.piece == nil || !p.hasSentPiece(t)):
@@ -291,7 +249,7 @@ func (p *pipeline) sealOutput(c *candidate, staged []task, version exnode.Versio
 	if len(c.unstaged) > 0 || c.awaitsShards || c.result == outputPublished {
 		return nil
 	} else if !c.isPrepared {
-		hasChanged, err := p.prepareStaged(staged)
+		hasChanged, err := p.prepareStaged(c.compared)
 		if c.isPrepared = hasChanged && p.isSharded(); err != nil || c.isPrepared {
 			return err
 		}
@@ -345,12 +303,7 @@ func (p *pipeline) discardStaleEntries(staged []task) error {
 			stalePaths = append(stalePaths, remote.Path)
 		}
 	}
-	var discards errgroup.Group
-	discards.SetLimit(maxPageEntries)
-	for _, stalePath := range stalePaths {
-		discards.Go(func() error { return p.session.DiscardStaged(p.ctx, stalePath) })
-	}
-	return discards.Wait()
+	return updateEach(stalePaths, func(stalePath string) error { return p.session.DiscardStaged(p.ctx, stalePath) })
 }
 
 // isIdenticalToSource is as in [session.Part].

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 
@@ -70,31 +69,24 @@ func (l *removalLog) getTotals() (totals Result) {
 // checkRemovedFiles fails the Put if the cluster no longer has a file whose source it has removed, at any path.
 // Such files leave the totals. All stages must be idle.
 func (p *pipeline) checkRemovedFiles() error {
-	var lost entryCount
-	for file, err := range p.listLostFiles() {
-		if err != nil {
-			return err
-		}
-		lost.addEntry(p.getRemotePath(file.relativePath))
+	lost, err := p.listLostFiles()
+	for _, file := range lost {
 		p.totals.countFile(-1, file.size, file.isExpiring)
 	}
-	if lost.count > 0 {
-		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; see: depotfs trash ls %q", lost.count, lost.firstPath, p.root))
+	if len(lost) > 0 {
+		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; "+
+			"see: depotfs trash ls %q", len(lost), p.getRemotePath(lost[0].relativePath), p.root))
 	}
-	return nil
+	return err
 }
 
-// listLostFiles yields the removed files that the cluster has at no path. All stages must be idle.
-func (p *pipeline) listLostFiles() iter.Seq2[removedFile, error] {
-	return mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles)
+// listLostFiles returns the removed files that the cluster has at no path. All stages must be idle.
+func (p *pipeline) listLostFiles() ([]removedFile, error) {
+	return collectItems(mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles))
 }
 
 func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost []removedFile, _ error) {
-	var paths []string
-	for _, file := range files {
-		paths = append(paths, p.getRemotePath(file.relativePath))
-	}
-	remotes, err := p.statPaths(ctx, paths, false)
+	remotes, err := statItems(p.operation, files, func(file removedFile) string { return p.getRemotePath(file.relativePath) })
 	for index, remote := range remotes {
 		if remote.Content == files[index].content || remote.OutputPath != "" && remote.LinkRevision == files[index].linkRevision {
 			continue

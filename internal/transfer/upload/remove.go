@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
@@ -204,23 +203,18 @@ func (p *pipeline) removeSource(r removal, tasks []task) (*localsource.Entry, er
 
 // requestReceipts tells the catalog whether the saved copies of files are about to be the only ones.
 func (p *pipeline) requestReceipts(files []task, isRemoved bool) error {
-	var requests errgroup.Group
-	requests.SetLimit(maxConcurrentSeals)
-	for _, t := range files {
-		requests.Go(func() error {
-			attributes, err := readAttributes(t.Entry)
-			if err != nil {
-				return err
-			} else if isRemoved {
-				attributes.SourceFingerprint = fingerprint.MarkForRemoval(t.Fingerprint())
-			}
-			if err = p.session.RequestReceipt(p.ctx, p.getTaskPath(t), t.saved.Content, attributes); connect.CodeOf(err) == connect.CodeAborted {
-				return errNoLongerSaved
-			}
+	return updateEach(files, func(t task) error {
+		attributes, err := readAttributes(t.Entry)
+		if err != nil {
 			return err
-		})
-	}
-	return requests.Wait()
+		} else if isRemoved {
+			attributes.SourceFingerprint = fingerprint.MarkForRemoval(t.Fingerprint())
+		}
+		if err = p.session.RequestReceipt(p.ctx, p.getTaskPath(t), t.saved.Content, attributes); connect.CodeOf(err) == connect.CodeAborted {
+			return errNoLongerSaved
+		}
+		return err
+	})
 }
 
 func (p *pipeline) unlinkSource(r removal, tasks []task) error {

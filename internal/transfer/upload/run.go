@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -77,8 +76,7 @@ func (p *pipeline) updateParts() error {
 		return err
 	}
 	clear(p.sealedPaths)
-	var seals errgroup.Group
-	seals.SetLimit(maxConcurrentSeals)
+	var emptyPaths []string
 	for _, listed := range staged {
 		name, state := p.getRelativePath(string(listed.GetPath())), listed.GetState()
 		if state == pb.OutputState_OUTPUT_STATE_FAILED {
@@ -89,19 +87,16 @@ func (p *pipeline) updateParts() error {
 		}
 		if state == pb.OutputState_OUTPUT_STATE_SEALING || state == pb.OutputState_OUTPUT_STATE_STAGED && !listed.GetHasOwnEntry() &&
 			p.hasPassed(name) {
-			seals.Go(func() error {
-				_, err := p.session.Seal(p.ctx, string(listed.GetPath()), session.Part{IsIdentical: p.isIdenticalToSource})
-				if connect.CodeOf(err) == connect.CodeNotFound { // it was discarded after the listing
-					return nil
-				}
-				return err
-			})
+			emptyPaths = append(emptyPaths, string(listed.GetPath()))
 		}
 	}
-	if err := seals.Wait(); !errors.Is(err, session.ErrContested) {
+	return updateEach(emptyPaths, func(outputPath string) error {
+		_, err := p.session.Seal(p.ctx, outputPath, session.Part{IsIdentical: p.isIdenticalToSource})
+		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, session.ErrContested) { // it may be discarded after the listing
+			return nil
+		}
 		return err
-	}
-	return nil
+	})
 }
 
 // recordSealed takes an output that is sealed or published as it is.

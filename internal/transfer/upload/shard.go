@@ -176,20 +176,6 @@ func (p *pipeline) hasShare(t task) bool {
 	return found
 }
 
-// selectOwnRemotes returns remotes with a zero entry for each task of page whose replicas another shard checks.
-func (p *pipeline) selectOwnRemotes(page []task, remotes []listing.Entry) []listing.Entry {
-	if !p.share.IsDivided() {
-		return remotes
-	}
-	own := make([]listing.Entry, len(remotes))
-	for index, t := range page {
-		if piece, found := p.findPiece(t); found && piece.Index == 0 {
-			own[index] = remotes[index]
-		}
-	}
-	return own
-}
-
 // ownsOutput reports whether this shard publishes o and removes its source during a watch.
 func (p *pipeline) ownsOutput(o *output) bool { return p.share.Owns(p.getPublishedPath(o)) }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -31,23 +32,6 @@ var getSnapshotSlots = sync.OnceValue(func() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(min(64, max(1, budget.Get().LocalFiles/4))))
 })
 
-// snapshot is one true version of a file that may be growing. It needs no timestamps. A first pass hashes the
-// file until a read reaches its end, which shows its length at that moment. The upload is the second pass, and
-// fails unless it finds the same digests. Every byte then had its value both before and after that moment.
-type snapshot struct {
-	data    io.ReaderAt
-	size    int64
-	extents []hashedRange
-}
-
-func (s snapshot) listExtents(yield func(*replicate.Extent, error) bool) {
-	for _, hashed := range s.extents {
-		if !yield(&replicate.Extent{Offset: hashed.start, Length: hashed.end - hashed.start, Digest: hashed.digest, Data: s.data}, nil) {
-			return
-		}
-	}
-}
-
 // shrinkDetector reports the end of a file as a change. A snapshot's second pass reads only what the first has found.
 type shrinkDetector struct{ *os.File }
 
@@ -59,30 +43,34 @@ func (d shrinkDetector) ReadAt(buffer []byte, offset int64) (int, error) {
 	return byteCount, err
 }
 
-// takeSnapshot makes the first pass over file, from offset on. statedSize is the length in its status.
-func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extentSize int64) (snapshot, error) {
-	taken := snapshot{data: shrinkDetector{file}, size: offset}
+// takeSnapshot makes s one true version of a file that may be growing, from its skippedBytes on. It needs no timestamps. A first
+// pass hashes the file until a read reaches its end, which shows its length at that moment. The upload is the second pass, and fails
+// unless it finds the same digests. Every byte then had its value both before and after that moment. statedSize is from its status.
+func (s *sourceFile) takeSnapshot(ctx context.Context, file *os.File, statedSize, extentSize int64) error {
+	var extents []*replicate.Extent
+	s.data, s.size = shrinkDetector{file}, s.skippedBytes
 	for isAtEnd := false; !isAtEnd; {
-		extent, err := hashRange(ctx, file, taken.size, extentSize)
+		extent, err := hashRange(ctx, file, s.size, extentSize)
 		if err != nil {
-			return snapshot{}, err
-		}
-		if extent.End() > 2*statedSize+maxExtraGrowth {
-			return snapshot{}, fmt.Errorf("%s grows faster than it can be read: %w", file.Name(), localsource.ErrChanged)
-		}
-		taken.size, isAtEnd = extent.End(), extent.Length < extentSize
-		if extent.Length > 0 {
-			taken.extents = append(taken.extents, hashedRange{byteRange{extent.Offset, extent.End()}, extent.Digest})
+			return err
+		} else if extent.End() > 2*statedSize+maxExtraGrowth {
+			return fmt.Errorf("%s grows faster than it can be read: %w", file.Name(), localsource.ErrChanged)
+		} else if s.size, isAtEnd = extent.End(), extent.Length < extentSize; extent.Length > 0 {
+			extents = append(extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
 		}
 	}
-	if offset == 0 && taken.size <= maxBufferedSnapshotBytes {
-		content := make([]byte, taken.size)
-		if _, err := taken.data.ReadAt(content, 0); err != nil {
-			return snapshot{}, err
+	if s.skippedBytes == 0 && s.size <= maxBufferedSnapshotBytes {
+		content := make([]byte, s.size)
+		if _, err := s.data.ReadAt(content, 0); err != nil {
+			return err
 		}
-		taken.data = bytes.NewReader(content)
+		s.data = bytes.NewReader(content)
 	}
-	return taken, nil
+	for _, extent := range extents {
+		extent.Data = s.data
+	}
+	s.extents = withoutErrors(slices.Values(extents))
+	return nil
 }
 
 // saveSnapshot saves the current version of the regular file that an earlier attempt failed to save.
@@ -123,29 +111,25 @@ func (p *pipeline) saveSnapshot(request sendRequest, earlier sentVersion, reuses
 
 // newSnapshotSource makes the first pass over file, which entry has opened.
 func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string, file *os.File, reusesPrefix bool) (*sourceFile, error) {
-	remotes, err := p.statPaths(p.ctx, []string{remotePath}, true)
+	remotes, err := p.reader.StatPaths(p.ctx, []string{remotePath}, true)
 	if err != nil {
 		return nil, err
 	}
-	comparisons := []comparison{newMismatch(&remotes[0].File)}
+	source := &sourceFile{path: remotePath, comparison: newMismatch(&remotes[0].File)}
 	if reusesPrefix && !p.isSuccessorOfRemoved(entry, remotes[0]) {
-		if comparisons[0].prefix, err = p.findPrefix(p.ctx, entry, file, remotes[0]); err != nil {
+		if source.prefix, err = p.findPrefix(p.ctx, entry, file, remotes[0]); err != nil {
 			return nil, err
 		}
 	}
-	if err := p.confirmWithDepots(p.ctx, comparisons, remotes, rereadReplicas); err != nil {
+	if err := p.confirmWithDepots(p.ctx, remotes, rereadReplicas, func(int) *comparison { return &source.comparison }); err != nil {
 		return nil, err
 	}
-	prefix := comparisons[0].prefix
-	taken, err := takeSnapshot(p.ctx, file, prefix.getLength(), entry.Size(), p.options.chooseExtentSize(entry.Size(), p.session.GetDepotFreeBytes()))
-	if err != nil {
+	prefix := source.prefix
+	source.skippedBytes = prefix.getLength()
+	extentSize := p.options.chooseExtentSize(entry.Size(), p.session.GetDepotFreeBytes())
+	if err := source.takeSnapshot(p.ctx, file, entry.Size(), extentSize); err != nil {
 		return nil, err
-	}
-	source := &sourceFile{
-		path: remotePath, comparison: comparisons[0],
-		size: taken.size, data: taken.data, extents: taken.listExtents, skippedBytes: prefix.getLength(),
-	}
-	if source.checksums, err = computeSmallMD5(taken.data, taken.size); err != nil { // between the two passes, which must agree
+	} else if source.checksums, err = computeSmallMD5(source.data, source.size); err != nil { // between the two passes, which must agree
 		return nil, err
 	}
 	if prefix != nil { // nothing sends these bytes, so they get their second pass here
@@ -153,7 +137,7 @@ func (p *pipeline) newSnapshotSource(entry *localsource.Entry, remotePath string
 			return nil, err
 		}
 	}
-	if source.attributes, err = readSnapshotAttributes(entry, file, taken.size); prefix != nil && prefix.remote.Size == taken.size {
+	if source.attributes, err = readSnapshotAttributes(entry, file, source.size); prefix != nil && prefix.remote.Size == source.size {
 		source.comparison, source.extents = p.options.newMatch(source.attributes, &prefix.remote.File), nil
 	}
 	return source, err

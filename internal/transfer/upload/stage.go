@@ -3,8 +3,10 @@ package upload
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/internal/base/budget"
@@ -132,4 +134,40 @@ func splitIntoPages[Item any](items iter.Seq[Item], getSize func(Item) int64) it
 			yield(page, weight)
 		}
 	}
+}
+
+func mapItems[Item, Result any](items []Item, convert func(Item) Result) []Result {
+	results := make([]Result, len(items))
+	for index, item := range items {
+		results[index] = convert(item)
+	}
+	return results
+}
+
+func selectItems[Item any](items []Item, isSelected func(Item) bool) []Item {
+	return slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return !isSelected(item) })
+}
+
+// collectItems stops at the first error.
+func collectItems[Item any](items iter.Seq2[Item, error]) (collected []Item, _ error) {
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		collected = append(collected, item)
+	}
+	return collected, nil
+}
+
+// maxConcurrentUpdates is enough for the seals and receipts of small files to share requests.
+const maxConcurrentUpdates = 4096
+
+// updateEach calls sendUpdate concurrently for all items, and returns the first error.
+func updateEach[Item any](items []Item, sendUpdate func(Item) error) error {
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	for _, item := range items {
+		updates.Go(func() error { return sendUpdate(item) })
+	}
+	return updates.Wait()
 }

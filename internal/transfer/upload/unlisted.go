@@ -17,26 +17,22 @@ func getUnlistedName(directory *localsource.Entry) string {
 
 // declareUnlisted leaves a directory unfinished, of which a walk has not read every entry.
 func (p *pass) declareUnlisted(relativePath string) {
-	directory := p.declarations.addWork(relativePath)
+	p.declarations.addWork(relativePath).HasUnknownNames = true
 	if entry, err := p.tree.Lookup(relativePath); err == nil {
-		directory.Names = append(directory.Names, getUnlistedName(entry))
+		p.declarations.declareNames(relativePath, getUnlistedName(entry))
 	}
-	directory.HasUnknownNames = true
 }
 
-// confirmListed takes a directory that is being walked. The catalog applies it before any declareUnlisted of the same walk.
+// confirmListed takes an entry that a walk has found. The catalog applies that before any declareUnlisted of the same walk.
+// Its parent may be a copy, at the same local path, of a directory that could not be listed. An empty copy does not count,
+// because cp leaves that for a directory that it cannot read.
 func (d *declarations) confirmListed(entry *localsource.Entry) {
-	if d.marked[entry.RelativePath] {
-		directory := d.getDirectory(entry.RelativePath)
-		directory.ConfirmedNames = append(directory.ConfirmedNames, getUnlistedName(entry))
+	if entry.IsDir() {
+		d.confirmNames(entry.RelativePath, getUnlistedName(entry))
 	}
-}
-
-// confirmListedCopy takes an entry that a walk has found. Its directory may be a copy, at the same local path, of one that could not
-// be listed. An empty one does not count, because cp leaves that for a directory that it cannot read.
-func (d *declarations) confirmListedCopy(entry *localsource.Entry) {
-	if parentPath := localsource.GetParent(entry.RelativePath); entry.RelativePath != "" && d.marked[parentPath] && !d.getDirectory(parentPath).hasListedEntry {
-		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames, parent.hasListedEntry = append(parent.ConfirmedNames, unlistedPrefix), true
+	parentPath := localsource.GetParent(entry.RelativePath)
+	if entry.RelativePath != "" && d.marked[parentPath] && !d.getDirectory(parentPath).hasListedEntry {
+		d.getDirectory(parentPath).hasListedEntry = true
+		d.confirmNames(parentPath, unlistedPrefix)
 	}
 }

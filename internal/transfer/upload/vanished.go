@@ -24,7 +24,7 @@ func (p *pipeline) withdrawVanished() error {
 			outermost = localsource.GetParent(outermost)
 		}
 		if _, isKnown := isPartlySaved[outermost]; !isKnown && outermost != relativePath {
-			remotes, err := p.statPaths(p.ctx, []string{p.getRemotePath(outermost)}, false)
+			remotes, err := p.reader.StatPaths(p.ctx, []string{p.getRemotePath(outermost)}, false)
 			if err != nil {
 				return err
 			} else if isPartlySaved[outermost] = remotes[0].Tree.Files > 0 || remotes[0].Tree.HasUncountedEntries; isPartlySaved[outermost] {

@@ -90,7 +90,7 @@ func newWatch(tree *localsource.Tree, options WatchOptions) *watch {
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.MinAge, OnChange: w.recordChange, OnGone: w.recordGone,
 		OnError: w.reportOnce})
 	w.sender = stage[queuedFile]{processBatch: w.sendQueued, maxBatchSize: maxPageEntries}
-	w.publisher = stage[queuedOutput]{processBatch: w.sealQueued, maxBatchSize: maxConcurrentSeals}
+	w.publisher = stage[queuedOutput]{processBatch: w.sealQueued, maxBatchSize: maxConcurrentUpdates}
 	return w
 }
 

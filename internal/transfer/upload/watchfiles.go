@@ -37,14 +37,9 @@ func (w *watch) openRootDirectory() error {
 	if !w.tree.IsDirectory() || w.hasSucceeded() {
 		return nil
 	}
-	d := newDeclarations(w.marked)
-	w.addImplicitRoot(d)
-	if root, err := w.tree.Lookup(""); err == nil {
-		compared, err := w.compareAll([]task{{Entry: root}}, skipReplicas)
-		if err != nil {
-			return err
-		}
-		w.addTask(d, compared[0], false)
+	d, err := w.declareDirectories(nil)
+	if err != nil {
+		return err
 	}
 	d.addWork("")
 	d.openDirectories()
@@ -134,7 +129,7 @@ func (w *watch) compareBatch(batch []task) ([]task, error) {
 			ordinary = append(ordinary, t)
 		} else {
 			published = append(published, o.newTask(t.Entry, w.getPublishedPath(o)))
-			staged = append(staged, o.newTask(t.Entry, w.getStagedPath(o)))
+			staged = append(staged, o.newTask(t.Entry, w.session.GetStagedPath(w.getPublishedPath(o))))
 		}
 	}
 	var comparisons errgroup.Group

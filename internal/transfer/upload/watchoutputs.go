@@ -131,10 +131,7 @@ func (w *watch) sealQueued(queued []queuedOutput) {
 
 // excludePublished keeps a shard from staging an output again that its owner has published between the two comparisons.
 func (w *watch) excludePublished(candidates []*candidate) error {
-	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return len(c.unstaged) == 0 })
-	for _, c := range candidates {
-		c.compared = nil
-	}
+	candidates = selectItems(candidates, func(c *candidate) bool { return len(c.unstaged) > 0 })
 	_, err := w.findUnchanged(candidates)
 	for _, c := range candidates {
 		if c.result == outputPublished {
