@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 const (
@@ -33,6 +34,10 @@ type task struct {
 	remotePath string
 	remote     remoteStatus
 	piece      *byteRange // if set, the other bytes are left to other shards
+	// declaration, if set, is the last one of the tree, for which the commit waits.
+	declaration *session.Declaration
+	// requiresStableSource makes the send stage fail if the file changes or has a writer. Otherwise it is then saved as it is.
+	requiresStableSource bool
 }
 
 // remoteStatus is what the stages need of a remote entry, whatever its content. It is zero for an unused path.

@@ -10,7 +10,8 @@ import (
 )
 
 // duplicateCheckDelay spares a short Put the request, and lets the commands that one script has started open their uploads.
-const duplicateCheckDelay = 2 * time.Second
+// A Put that is only slow because the managers are busy must not add to their load, so it also needs enough left to send.
+const duplicateCheckDelay, minDuplicateBytes, minDuplicateFiles = 2 * time.Second, 8 << 20, 1024
 
 // reportTakeover follows the opening of the session. root is the destination before that.
 func (p *pipeline) reportTakeover(root exnode.File) {
@@ -29,6 +30,9 @@ func (p *pipeline) startDuplicateCheck() (stop func()) {
 	finished := make(chan struct{})
 	timer := time.AfterFunc(duplicateCheckDelay, func() {
 		defer close(finished)
+		if at := p.getProgress(); p.watch == nil && at.TotalBytes-at.Bytes < minDuplicateBytes && at.TotalFiles-at.Files < minDuplicateFiles {
+			return
+		}
 		listed, _ := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)}) // only the notice depends on it
 		uploads := listed.GetUploads()
 		ownIndex := slices.IndexFunc(uploads, func(upload *pb.UploadInfo) bool { return upload.GetId() == uint64(p.session.GetUploadID()) })

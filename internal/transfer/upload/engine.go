@@ -120,7 +120,7 @@ func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Engine{
 		cluster: cluster, reader: listing.Reader{Files: cluster.Files, OmitReplicas: true}, cancel: cancel,
-		shared: newSessionPool(ctx, cluster), md5s: newMD5Budget(),
+		shared: &sessionPool{ctx: ctx, cluster: cluster}, md5s: newMD5Budget(),
 	}
 }
 

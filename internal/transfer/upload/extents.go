@@ -75,17 +75,6 @@ func withoutErrors[T any](values iter.Seq[T]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) { values(func(value T) bool { return yield(value, nil) }) }
 }
 
-// listDigests yields the range and digest of each of the extents, which are stored.
-func listDigests(extents []*replicate.Extent) iter.Seq2[exnode.Extent, error] {
-	return func(yield func(exnode.Extent, error) bool) {
-		for _, extent := range extents {
-			if !yield(exnode.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest}, nil) {
-				return
-			}
-		}
-	}
-}
-
 // warnOfTinyExtents sends a notice, once, if the chosen extent size cuts byteCount bytes into so many
 // extents that it probably lacks a unit.
 func (r *reporter) warnOfTinyExtents(byteCount int64) {

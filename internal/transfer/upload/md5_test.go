@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
-	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
 // countingReader counts the bytes that are read from it.
@@ -100,20 +101,20 @@ func TestInlineMD5IsExactForAnyOrderOfReads(t *testing.T) {
 
 func TestSecondReadOfASmallFileFindsAnyChange(t *testing.T) {
 	content := []byte("first extent, second extent")
-	var sent []*replicate.Extent
+	var sent []exnode.Extent
 	for _, part := range []byteRange{{0, 13}, {13, int64(len(content))}} {
 		extent, err := hashRange(t.Context(), bytes.NewReader(content), part.start, part.end-part.start)
 		require.NoError(t, err)
-		sent = append(sent, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
+		sent = append(sent, extent)
 	}
-	checksums, err := rereadSmallFile(t.Context(), bytes.NewReader(content), int64(len(content)), listDigests(sent))
+	checksums, err := rereadSmallFile(t.Context(), bytes.NewReader(content), int64(len(content)), withoutErrors(slices.Values(sent)))
 	require.NoError(t, err)
 	expected := md5.Sum(content)
 	require.Equal(t, expected[:], checksums.GetMd5())
 	for index := range content {
 		changed := bytes.Clone(content)
 		changed[index]++
-		_, err := rereadSmallFile(t.Context(), bytes.NewReader(changed), int64(len(content)), listDigests(sent))
+		_, err := rereadSmallFile(t.Context(), bytes.NewReader(changed), int64(len(content)), withoutErrors(slices.Values(sent)))
 		require.ErrorIs(t, err, errMismatch)
 	}
 }

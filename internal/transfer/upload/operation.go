@@ -92,7 +92,7 @@ func getUploadKind(isTree bool) pb.UploadKind {
 
 func (o *operation) openSession(upload session.Options) (err error) {
 	upload.Root, upload.Policy, upload.OnWait = o.root, o.options.getPolicy(), o.reportWait
-	upload.GetProgress = o.counter.encodeProgress
+	upload.GetProgress = o.encodeProgress
 	o.session, err = session.Open(o.ctx, o.cluster, upload)
 	return err
 }

@@ -346,7 +346,8 @@ func (p *pass) sendPlan() error {
 			}
 		}
 		o := t.output
-		p.sendTask(sendRequest{task: t, declaration: p.declarations.last}, func(version sentVersion, err error) { p.recordSent(version, o, err) })
+		t.declaration = p.declarations.last
+		p.sendTask(t, func(version sentVersion, err error) { p.recordSent(version, o, err) })
 		p.tasks[index] = task{}
 	}
 	if !p.hasRun() && !p.isSharded() && !p.options.RemoveSource && !hasLaterDeclarations && !p.needsRepeat.Load() {

@@ -11,11 +11,14 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
+func (o *operation) listExtents(content exnode.ContentID, size int64) iter.Seq2[exnode.Extent, error] {
+	file := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: content, Size: size}
+	return o.reader.Extents(o.ctx, listing.Entry{File: file})
+}
+
 // listPendingExtents yields the extents that an interrupted upload has registered for content.
 func (o *operation) listPendingExtents(content exnode.ContentID) iter.Seq2[exnode.Extent, error] {
-	// A pending file has no size yet, so its extents are read until the catalog has no more.
-	pending := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: content, Size: math.MaxInt64}
-	return o.reader.Extents(o.ctx, listing.Entry{File: pending})
+	return o.listExtents(content, math.MaxInt64) // a pending file has no size yet, so they are read until the catalog has no more
 }
 
 // findDamagedExtents checks the extents that an interrupted upload has registered for content, as those
@@ -31,17 +34,13 @@ func (o *operation) findDamagedExtents(content exnode.ContentID) ([]*replicate.E
 			return nil, err
 		}
 		if sites, isDamaged := sitesByOffset[extent.Offset]; isDamaged {
+			intact := selectItems(extent.Replicas, func(replica exnode.Replica) bool { return slices.Contains(sites, replica.Depot.Site) })
 			damaged = append(damaged, &replicate.Extent{
-				Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sites: sites, Sources: selectReplicas(extent, sites),
+				Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sites: sites, Sources: intact,
 			})
 		}
 	}
 	return damaged, nil
-}
-
-// selectReplicas returns the replicas of extent at sites.
-func selectReplicas(extent exnode.Extent, sites []exnode.Site) []exnode.Replica {
-	return slices.DeleteFunc(extent.Replicas, func(replica exnode.Replica) bool { return !slices.Contains(sites, replica.Depot.Site) })
 }
 
 // resumedFile is what remains to be sent of a local file.

@@ -76,7 +76,7 @@ func (p *pipeline) resumePendingFile(remotePath string, content exnode.ContentID
 }
 
 // startPiece is startFile for a source that setExtents has given the remainder of a piece. The source then counts as a file of that length.
-func (p *pipeline) startPiece(request sendRequest, source *sourceFile, onDone func(sentVersion, error)) {
+func (p *pipeline) startPiece(request task, source *sourceFile, onDone func(sentVersion, error)) {
 	source.joinPiece = func(file *session.File) (session.Saved, error) { return p.joinPiece(request, file) }
 	source.reader.md5.giveUp()
 	source.size, source.skippedBytes = request.getSentSize(), source.skippedBytes-(request.Size()-request.getSentSize())
@@ -86,8 +86,8 @@ func (p *pipeline) startPiece(request sendRequest, source *sourceFile, onDone fu
 }
 
 // joinPiece commits the whole file if pending is its last piece. Otherwise its result is zero.
-func (p *pipeline) joinPiece(request sendRequest, pending *session.File) (session.Saved, error) {
-	entry, remotePath := request.Entry, p.getTaskPath(request.task)
+func (p *pipeline) joinPiece(request task, pending *session.File) (session.Saved, error) {
+	entry, remotePath := request.Entry, p.getTaskPath(request)
 	registered, result, err := pending.JoinPiece(func() (*pb.Piece, error) {
 		piece := &pb.Piece{SourceVersion: entry.EncodeSharedVersion(), FileSize: entry.Size(), NeedsReread: !entry.HasReliableTimes()}
 		return piece, checkEntry(entry, request.requiresStableSource)
@@ -98,7 +98,7 @@ func (p *pipeline) joinPiece(request sendRequest, pending *session.File) (sessio
 		p.sentPieces.Store(remotePath, sentPiece{registered.Content, entry.EncodeSharedVersion()})
 		return session.Saved{}, nil
 	}
-	source, _ := p.newSourceFile(request.task) // only a symbolic link can fail
+	source, _ := p.newSourceFile(request) // only a symbolic link can fail
 	source.declaration, source.data, source.skippedBytes = request.declaration, entry, entry.Size()
 	source.checkSource = func() error {
 		if result.GetNeedsReread() {

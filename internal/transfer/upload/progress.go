@@ -3,8 +3,11 @@ package upload
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // Progress is the state of an upload. A total is zero while it is unknown.
@@ -33,45 +36,54 @@ type Action struct {
 
 // reporter serialises the callbacks of one upload.
 type reporter struct {
-	options  Options
-	mutex    sync.Mutex
-	progress Progress
-	counter  progressCounter
+	options       Options
+	callbackMutex sync.Mutex
+
+	// progressMutex is never held during a callback, so that a blocked one cannot delay a heartbeat.
+	progressMutex sync.Mutex
+	progress      Progress
+	storedBytes   atomic.Int64
 
 	tinyExtentsOnce sync.Once
 }
 
-func (r *reporter) addProgress(change Progress) {
-	r.counter.totalBytes.Add(change.TotalBytes)
-	r.counter.doneBytes.Add(change.Bytes)
-	if r.options.OnProgress == nil {
-		return
+// invokeCallback does nothing if callback is nil.
+func invokeCallback[Value any](r *reporter, callback func(Value), value Value) {
+	if callback != nil {
+		r.callbackMutex.Lock()
+		defer r.callbackMutex.Unlock()
+		callback(value)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+}
+
+func (r *reporter) sendNotice(message string)  { invokeCallback(r, r.options.OnNotice, message) }
+func (r *reporter) reportAction(action Action) { invokeCallback(r, r.options.OnAction, action) }
+
+func (r *reporter) addProgress(change Progress) {
+	r.progressMutex.Lock()
 	r.progress.add(change)
-	r.options.OnProgress(r.progress)
+	if r.progressMutex.Unlock(); r.options.OnProgress != nil {
+		invokeCallback(r, func(r *reporter) { r.options.OnProgress(r.getProgress()) }, r)
+	}
 }
 
 func (r *reporter) addBytes(byteCount int64) {
-	r.counter.storedBytes.Add(byteCount)
+	r.storedBytes.Add(byteCount)
 	r.addProgress(Progress{Bytes: byteCount})
 }
 
-func (r *reporter) sendNotice(message string) {
-	if r.options.OnNotice != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.options.OnNotice(message)
-	}
+func (r *reporter) getProgress() Progress {
+	r.progressMutex.Lock()
+	defer r.progressMutex.Unlock()
+	return r.progress
 }
 
-func (r *reporter) reportAction(action Action) {
-	if r.options.OnAction != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.options.OnAction(action)
+// encodeProgress returns what a heartbeat reports, which is nil until the upload has found or stored a byte.
+func (r *reporter) encodeProgress() *pb.UploadProgress {
+	if progress := r.getProgress(); progress.Bytes != 0 || progress.TotalBytes != 0 {
+		return &pb.UploadProgress{DoneBytes: progress.Bytes, TotalBytes: progress.TotalBytes, StoredBytes: r.storedBytes.Load()}
 	}
+	return nil
 }
 
 func (r *reporter) reportWait(reason error) {

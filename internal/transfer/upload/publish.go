@@ -30,7 +30,8 @@ const (
 // candidate is one survey of an output. The stage reads only the fields of the output that never change.
 type candidate struct {
 	*output
-	entries []*localsource.Entry // each directory before its contents
+	entries             []*localsource.Entry // each directory before its contents
+	surveyedChangeCount int                  // only in a watch
 	// compared has the last comparisons of the entries. findUnchanged takes them to be those with the published output.
 	compared []task
 	// stagedVersion, if set, is that of the staged tree before its comparison. Other shards may change that tree.

@@ -34,6 +34,7 @@ type put struct {
 	ownName  string
 	watch    *watch // nil without Options.Watch
 	removals removalLog
+	notices  sync.Map // the subjects of sendNoticeOnce
 
 	// marked has the directories that have a mark and are not known to be closed.
 	marked map[string]bool
@@ -314,4 +315,10 @@ func (p *pipeline) measureTree(isNeeded func() bool) (byteCount int64) {
 	}
 	p.firstWalk = entries
 	return byteCount
+}
+
+func (p *pipeline) sendNoticeOnce(subject, message string) {
+	if _, isSent := p.notices.LoadOrStore(subject, nil); !isSent {
+		p.sendNotice(message)
+	}
 }

@@ -16,8 +16,7 @@ import (
 type removalLog struct {
 	// candidatePaths has the relative path of each source that the remove stage has taken and not removed. No comparison of it
 	// trusts its times, so one that the remove stage finds to differ is saved again.
-	candidatePaths  sync.Map
-	reportedReasons sync.Map // for which sources stay
+	candidatePaths sync.Map
 
 	mutex sync.Mutex // guards the fields below
 	files []removedFile

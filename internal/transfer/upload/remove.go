@@ -12,9 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
-	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
@@ -28,7 +26,7 @@ type removal struct {
 	file   *localsource.Entry
 	output *output
 	marker *localsource.Entry
-	// newestWrite is that of the published version of output. isSignaled is as in checkRemovalRules.
+	// newestWrite is that of the published version of output. isSignaled is as in passesRemovalRules.
 	newestWrite time.Time
 	isSignaled  bool
 }
@@ -51,6 +49,21 @@ func (p *pipeline) startRemover(onKept keepHandler) {
 			p.cancel(err)
 		}
 	}
+}
+
+// passesRemovalRules reports false, with a notice, if a saved source must stay whatever its content. isSignaled means that the job has
+// said that the entry is complete. Age alone does not tell a writer that has ended from one that pauses.
+func (p *pipeline) passesRemovalRules(entry *localsource.Entry, isSignaled bool) bool {
+	const undetectable = "the files whose writers cannot be detected, as on a shared file system, on overlayfs or of another user"
+	if err := entry.CheckNotBehindLink(); err != nil {
+		p.sendNoticeOnce(err.Error(), "kept "+err.Error())
+		return false
+	} else if !isSignaled && !entry.CanDetectWriters() {
+		p.sendNoticeOnce(undetectable, fmt.Sprintf(`kept %s, such as %s; once their writers have ended, `+
+			`remove them with "--watch --until-file ." added to the same put`, undetectable, entry.Path))
+		return false
+	}
+	return true
 }
 
 // removeRemainders goes on with the deletions that a kill has interrupted.
@@ -225,18 +238,10 @@ func (p *pipeline) unlinkSource(r removal, tasks []task) error {
 			return err
 		}
 	}
-	checkContent := func(index int, data io.ReaderAt) error {
-		saved := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: tasks[index].saved.Content, Size: tasks[index].Size()}
-		return p.rereadFile(tasks[index].Path, data, p.reader.Extents(p.ctx, listing.Entry{File: saved}))
-	}
-	if !tasks[0].IsDir() {
-		return tasks[0].Remove(func(data io.ReaderAt) error { return checkContent(0, data) })
-	}
-	var entries []*localsource.Entry
-	for _, t := range tasks {
-		entries = append(entries, t.Entry)
-	}
-	return localsource.RemoveDirectory(entries, checkContent)
+	return localsource.Remove(mapItems(tasks, func(t task) *localsource.Entry { return t.Entry }), func(index int, data io.ReaderAt) error {
+		t := tasks[index]
+		return p.rereadFile(t.Path, data, p.listExtents(t.saved.Content, t.Size()))
+	})
 }
 
 // recordKeptSource takes the reason why a source stays at the end of the upload.

@@ -19,48 +19,24 @@ import (
 // then been read twice with the same result, so the file held them all between the two reads.
 // The kernel can give that proof for a file in memory.
 
-// hashedRange is all that the second read needs of an extent.
-type hashedRange struct {
-	byteRange
-	digest exnode.Digest
+// sentExtents has, for each batch of a file, a function that returns the digests once the batch is stored.
+type sentExtents []func() []exnode.Extent
+
+// addBatch returns that function. Its first call lets the replicas of the batch be collected.
+func (s *sentExtents) addBatch(batch []*replicate.Extent) (getDigests func() []exnode.Extent) {
+	getDigests = sync.OnceValue(func() []exnode.Extent {
+		return mapItems(batch, func(e *replicate.Extent) exnode.Extent {
+			return exnode.Extent{Offset: e.Offset, Length: e.Length, Digest: e.Digest}
+		})
+	})
+	*s = append(*s, getDigests)
+	return getDigests
 }
 
-// sentExtents has the digests of the extents that a file has sent. It is safe for concurrent use.
-type sentExtents struct {
-	mutex      sync.Mutex
-	registered []hashedRange
-	// unregistered has the batches whose digests the scheduler may still be computing.
-	unregistered map[*[]*replicate.Extent]struct{}
-}
-
-// addBatch returns the function to call once the batch is registered, which lets its replicas be collected.
-func (s *sentExtents) addBatch(batch []*replicate.Extent) (onRegistered func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.unregistered == nil {
-		s.unregistered = map[*[]*replicate.Extent]struct{}{}
-	}
-	s.unregistered[&batch] = struct{}{}
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.unregistered, &batch)
-		for _, extent := range batch {
-			s.registered = append(s.registered, hashedRange{byteRange{extent.Offset, extent.Offset + extent.Length}, extent.Digest})
-		}
-	}
-}
-
-// listExtents requires every batch to be stored, and none to be on its way to the catalog.
 func (s *sentExtents) listExtents(yield func(exnode.Extent, error) bool) {
-	for _, hashed := range s.registered {
-		if !yield(exnode.Extent{Offset: hashed.start, Length: hashed.end - hashed.start, Digest: hashed.digest}, nil) {
-			return
-		}
-	}
-	for batch := range s.unregistered {
-		for extent, err := range listDigests(*batch) {
-			if !yield(extent, err) {
+	for _, getDigests := range *s {
+		for _, extent := range getDigests() {
+			if !yield(extent, nil) {
 				return
 			}
 		}

@@ -61,6 +61,8 @@ func (o *operation) getOutcome() session.Outcome {
 
 // resetResults starts the count and the progress anew, for a pass that will find every entry again. No entry may be in progress.
 func (o *operation) resetResults(totals Result) {
+	o.progressMutex.Lock()
+	defer o.progressMutex.Unlock()
 	o.results, o.progress = results{totals: totals}, Progress{}
 }
 

@@ -13,15 +13,6 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// sendRequest is a file or symbolic link for the send stage.
-type sendRequest struct {
-	task
-	// declaration, if set, is the last one of the tree, for which the commit waits.
-	declaration *session.Declaration
-	// requiresStableSource makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
-	requiresStableSource bool
-}
-
 // sentVersion is the version of a local entry that the send stage has saved, or tried to.
 type sentVersion struct {
 	session.Saved
@@ -68,14 +59,14 @@ func (p *pipeline) reserveTasks(tasks []task, progress Progress, reserve func(co
 
 // sendTask is the send stage. It queues the extents of an entry, and commits it in the background. It then calls onDone,
 // with the version that is saved or an error. The caller has passed the task to reserveTasks, and calls from one goroutine.
-func (p *pipeline) sendTask(request sendRequest, onDone func(sentVersion, error)) {
-	remainder := p.findRemainder(request.task)
+func (p *pipeline) sendTask(request task, onDone func(sentVersion, error)) {
+	remainder := p.findRemainder(request)
 	if remainder.content != 0 {
 		// No other version may supply the rest, and the pending extents may overlap a prefix.
 		request.Entry, request.prefix = remainder.entry, nil
-		delete(p.resumed, p.getTaskPath(request.task))
+		delete(p.resumed, p.getTaskPath(request))
 	}
-	source, err := p.newSourceFile(request.task)
+	source, err := p.newSourceFile(request)
 	if err != nil {
 		onDone(sentVersion{entry: request.Entry, source: source}, err)
 		return
@@ -135,7 +126,7 @@ func checkEntry(entry *localsource.Entry, requiresStableSource bool) error {
 }
 
 // retrySend takes the result of the first attempt at request, and makes others if they can do better.
-func (p *pipeline) retrySend(request sendRequest, version sentVersion, err error) (sentVersion, error) {
+func (p *pipeline) retrySend(request task, version sentVersion, err error) (sentVersion, error) {
 	reusesPrefix := true
 	for range maxSnapshotAttempts {
 		if version.source.prefix != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {

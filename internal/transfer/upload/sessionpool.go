@@ -14,26 +14,22 @@ import (
 // root wait as long before they finish.
 const sessionIdleTimeout = 500 * time.Millisecond
 
-// sessionPool lets the short streams with the same root and policy share a session.
+// sessionPool lets the short streams with the same policy share a session.
 type sessionPool struct {
 	ctx     context.Context
 	cluster session.Cluster
 	open    sync.WaitGroup // counts the sessions that are not closed
 
 	mutex    sync.Mutex
-	sessions map[string][]*sharedSession // by root and policy
+	sessions []*sharedSession
 }
 
 type sharedSession struct {
-	key        string
+	policy     string
 	getSession func() (*session.Session, error) // opens it once
 	busyPaths  map[string]bool
 	hasFailed  bool // a failed file may have left extents and a reservation behind
 	idleTimer  *time.Timer
-}
-
-func newSessionPool(ctx context.Context, cluster session.Cluster) *sessionPool {
-	return &sessionPool{ctx: ctx, cluster: cluster, sessions: map[string][]*sharedSession{}}
 }
 
 // withSession calls writeFile with a session in which no other caller is writing path.
@@ -48,21 +44,21 @@ func (p *sessionPool) withSession(options session.Options, path string, writeFil
 }
 
 func (p *sessionPool) acquire(options session.Options, path string) *sharedSession {
-	key := fmt.Sprintf("%s\x00%v", options.Root, options.Policy)
+	policy := fmt.Sprint(options.Policy)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, shared := range p.sessions[key] {
+	for _, shared := range p.sessions {
 		// A timer that cannot be stopped is already closing its session.
-		if !shared.hasFailed && !shared.busyPaths[path] && (len(shared.busyPaths) > 0 || shared.idleTimer.Stop()) {
+		if shared.policy == policy && !shared.hasFailed && !shared.busyPaths[path] && (len(shared.busyPaths) > 0 || shared.idleTimer.Stop()) {
 			shared.busyPaths[path] = true
 			return shared
 		}
 	}
 	shared := &sharedSession{
-		key: key, busyPaths: map[string]bool{path: true},
+		policy: policy, busyPaths: map[string]bool{path: true},
 		getSession: sync.OnceValues(func() (*session.Session, error) { return session.Open(p.ctx, p.cluster, options) }),
 	}
-	p.sessions[key] = append(p.sessions[key], shared)
+	p.sessions = append(p.sessions, shared)
 	p.open.Add(1)
 	return shared
 }
@@ -80,11 +76,7 @@ func (p *sessionPool) release(shared *sharedSession, path string, hasFailed bool
 func (p *sessionPool) closeSession(shared *sharedSession) {
 	defer p.open.Done()
 	p.mutex.Lock()
-	others := slices.DeleteFunc(p.sessions[shared.key], func(other *sharedSession) bool { return other == shared })
-	p.sessions[shared.key] = others
-	if len(others) == 0 {
-		delete(p.sessions, shared.key)
-	}
+	p.sessions = slices.DeleteFunc(p.sessions, func(other *sharedSession) bool { return other == shared })
 	p.mutex.Unlock()
 	if s, err := shared.getSession(); err == nil {
 		_ = s.Close(session.Dropped)
@@ -94,11 +86,9 @@ func (p *sessionPool) closeSession(shared *sharedSession) {
 // close closes the idle sessions at once, and waits for all.
 func (p *sessionPool) close() {
 	p.mutex.Lock()
-	for _, sessions := range p.sessions {
-		for _, shared := range sessions {
-			if len(shared.busyPaths) == 0 && shared.idleTimer.Stop() {
-				go p.closeSession(shared)
-			}
+	for _, shared := range p.sessions {
+		if len(shared.busyPaths) == 0 && shared.idleTimer.Stop() {
+			go p.closeSession(shared)
 		}
 	}
 	p.mutex.Unlock()

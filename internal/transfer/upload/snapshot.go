@@ -74,7 +74,7 @@ func (s *sourceFile) takeSnapshot(ctx context.Context, file *os.File, statedSize
 }
 
 // saveSnapshot saves the current version of the regular file that an earlier attempt failed to save.
-func (p *pipeline) saveSnapshot(request sendRequest, earlier sentVersion, reusesPrefix bool) (sentVersion, error) {
+func (p *pipeline) saveSnapshot(request task, earlier sentVersion, reusesPrefix bool) (sentVersion, error) {
 	if getSnapshotSlots().Acquire(p.ctx, 1) != nil {
 		return earlier, context.Cause(p.ctx)
 	}

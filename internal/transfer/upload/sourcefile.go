@@ -65,10 +65,10 @@ func (s *sourceFile) newBatch(extents []*replicate.Extent, onProgress func(byteC
 	if s.sent == nil || len(extents) == 0 {
 		return batch
 	}
-	onRegistered, last := s.sent.addBatch(extents), extents[len(extents)-1]
+	getDigests := s.sent.addBatch(extents)
 	batch.OnRegistered = func() {
-		if onRegistered(); s.reader != nil {
-			s.reader.releaseRange(byteRange{extents[0].Offset, last.Offset + last.Length})
+		if sent := getDigests(); s.reader != nil {
+			s.reader.releaseRange(byteRange{sent[0].Offset, sent[len(sent)-1].End()})
 		}
 	}
 	return batch

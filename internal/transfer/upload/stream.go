@@ -117,7 +117,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 		kind = pb.UploadKind_UPLOAD_KIND_FILE
 	}
 	s, err := session.Open(ctx, e.cluster, session.Options{
-		Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait, Kind: kind, GetProgress: u.counter.encodeProgress,
+		Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait, Kind: kind, GetProgress: u.encodeProgress,
 	})
 	if err != nil {
 		return Result{}, err

@@ -68,9 +68,8 @@ type watch struct {
 
 	mutex     sync.Mutex // guards results
 	results   []func()   // of the later stages, for the goroutine that scans
-	reported  sync.Map   // the failures that the user has been told of
 	sender    stage[queuedFile]
-	publisher stage[queuedOutput]
+	publisher stage[*candidate]
 	// refusedSize is that of the last file that the sender was refused space for.
 	refusedSize int64
 	refusedAt   time.Time
@@ -90,7 +89,7 @@ func newWatch(tree *localsource.Tree, options WatchOptions) *watch {
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.MinAge, OnChange: w.recordChange, OnGone: w.recordGone,
 		OnError: w.reportOnce})
 	w.sender = stage[queuedFile]{processBatch: w.sendQueued, maxBatchSize: maxPageEntries}
-	w.publisher = stage[queuedOutput]{processBatch: w.sealQueued, maxBatchSize: maxConcurrentUpdates}
+	w.publisher = stage[*candidate]{processBatch: w.sealQueued, maxBatchSize: maxConcurrentUpdates}
 	return w
 }
 
@@ -209,14 +208,10 @@ func (w *watch) applyResults() {
 	}
 }
 
-// markReported reports whether subject is new.
-func (w *watch) markReported(subject string) bool {
-	_, isReported := w.reported.LoadOrStore(subject, nil)
-	return !isReported
-}
+func (w *watch) reportOnce(err error) { w.reportRetry(err.Error(), err) }
 
-func (w *watch) reportOnce(err error) {
-	if w.markReported(err.Error()) && w.session.Err() == nil {
-		w.sendNotice(fmt.Sprintf("%v; trying again later", err))
+func (w *watch) reportRetry(subject string, err error) {
+	if w.session.Err() == nil {
+		w.sendNoticeOnce(subject, fmt.Sprintf("%v; trying again later", err))
 	}
 }

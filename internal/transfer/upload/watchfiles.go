@@ -28,8 +28,7 @@ const (
 // queuedFile is a declared file that waits for the send stage.
 type queuedFile struct {
 	task
-	ready       localsource.Ready
-	declaration *session.Declaration // as in sendRequest
+	ready localsource.Ready
 }
 
 // openRootDirectory declares that more is to come.
@@ -81,7 +80,8 @@ func (w *watch) saveReadyFiles() error {
 		for _, t := range tasks {
 			if ready, isFile := readyByEntry[t.Entry]; isFile && !t.isUnchanged() && w.assignShare(&t) {
 				delete(readyByEntry, t.Entry)
-				files = append(files, queuedFile{t, ready, d.last})
+				t.declaration, t.requiresStableSource = d.last, true
+				files = append(files, queuedFile{t, ready})
 			}
 		}
 		w.sender.addItems(slices.DeleteFunc(files, func(file queuedFile) bool { return !w.beginFile(file) })...)
@@ -223,13 +223,13 @@ func (w *watch) sendQueued(files []queuedFile) {
 				err = w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
 			}
 			if err == nil {
-				w.sendTask(sendRequest{task: file.task, declaration: file.declaration, requiresStableSource: true},
-					func(version sentVersion, err error) { w.recordSent(file, version, err) })
+				w.sendTask(file.task, func(version sentVersion, err error) { w.recordSent(file, version, err) })
 				continue
 			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
 				w.cancel(err)
-			} else if w.refusedSize, w.refusedAt = file.Size(), time.Now(); w.markReported(file.Path) && w.session.Err() == nil {
-				w.sendNotice(fmt.Sprintf("%s: %v; trying again later", file.Path, err))
+			} else {
+				w.refusedSize, w.refusedAt = file.Size(), time.Now()
+				w.reportRetry(file.Path, fmt.Errorf("%s: %w", file.Path, err))
 			}
 		}
 		w.finishFile(file, false, refusalDelay)

@@ -85,31 +85,20 @@ func (w *watch) publishOutputs() error {
 			o.retryAt = time.Now().Add(failedEntryDelay)
 		} else if len(entries) > 0 && o.changeCount == changeCount {
 			w.recordSurvey(o, entries)
-			candidates = append(candidates, &candidate{output: o, entries: entries})
+			candidates = append(candidates, &candidate{output: o, entries: entries, surveyedChangeCount: changeCount})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int { return compareGroups(a.group, b.group) })
-	var queued []queuedOutput
 	for _, c := range candidates {
 		w.readSignal(c, runGoesOn)
-		w.isSealing[c.name], queued = true, append(queued, queuedOutput{c, c.changeCount})
+		w.isSealing[c.name] = true
 	}
-	w.publisher.addItems(queued...)
+	w.publisher.addItems(candidates...)
 	return nil
 }
 
-// queuedOutput waits for the publish stage. changeCount is that of the survey.
-type queuedOutput struct {
-	*candidate
-	changeCount int
-}
-
 // sealQueued runs beside the scans.
-func (w *watch) sealQueued(queued []queuedOutput) {
-	var candidates []*candidate
-	for _, q := range queued {
-		candidates = append(candidates, q.candidate)
-	}
+func (w *watch) sealQueued(candidates []*candidate) {
 	changed, err := w.findUnchanged(candidates)
 	if err == nil {
 		err = w.sealOutputs(slices.DeleteFunc(changed, func(c *candidate) bool { return !c.isComplete }))
@@ -121,9 +110,9 @@ func (w *watch) sealQueued(queued []queuedOutput) {
 		w.cancel(err)
 	}
 	w.addResult(func() {
-		for _, q := range queued {
-			if delete(w.isSealing, q.name); err == nil && q.output.changeCount == q.changeCount {
-				w.recordSealResult(q.candidate)
+		for _, c := range candidates {
+			if delete(w.isSealing, c.name); err == nil && c.changeCount == c.surveyedChangeCount {
+				w.recordSealResult(c)
 			}
 		}
 	})
@@ -182,7 +171,11 @@ func (w *watch) pollParts() error {
 
 // removePublished leaves an argument to the last pass, so that a watch that is killed can be run again.
 func (w *watch) removePublished() error {
-	if !w.hasNewPublication || w.mustDeferRemovals() {
+	const message = "keeping all sources until the run ends, because one argument contains another, or a directory has two paths"
+	if !w.hasNewPublication {
+		return nil
+	} else if w.tree.HasOverlappingSources() { // a file may not be saved under its other path yet
+		w.sendNoticeOnce(message, message)
 		return nil
 	}
 	w.hasNewPublication = false

@@ -39,7 +39,7 @@ func (t *Tree) detectAliases() error {
 }
 
 // PrepareRemovals lists all selected directories, and must precede concurrent use. It makes HasOverlappingSources cover bind
-// mounts, which no path shows. It returns the relative paths of the directories that a killed [RemoveDirectory] was deleting.
+// mounts, which no path shows. It returns the relative paths of the directories that a killed [Remove] was deleting.
 func (t *Tree) PrepareRemovals() (remainders []string) {
 	isSeen := map[directoryID]bool{}
 	var visitDirectory func(s *source, relativePath string)

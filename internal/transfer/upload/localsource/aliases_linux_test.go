@@ -17,8 +17,8 @@ func TestMappingUnderAnotherPathCountsAsAWriter(t *testing.T) {
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	require.ErrorIs(t, openRootOn(t, "link", unix.NFS_SUPER_MAGIC).Remove(acceptContent), ErrHasWriter)
-	require.NoError(t, openRootOn(t, "other/field", unix.NFS_SUPER_MAGIC).Remove(acceptContent))
+	require.ErrorIs(t, openRootOn(t, "link", unix.NFS_SUPER_MAGIC).remove(acceptContent), ErrHasWriter)
+	require.NoError(t, openRootOn(t, "other/field", unix.NFS_SUPER_MAGIC).remove(acceptContent))
 	require.NoError(t, unix.Munmap(mapping))
 }
 
@@ -58,7 +58,7 @@ func TestRemovalFollowsARenameOfItsDirectory(t *testing.T) {
 	waitForOpens = func() { require.NoError(t, os.Rename("run/a", "outside")) }
 	entry, err := openRoot(t, "run").source.tree.Lookup("a/state")
 	require.NoError(t, err)
-	require.NoError(t, entry.Remove(acceptContent))
+	require.NoError(t, entry.remove(acceptContent))
 	requireContents(t, "outside", map[string]string{})
 	require.Empty(t, directorySlots)
 }

@@ -3,6 +3,7 @@ package localsource
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,3 +30,7 @@ func refreshStatus(*os.File) {}
 
 // The access control lists of macOS leave the mode as it is.
 func limitModeByACL(_ string, mode os.FileMode) os.FileMode { return mode }
+
+func getDeviceAndChangeTime(status *syscall.Stat_t) (device uint64, changeTime int64) {
+	return uint64(uint32(status.Dev)), status.Ctimespec.Nano()
+}

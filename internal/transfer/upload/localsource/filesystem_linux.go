@@ -3,6 +3,7 @@ package localsource
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -92,4 +93,8 @@ func releaseLease(file *os.File) {
 // refreshStatus makes a network or FUSE filesystem replace its cached status of file. Kernels before 4.11 cannot.
 func refreshStatus(file *os.File) {
 	_ = unix.Statx(int(file.Fd()), "", unix.AT_STATX_FORCE_SYNC|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &unix.Statx_t{})
+}
+
+func getDeviceAndChangeTime(status *syscall.Stat_t) (device uint64, changeTime int64) {
+	return status.Dev, status.Ctim.Nano()
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,16 +15,11 @@ import (
 // fileMapping is a line of /proc/PID/maps, such as "7f00-7f10 rw-s 00000000 fe:00 1234   /path".
 type fileMapping struct{ addresses, permissions, device, inode, path string }
 
-// mappingTable has the shared writable mappings of the caller's processes, which outlast their descriptors. It is safe for concurrent use.
-type mappingTable struct {
-	mutex               sync.Mutex
-	byInode, byBaseName map[string][]fileMapping
-	readAt              time.Time
-}
-
-// hasFile reports whether file had such a mapping under any path, at since or later. path and inode are those of file.
-func (t *mappingTable) hasFile(file *os.File, path string, inode uint64, since time.Time) bool {
-	candidates := t.findCandidates(filepath.Base(path), strconv.FormatUint(inode, 10), since)
+// hasWritableMapping reports whether the entry's file, which is at path, had a shared writable mapping under any path, at since or
+// later. Such a mapping outlasts its descriptor.
+func (e *Entry) hasWritableMapping(file *os.File, path string, since time.Time) bool {
+	mappings := e.source.tree.mappings.getResult(since, listWritableMappings)
+	candidates := slices.Concat(mappings[strconv.FormatUint(e.version.Inode, 10)], mappings[filepath.Base(path)])
 	if len(candidates) == 0 {
 		return false
 	}
@@ -35,21 +29,18 @@ func (t *mappingTable) hasFile(file *os.File, path string, inode uint64, since t
 	})
 }
 
-func (t *mappingTable) findCandidates(baseName, inode string, since time.Time) []fileMapping {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.readAt.Before(since) {
-		t.byInode, t.byBaseName, t.readAt = map[string][]fileMapping{}, map[string][]fileMapping{}, time.Now()
-		tablePaths, _ := filepath.Glob("/proc/[0-9]*/maps") // the pattern is well formed
-		for _, tablePath := range tablePaths {
-			for _, mapping := range readMappings(tablePath) {
-				if name := filepath.Base(mapping.path); strings.Contains(mapping.permissions, "w") && strings.HasSuffix(mapping.permissions, "s") {
-					t.byInode[mapping.inode], t.byBaseName[name] = append(t.byInode[mapping.inode], mapping), append(t.byBaseName[name], mapping)
-				}
+// listWritableMappings returns each shared one under its inode number and under its base name.
+func listWritableMappings() map[string][]fileMapping {
+	mappings := map[string][]fileMapping{}
+	tablePaths, _ := filepath.Glob("/proc/[0-9]*/maps") // the pattern is well formed
+	for _, tablePath := range tablePaths {
+		for _, mapping := range readMappings(tablePath) {
+			if name := filepath.Base(mapping.path); strings.Contains(mapping.permissions, "w") && strings.HasSuffix(mapping.permissions, "s") {
+				mappings[mapping.inode], mappings[name] = append(mappings[mapping.inode], mapping), append(mappings[name], mapping)
 			}
 		}
 	}
-	return slices.Concat(t.byInode[inode], t.byBaseName[baseName])
+	return mappings
 }
 
 // describeMapping maps file for a moment. On overlayfs and btrfs, the numbers of a mapping differ from those of stat.

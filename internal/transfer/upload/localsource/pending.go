@@ -1,7 +1,6 @@
 package localsource
 
 import (
-	"iter"
 	"strings"
 	"time"
 )
@@ -44,7 +43,7 @@ func (s *Scanner) Finish(ready Ready, isSaved bool, retryDelay time.Duration) {
 
 // Retry makes a file that counts as saved ready again after delay.
 func (s *Scanner) Retry(relativePath string, delay time.Duration) {
-	for item := range s.findItems(relativePath) {
+	for _, item := range s.findItems(relativePath) {
 		if item.directory == nil && item.pending == nil {
 			s.makePending(item, time.Now().Add(delay))
 		}
@@ -53,16 +52,16 @@ func (s *Scanner) Retry(relativePath string, delay time.Duration) {
 
 // Expedite makes the unsaved files at and below relativePath ready now.
 func (s *Scanner) Expedite(relativePath string) {
-	for item := range s.walkItems(relativePath) {
+	s.walkItems(relativePath, func(item *scanItem) {
 		if item.pending != nil {
 			item.pending.readyAt = time.Now()
 		}
-	}
+	})
 }
 
 // IsSaved reports whether relativePath exists, and all that the scanner has seen at and below it has been passed to Finish as saved.
 func (s *Scanner) IsSaved(relativePath string) (isSaved bool) {
-	for item := range s.findItems(relativePath) {
+	for _, item := range s.findItems(relativePath) {
 		if item.pending != nil || item.directory != nil && item.directory.pendingCount > 0 {
 			return false
 		}
@@ -73,49 +72,40 @@ func (s *Scanner) IsSaved(relativePath string) (isSaved bool) {
 
 // Recheck looks for changes to everything at and below relativePath, whatever the budgets.
 func (s *Scanner) Recheck(relativePath string) {
-	for item := range s.walkItems(relativePath) {
-		s.checkItem(item, true)
-	}
+	s.walkItems(relativePath, func(item *scanItem) { s.checkItem(item, true) })
 }
 
-// findItems yields the item at relativePath of each source that has one.
-func (s *Scanner) findItems(relativePath string) iter.Seq[*scanItem] {
-	return func(yield func(*scanItem) bool) {
-		for _, source := range s.tree.findSources(relativePath) {
-			item := s.roots[source]
-			for name := range strings.FieldsFuncSeq(relativePath[len(source.name):], func(r rune) bool { return r == '/' }) {
-				if item == nil || item.directory == nil {
-					item = nil
-					break
-				}
-				item = item.directory.children[name]
+// findItems returns the item at relativePath of each source that has one.
+func (s *Scanner) findItems(relativePath string) (items []*scanItem) {
+	for _, source := range s.tree.findSources(relativePath) {
+		item := s.roots[source]
+		for name := range strings.FieldsFuncSeq(relativePath[len(source.name):], func(r rune) bool { return r == '/' }) {
+			if item == nil || item.directory == nil {
+				item = nil
+				break
 			}
-			if item != nil && !item.isGone && !yield(item) {
-				return
-			}
+			item = item.directory.children[name]
+		}
+		if item != nil && !item.isGone {
+			items = append(items, item)
 		}
 	}
+	return items
 }
 
-// walkItems yields the items at and below relativePath, each directory before its contents.
-func (s *Scanner) walkItems(relativePath string) iter.Seq[*scanItem] {
-	return func(yield func(*scanItem) bool) {
-		for item := range s.findItems(relativePath) {
-			if !item.walk(yield) {
-				return
-			}
-		}
+// walkItems calls visit for the items at and below relativePath, each directory before its contents.
+func (s *Scanner) walkItems(relativePath string, visit func(*scanItem)) {
+	for _, item := range s.findItems(relativePath) {
+		item.walk(visit)
 	}
 }
 
-func (i *scanItem) walk(yield func(*scanItem) bool) (shouldContinue bool) {
-	shouldContinue = yield(i)
-	if i.directory != nil {
+func (i *scanItem) walk(visit func(*scanItem)) {
+	if visit(i); i.directory != nil {
 		for _, child := range i.directory.children {
-			shouldContinue = shouldContinue && child.walk(yield)
+			child.walk(visit)
 		}
 	}
-	return shouldContinue
 }
 
 func (s *Scanner) makePending(item *scanItem, readyAt time.Time) {

@@ -1,24 +1,38 @@
 package localsource
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // hiddenPrefix is put before the name of a file for the last moments before its removal. No walk yields such a name.
 const hiddenPrefix = ".depotfs-unlinking-"
+
+// deletingPrefix, an inode number and a hyphen are put before the name of a directory that has passed its last check.
+// It is never put back, because it may lack files.
+const deletingPrefix = ".depotfs-deleting-"
+
+func isHiddenName(name string) bool {
+	return strings.HasPrefix(name, hiddenPrefix) || strings.HasPrefix(name, deletingPrefix)
+}
+
+// GetRemovedName returns the former relative path of a remainder from [Tree.PrepareRemovals].
+func GetRemovedName(remainder string) string {
+	_, name, _ := strings.Cut(strings.TrimPrefix(path.Base(remainder), deletingPrefix), "-")
+	return path.Join(GetParent(remainder), name)
+}
 
 // hideFile renames a file. Tests replace it.
 var hideFile = func(directory *os.Root, name, hiddenName string) error {
@@ -29,68 +43,164 @@ var hideFile = func(directory *os.Root, name, hiddenName string) error {
 // waitForOpens lets a process that had looked up a name just before hideFile finish opening it. Tests replace it.
 var waitForOpens = func() { time.Sleep(250 * time.Millisecond) }
 
-// Remove removes exactly this version of a regular file or symbolic link. It fails with ErrChanged, ErrHasWriter
-// or ErrLeased, and keeps the file, if the path has another version or a process is known to be writing it.
-// The caller must have checked the entry's bytes. Where times cannot show a change since, checkContent must accept them again.
-// It needs no free space.
-//
-// No system call checks and unlinks a name at once, so the file is first renamed out of every writer's reach. It is
-// then checked again, and put back if anything has happened. [RestoreInterruptedRemovals] does that after a crash.
-func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
-	directoryPath, name := filepath.Split(e.Path)
-	tree := e.source.tree
-	directory, id, err := tree.directories.acquireDirectory(directoryPath)
-	if err != nil {
-		return err
+// RemoveMarker unlinks a file that holds no data, unless it has been written again.
+func (e *Entry) RemoveMarker() error {
+	info, err := os.Lstat(e.Path)
+	if err == nil && getFileVersion(info).getIdentity() != e.GetIdentity() {
+		return ErrChanged
+	} else if err == nil {
+		err = os.Remove(e.Path)
 	}
-	defer tree.directories.releaseDirectory(id)
-	current, err := e.checkRemovable(directory, name, func(*os.File) error { return nil })
-	if err != nil {
-		return err
+	if e.recordRemoval(err); IsAbsent(err) {
+		return nil
 	}
-	hiddenName := hiddenPrefix + name
-	if err = hideFile(directory, name, hiddenName); err == nil {
-		waitForOpens()
-	} else if hiddenName = name; !needsSpace(err) {
-		return err
-	}
-	if err = e.checkHiddenFile(directory, hiddenName, current, checkContent); err == nil {
-		err = unlinkEntry(directory, hiddenName)
-	}
-	if err != nil && hiddenName != name {
-		return errors.Join(err, restoreFile(directory, name))
-	}
-	e.recordRemoval(err)
 	return err
 }
 
-// needsSpace reports whether a rename has failed for lack of room for the new name.
-func needsSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG)
+// Remove removes exactly these versions of entries, which are a file, a symbolic link, or a directory and then its contents in the
+// order of a walk. It removes all or none, and no part of a directory stays under its name. Any other entry stays. It fails with
+// ErrChanged, ErrHasWriter or ErrLeased if a path has another version or a process is known to be writing it. The caller must
+// have checked the bytes. Where times cannot show a change since, checkContent must accept them again; it gets an index of entries.
+//
+// No system call checks and unlinks a name at once, so the first entry is renamed out of every writer's reach. All are then checked
+// again, and put back if anything has happened. [RestoreInterruptedRemovals] does that after a crash. Where there is no room for
+// that name, or a directory cannot be renamed, they are checked and removed in place.
+func Remove(entries []*Entry, checkContent func(index int, data io.ReaderAt) error) error {
+	root := entries[0]
+	if slices.ContainsFunc(entries, func(e *Entry) bool { return e.source != root.source }) {
+		return errors.New("it is merged from several directories")
+	}
+	parentPath, name := filepath.Split(strings.TrimRight(root.Path, "/"))
+	if info, err := os.Lstat(parentPath + name); root.IsDir() && (err != nil || !info.IsDir() || name == "..") {
+		parentPath, name = root.Path, "."
+	}
+	parent, id, err := root.source.tree.directories.acquireDirectory(parentPath)
+	if err != nil {
+		return err
+	}
+	defer root.source.tree.directories.releaseDirectory(id)
+	r := removal{entries: entries, parent: parent, name: name}
+	if err = r.hideAndCheck(checkContent); err == nil {
+		err = r.unlinkEntries(name)
+	}
+	if err != nil && r.name != name && !r.hasUnlinked.Load() {
+		return errors.Join(err, restoreEntry(parent, r.name, name))
+	}
+	return err
 }
 
-func unlinkEntry(directory *os.Root, name string) error {
-	defer acquireCallSlot()()
-	return directory.Remove(name)
+// removal is the state of Remove.
+type removal struct {
+	entries     []*Entry
+	parent      *os.Root
+	name        string // that the first entry has now
+	hasUnlinked atomic.Bool
+}
+
+func (r *removal) hideAndCheck(checkContent func(index int, data io.ReaderAt) error) error {
+	current := make([]fileVersion, len(r.entries)) // just before they are hidden
+	if err := r.visitFiles(func(index int, filePath string) (err error) {
+		current[index], err = r.entries[index].checkRemovable(r.parent, filePath, func(*os.File) error { return nil })
+		return err
+	}); err != nil {
+		return err
+	}
+	if isDirectory := r.entries[0].IsDir(); !isDirectory || r.name != "." && !isHiddenName(r.name) {
+		err := r.moveTo(hiddenPrefix + r.name)
+		needsSpace := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENAMETOOLONG)
+		if err == nil {
+			waitForOpens()
+		} else if !isDirectory && !needsSpace {
+			return err
+		}
+	}
+	err := r.visitFiles(func(index int, filePath string) error {
+		entry := r.entries[index]
+		_, err := entry.checkRemovable(r.parent, filePath, func(file *os.File) error {
+			if isLocked(file) {
+				return ErrHasWriter
+			} else if current[index] == entry.version && entry.HasReliableTimes() { // the removal of another hard link changes the ctime
+				return nil
+			}
+			return checkContent(index, file)
+		})
+		return err
+	})
+	return errors.Join(err, r.checkDirectories())
+}
+
+// unlinkEntries follows the last check.
+func (r *removal) unlinkEntries(originalName string) error {
+	root := r.entries[0]
+	if root.IsDir() && r.name != originalName {
+		_ = r.moveTo(fmt.Sprint(deletingPrefix, root.version.Inode, "-", originalName)) // otherwise it is deleted under its hidden name
+	} else if isHiddenName(originalName) {
+		originalName = GetRemovedName(originalName)
+	}
+	unlinkEntry := func(entryPath string) error {
+		defer acquireCallSlot()()
+		return r.parent.Remove(entryPath)
+	}
+	err := r.visitFiles(func(_ int, filePath string) error {
+		err := unlinkEntry(filePath)
+		r.hasUnlinked.CompareAndSwap(false, err == nil)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.hasUnlinked.Store(true)
+	for index, entry := range slices.Backward(r.entries) {
+		if entry.IsDir() {
+			err = unlinkEntry(r.getPath(index))
+		}
+	}
+	if root.recordRemoval(err); isHiddenName(r.name) && (errors.Is(err, syscall.ENOTEMPTY) || errors.Is(err, syscall.EEXIST)) {
+		return restoreEntry(r.parent, r.name, originalName)
+	}
+	return nil
+}
+
+func (r *removal) moveTo(name string) error {
+	err := hideFile(r.parent, r.name, name)
+	if err == nil {
+		r.name = name
+	}
+	return err
+}
+
+func (r *removal) getPath(index int) string {
+	return path.Join(r.name, r.entries[index].RelativePath[len(r.entries[0].RelativePath):])
+}
+
+// visitFiles calls visit concurrently for all entries but directories, with their paths below r.parent.
+func (r *removal) visitFiles(visit func(index int, filePath string) error) error {
+	var visits errgroup.Group
+	visits.SetLimit(cap(callSlots))
+	for index, entry := range r.entries {
+		if !entry.IsDir() {
+			visits.Go(func() error { return visit(index, r.getPath(index)) })
+		}
+	}
+	return visits.Wait()
+}
+
+// checkDirectories fails if a name has been added or removed since the walk.
+func (r *removal) checkDirectories() error {
+	for index, entry := range r.entries {
+		if !entry.IsDir() {
+			continue
+		} else if info, err := r.parent.Lstat(r.getPath(index)); err != nil || getFileVersion(info).getIdentity() != entry.GetIdentity() {
+			return ErrChanged
+		}
+	}
+	return nil
 }
 
 func (e *Entry) recordRemoval(err error) {
 	if err == nil && e.RelativePath == e.source.name {
 		e.source.isRemoved.Store(true)
 	}
-}
-
-// checkHiddenFile is the last check of a file. current is the version that it had just before it was hidden.
-func (e *Entry) checkHiddenFile(directory *os.Root, hiddenName string, current fileVersion, checkContent func(io.ReaderAt) error) error {
-	_, err := e.checkRemovable(directory, hiddenName, func(file *os.File) error {
-		if isLocked(file) {
-			return ErrHasWriter
-		} else if current == e.version && e.HasReliableTimes() { // the removal of another hard link changes the ctime
-			return nil
-		}
-		return checkContent(file)
-	})
-	return err
 }
 
 // checkRemovable fails unless the file of that name has no writer, passes checkFile, and is the entry's version apart from its ctime.
@@ -144,78 +254,4 @@ func isLocked(file *os.File) bool {
 	recordLock := unix.Flock_t{Type: unix.F_RDLCK}
 	return unix.FcntlFlock(file.Fd(), unix.F_GETLK, &recordLock) == nil && recordLock.Type != unix.F_UNLCK ||
 		errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
-}
-
-// restoreFile gives a hidden file its originalName. If a writer has created another file there, it uses a numbered name.
-func restoreFile(directory *os.Root, originalName string) error {
-	return restoreEntry(directory, hiddenPrefix+originalName, originalName)
-}
-
-func restoreEntry(directory *os.Root, hiddenName, originalName string) error {
-	for number, path := uint64(1), originalName; ; number++ {
-		if err := renameWithoutReplacing(directory, hiddenName, path); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		path = fingerprint.FormatNumberedName(originalName, number)
-	}
-}
-
-func restoreFileAt(directoryPath, originalName string) error {
-	directory, _, err := openDirectory(directoryPath)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := restoreFile(directory, originalName); err != nil {
-		return fmt.Errorf("restoring %s%s: %w", directoryPath, originalName, err)
-	}
-	return nil
-}
-
-// renameWithoutReplacing uses a hard link, which unlike RENAME_NOREPLACE also works on network filesystems.
-func renameWithoutReplacing(directory *os.Root, oldPath, newPath string) error {
-	linkErr := directory.Link(oldPath, newPath)
-	oldInfo, err := directory.Lstat(oldPath)
-	if err != nil {
-		return err
-	}
-	newInfo, err := directory.Lstat(newPath)
-	switch {
-	case linkErr == nil || err == nil && os.SameFile(oldInfo, newInfo): // a crash may have come after the link
-		return directory.Remove(oldPath)
-	case err == nil || errors.Is(linkErr, fs.ErrExist):
-		return fs.ErrExist
-	default: // the filesystem has no hard links, or the entry is a directory or another user's
-		return directory.Rename(oldPath, newPath)
-	}
-}
-
-// RestoreInterruptedRemovals puts back the entries that a killed process was checking at or below paths.
-// A process that is still removing one then only keeps it.
-func RestoreInterruptedRemovals(paths []string) error {
-	var errs []error
-	for _, path := range paths {
-		directory, name := filepath.Split(strings.TrimRight(path, "/"))
-		if _, err := os.Lstat(directory + hiddenPrefix + name); err == nil {
-			errs = append(errs, restoreFileAt(directory, name))
-		}
-		errs = append(errs, restoreDirectory(strings.TrimSuffix(cmp.Or(path, "."), "/")+"/"))
-	}
-	return errors.Join(errs...)
-}
-
-// restoreDirectory takes a path that ends in a slash.
-func restoreDirectory(directory string) error {
-	children, _ := os.ReadDir(directory) // the upload reports a directory that it cannot read
-	var errs []error
-	for _, child := range children {
-		if name, isHidden := strings.CutPrefix(child.Name(), hiddenPrefix); isHidden {
-			if err := restoreFileAt(directory, name); !IsAbsent(err) {
-				errs = append(errs, err)
-			}
-		} else if child.IsDir() {
-			errs = append(errs, restoreDirectory(directory+child.Name()+"/"))
-		}
-	}
-	return errors.Join(errs...)
 }

@@ -14,6 +14,10 @@ import (
 
 func acceptContent(io.ReaderAt) error { return nil }
 
+func (e *Entry) remove(checkContent func(io.ReaderAt) error) error {
+	return Remove([]*Entry{e}, func(_ int, data io.ReaderAt) error { return checkContent(data) })
+}
+
 // requireContents fails unless directory has exactly these files, and no other entries.
 func requireContents(t *testing.T, directory string, expected map[string]string) {
 	t.Helper()
@@ -62,7 +66,7 @@ func TestRemoveKeepsAFileThatChangesAtAnyStep(t *testing.T) {
 				}
 				return nil
 			}
-			if err := entry.Remove(acceptContent); err != nil {
+			if err := entry.remove(acceptContent); err != nil {
 				require.ErrorIs(t, err, ErrChanged)
 			}
 			requireContents(t, directory, test.expected)
@@ -76,12 +80,12 @@ func TestRemoveKeepsAFileWithAWriterOrOtherContent(t *testing.T) {
 	writer, err := os.Create(path)
 	require.NoError(t, err)
 	entry := openRoot(t, path)
-	require.ErrorIs(t, entry.Remove(acceptContent), ErrHasWriter)
+	require.ErrorIs(t, entry.remove(acceptContent), ErrHasWriter)
 	require.NoError(t, writer.Close())
 
 	entry.source.tree.filesystems.Store(entry.version.Device, filesystem{})
 	errDiffers := errors.New("the content differs")
-	require.ErrorIs(t, entry.Remove(func(io.ReaderAt) error { return errDiffers }), errDiffers)
+	require.ErrorIs(t, entry.remove(func(io.ReaderAt) error { return errDiffers }), errDiffers)
 	requireContents(t, directory, map[string]string{"file": ""})
 }
 
@@ -92,7 +96,7 @@ func TestRemoveNeedsNoFreeSpace(t *testing.T) {
 		hideFile = func(*os.Root, string, string) error { return &os.LinkError{Err: errFull} }
 		directory := t.TempDir()
 		createFiles(t, directory+"/file")
-		require.NoError(t, openRoot(t, directory+"/file").Remove(acceptContent))
+		require.NoError(t, openRoot(t, directory+"/file").remove(acceptContent))
 		requireContents(t, directory, map[string]string{})
 	}
 }
@@ -150,7 +154,7 @@ func TestDirectoryGoesOrStaysAsAWhole(t *testing.T) {
 			time.Sleep(fineTimestampResolution)
 			createFiles(t, test.whileHidden...)
 		}
-		if err := RemoveDirectory(listEntries(t, tree, "plt1"), func(int, io.ReaderAt) error { return nil }); err != nil {
+		if err := Remove(listEntries(t, tree, "plt1"), func(int, io.ReaderAt) error { return nil }); err != nil {
 			require.ErrorIs(t, err, ErrChanged)
 		}
 		require.ElementsMatch(t, test.expected, listRelativePaths(t, openRoot(t, "run").source.tree), name)
@@ -168,6 +172,6 @@ func TestOnlyAWholeDirectoryIsRestoredAfterAKill(t *testing.T) {
 	remainders := tree.PrepareRemovals()
 	require.Len(t, remainders, 1)
 	require.Equal(t, "plt-2", GetRemovedName(remainders[0]))
-	require.NoError(t, RemoveDirectory(listEntries(t, tree, remainders[0]), func(int, io.ReaderAt) error { return nil }))
+	require.NoError(t, Remove(listEntries(t, tree, remainders[0]), func(int, io.ReaderAt) error { return nil }))
 	require.NoDirExists(t, "run/"+remainders[0])
 }

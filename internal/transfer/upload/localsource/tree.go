@@ -30,8 +30,8 @@ type Tree struct {
 
 	filesystems sync.Map // by device number
 	// writers has the files with a writable descriptor, and mappings those with a shared writable mapping.
-	writers     writerTable
-	mappings    mappingTable
+	writers     processScan[map[string][]string]
+	mappings    processScan[map[string][]fileMapping]
 	directories directoryTable
 	// hasWholeSeconds means that the ctime of a source has no fraction.
 	hasWholeSeconds bool
@@ -45,7 +45,7 @@ type source struct {
 	name           string // its relative path in the tree; empty if it is the root
 	isDirectory    bool
 	isFollowedLink bool        // nothing at or below it is removed
-	isRemoved      atomic.Bool // by [Entry.Remove], so its absence is no error
+	isRemoved      atomic.Bool // by [Remove], so its absence is no error
 }
 
 // OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below

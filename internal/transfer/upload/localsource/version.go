@@ -2,6 +2,7 @@ package localsource
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"syscall"
 	"time"
@@ -45,6 +46,16 @@ func (e *Entry) Fingerprint() []byte {
 	encoded = binary.AppendVarint(encoded, changeTime)
 	encoded = binary.AppendVarint(encoded, changeTime-e.version.ModificationTime)
 	return binary.AppendVarint(encoded, e.version.Size)
+}
+
+// EncodeSharedVersion identifies this version of the file on every host that mounts its filesystem. Device numbers
+// differ among hosts, and so may the inode numbers of a filesystem whose times are not trusted.
+func (e *Entry) EncodeSharedVersion() []byte {
+	version := e.version
+	if version.Device = 0; !e.getFilesystem().hasChangeTime {
+		version.Inode = 0
+	}
+	return fmt.Appendf(nil, "%x", version)
 }
 
 // HasReliableTimes reports whether every write to the file after a read changes its status. If not,

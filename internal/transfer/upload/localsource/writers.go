@@ -46,7 +46,8 @@ func (e *Entry) CanDetectWriters() bool {
 
 // MayHaveWriter is a cheap test for whether HasWriter is worth its call. It opens nothing, and may miss the processes of other users.
 func (e *Entry) MayHaveWriter() bool {
-	return e.RelativePath == "" || len(e.source.tree.writers.findPaths(filepath.Base(e.Path), time.Now().Add(-maxWriterTableAge))) > 0
+	since := time.Now().Add(-maxWriterTableAge)
+	return e.RelativePath == "" || len(e.source.tree.writers.getResult(since, listWritableDescriptors)[filepath.Base(e.Path)]) > 0
 }
 
 // hasWriterSince is HasWriter for the entry's open file, as known at since or later. Until file is closed, it may
@@ -56,38 +57,38 @@ func (e *Entry) hasWriterSince(file *os.File, since time.Time) bool {
 		return err != nil
 	}
 	path, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd())))
-	tree, baseName := e.source.tree, filepath.Base(path)
-	return err == nil && (slices.Contains(tree.writers.findPaths(baseName, since), path) ||
-		tree.mappings.hasFile(file, path, e.version.Inode, since))
+	return err == nil && (slices.Contains(e.source.tree.writers.getResult(since, listWritableDescriptors)[filepath.Base(path)], path) ||
+		e.hasWritableMapping(file, path, since))
 }
 
-// writerTable has the paths that the caller's other processes can write. It serves the files for which
-// a lease does not tell. It is safe for concurrent use.
-type writerTable struct {
+// processScan caches what a scan of the caller's processes has found. That serves the files for which a lease does not tell.
+// It is safe for concurrent use.
+type processScan[Result any] struct {
 	mutex  sync.Mutex
-	paths  map[string][]string // by base name
+	result Result
 	readAt time.Time
 }
 
-func (w *writerTable) findPaths(baseName string, since time.Time) []string {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.readAt.Before(since) {
-		w.paths, w.readAt = map[string][]string{}, time.Now()
-		for _, path := range listWritableDescriptors() {
-			w.paths[filepath.Base(path)] = append(w.paths[filepath.Base(path)], path)
-		}
+// getResult calls scanProcesses unless the last scan began at since or later.
+func (s *processScan[Result]) getResult(since time.Time, scanProcesses func() Result) Result {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readAt.Before(since) {
+		s.readAt = time.Now()
+		s.result = scanProcesses()
 	}
-	return w.paths[baseName]
+	return s.result
 }
 
-func listWritableDescriptors() (paths []string) {
+// listWritableDescriptors returns their paths by base name.
+func listWritableDescriptors() map[string][]string {
+	paths := map[string][]string{}
 	links, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is well formed
 	for _, link := range links {
 		// The mode of the link is that of the descriptor. Following it could hang on a dead file server.
 		if info, err := os.Lstat(link); err == nil && info.Mode()&0o200 != 0 {
 			target, _ := os.Readlink(link) // the descriptor may have been closed
-			paths = append(paths, target)
+			paths[filepath.Base(target)] = append(paths[filepath.Base(target)], target)
 		}
 	}
 	return paths

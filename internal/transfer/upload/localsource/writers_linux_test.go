@@ -57,10 +57,10 @@ func TestMappingWithoutADescriptorCountsAsAWriter(t *testing.T) {
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	require.ErrorIs(t, openRootOn(t, path, unix.NFS_SUPER_MAGIC).Remove(acceptContent), ErrHasWriter)
+	require.ErrorIs(t, openRootOn(t, path, unix.NFS_SUPER_MAGIC).remove(acceptContent), ErrHasWriter)
 	require.False(t, openRootOn(t, path, unix.OVERLAYFS_SUPER_MAGIC).HasReliableTimes())
 	require.NoError(t, unix.Munmap(mapping))
-	require.NoError(t, openRootOn(t, path, unix.NFS_SUPER_MAGIC).Remove(acceptContent))
+	require.NoError(t, openRootOn(t, path, unix.NFS_SUPER_MAGIC).remove(acceptContent))
 }
 
 func TestWritersAreDetectableOnlyOnKnownLocalFilesystems(t *testing.T) {
@@ -85,7 +85,7 @@ func TestRemoveTestsTheLockOfAFileThatCannotBeHidden(t *testing.T) {
 	require.NoError(t, err)
 	defer holder.Close()
 	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
-	require.ErrorIs(t, openRoot(t, path).Remove(acceptContent), ErrHasWriter)
+	require.ErrorIs(t, openRoot(t, path).remove(acceptContent), ErrHasWriter)
 	require.FileExists(t, path)
 }
 
@@ -100,7 +100,7 @@ func TestRemoveFollowsARenameOfItsDirectory(t *testing.T) {
 			}
 			return os.Rename("chk1.temp", "chk1")
 		})
-		if err := openRoot(t, "chk1.temp/state").Remove(acceptContent); len(expected) > 0 {
+		if err := openRoot(t, "chk1.temp/state").remove(acceptContent); len(expected) > 0 {
 			require.ErrorIs(t, err, ErrChanged)
 		} else {
 			require.NoError(t, err)
