@@ -2,7 +2,7 @@
 // with large objects, a failing leader, many users at once, or a large catalog.
 //
 //	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
-//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election|task...
+//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election|task|rule...
 //	go run ./bench/catalog -count 4400000 -repair-window 4m ingest repair
 //
 // Several scenarios run one after another on the same cluster. -seed-files first fills the catalog with files
@@ -60,6 +60,7 @@ var scenarios = map[string]scenario{
 	"flood":     {(*benchmark).runFlood, 8},
 	"ingest":    {(*benchmark).runIngest, 1_000_000},
 	"purge":     {(*benchmark).runPurge, 500_000},
+	"rule":      {(*benchmark).runRule, 0},
 	"restart":   {(*benchmark).runRollingRestart, 0},
 	"catch-up":  {(*benchmark).runCatchUp, 0},
 	"repair":    {(*benchmark).runRepair, 0},
@@ -89,11 +90,11 @@ func main() {
 	duration := flag.Duration("duration", 2*time.Minute, "how long to run with -config")
 	flag.Parse()
 	isUnknown := func(name string) bool { return scenarios[name].run == nil }
-	needsSeed := slices.Contains(flag.Args(), "purge") || slices.Contains(flag.Args(), "election")
+	needsSeed := slices.Contains(flag.Args(), "purge") || slices.Contains(flag.Args(), "election") || slices.Contains(flag.Args(), "rule")
 	if slices.ContainsFunc(flag.Args(), isUnknown) || b.seedFileCount == 0 && (needsSeed || flag.NArg() == 0) ||
 		*configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
-		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election|task...")
+		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election|task|rule...")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)

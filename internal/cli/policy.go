@@ -2,25 +2,35 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 func (a *app) newAugmentCommand() *cobra.Command {
-	return a.newPolicyCommand((*client.Client).Augment, "Augmented", "keep a replica at this `site` (repeatable)", &cobra.Command{
+	var lifetime units.Duration
+	augment := func(c *client.Client, ctx context.Context, remotePath string, options client.PolicyOptions) (client.PolicyResult, error) {
+		options.Lifetime = time.Duration(lifetime)
+		return c.Augment(ctx, remotePath, options)
+	}
+	command := a.newPolicyCommand(augment, "Augmented", "keep a replica at this `site` (repeatable)", &cobra.Command{
 		Use:   "augment REMOTE",
 		Short: "Add replicas to a file or tree",
 		Long: `Add replicas to a file or tree, by depot-to-depot copy, and wait for them.
 
 With no flag, one replica is added. The managers do the work as a task, which continues
 if the command is interrupted; see "depotfs tasks".`,
-		Example: "  depotfs augment /runs/42 --replicas 5\n  depotfs augment /runs/42 --site site-04",
+		Example: "  depotfs augment /runs/42 --replicas 5\n  depotfs augment /runs/42 --site site-04 --for 14d",
 	})
+	command.Flags().Var(&lifetime, "for", "pin the sites only for this `duration`; \"depotfs rule rm\" ends that sooner")
+	command.PreRunE = func(*cobra.Command, []string) error { return rejectZeroFlags(command.Flags(), "for") }
+	return command
 }
 
 func (a *app) newTrimCommand() *cobra.Command {

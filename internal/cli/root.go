@@ -124,6 +124,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newRefreshCommand(),
 		a.newAugmentCommand(),
 		a.newTrimCommand(),
+		a.newRuleCommand(),
 		a.newDrainCommand(),
 		a.newTasksCommand(),
 	)

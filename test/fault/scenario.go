@@ -68,7 +68,7 @@ func runLocalScenario(ctx context.Context, o options, record *history.History) e
 		})
 	}
 	if err == nil {
-		err = errors.Join(s.load.ReadAllFiles(ctx), s.exceedPromise(ctx))
+		err = errors.Join(s.load.ReadAllFiles(ctx), s.load.CheckRules(ctx, l.RepairWindow), s.exceedPromise(ctx))
 	}
 	return errors.Join(err, cluster.Down(), readExpiries(cluster, record))
 }

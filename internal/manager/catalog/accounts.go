@@ -92,11 +92,12 @@ type contentCharge struct {
 	size, extentCount int64
 	policy            exnode.Policy
 	additions         []ReplicaAddition
+	rulePins          []*pb.RulePin
 	directory         DirectoryID // of its entry; zero for a pending content
 }
 
 func (c Content) getCharge() contentCharge {
-	return contentCharge{c.Owner, c.Size, c.ExtentCount, c.Policy, c.Additions, c.directory}
+	return contentCharge{c.Owner, c.Size, c.ExtentCount, c.Policy, c.Additions, c.rulePins, c.directory}
 }
 
 // equals lets a change that keeps the charge, such as a repair, skip rewriting every ancestor's summary.
@@ -104,7 +105,8 @@ func (c contentCharge) equals(other contentCharge) bool {
 	isSameAddition := func(a, b ReplicaAddition) bool { return a.User == b.User && a.Replicas == b.Replicas }
 	return c.owner == other.owner && c.size == other.size && c.extentCount == other.extentCount && c.directory == other.directory &&
 		c.policy.MinReplicas == other.policy.MinReplicas && c.policy.TargetReplicas == other.policy.TargetReplicas &&
-		slices.Equal(c.policy.PinnedSites, other.policy.PinnedSites) && slices.EqualFunc(c.additions, other.additions, isSameAddition)
+		slices.Equal(c.policy.PinnedSites, other.policy.PinnedSites) && slices.EqualFunc(c.additions, other.additions, isSameAddition) &&
+		c.policy.RuleReplicas == other.policy.RuleReplicas && slices.Equal(c.rulePins, other.rulePins)
 }
 
 // charges collects changes to the accounts and to the ledger. The zero value is empty.
@@ -127,7 +129,15 @@ func (c contentCharge) visitAccounts(sign int64, add func(user string, change ac
 	if byteCount == 0 {
 		return
 	}
-	ownerCopies := 1 + c.policy.TargetReplicas - c.policy.MinReplicas
+	for index, pin := range c.rulePins {
+		isSame := func(other *pb.RulePin) bool {
+			return other.GetUser() == pin.GetUser() && other.GetSite() == pin.GetSite()
+		}
+		if !slices.ContainsFunc(c.rulePins[:index], isSame) {
+			add(pin.GetUser(), account{dataBytes: byteCount})
+		}
+	}
+	ownerCopies := 1 + c.policy.TargetReplicas - c.policy.RuleReplicas - c.policy.MinReplicas
 	for _, addition := range c.additions {
 		add(addition.User, account{dataBytes: byteCount * int64(addition.Replicas)})
 		ownerCopies -= addition.Replicas

@@ -110,6 +110,9 @@ func (s *summary) addEntry(entry Entry, sign int64) {
 
 func (s *summary) addContent(charge contentCharge, sign int64) {
 	s.space.AddBytes(charge.policy, sign*charge.size)
+	for _, pin := range charge.rulePins {
+		s.addRulePins(pin.GetRuleId(), Totals{Files: 1, Bytes: charge.size}, sign)
+	}
 	charge.visitAccounts(sign, func(user string, change account) { s.addShare(user, userShare{account: change}, 1) })
 }
 

@@ -48,6 +48,8 @@ func (h *History) Check() []Result {
 		{string(RemovedSourcesAreSaved), h.checkAssertions},
 		{string(CachesAreCurrent), h.checkAssertions},
 		{string(LoadIsNotFailure), h.checkStarvation},
+		{string(RulesAreKept), h.checkAssertions},
+		{string(NothingExpiresEarly), h.checkAssertions},
 		{string(QuotasHold), h.checkAssertions},
 		{string(PermissionsHold), h.checkAssertions},
 		{string(CatalogIsAvailable), h.checkAssertions},

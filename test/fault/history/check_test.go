@@ -74,7 +74,10 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},
 	}
-	for _, claim := range []Claim{TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure} {
+	for _, claim := range []Claim{
+		RulesAreKept, NothingExpiresEarly,
+		TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure,
+	} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
 	}
 	require.Len(t, violations, len(newValidHistory().Check()))

@@ -119,6 +119,7 @@ const (
 	AfterPut    Trigger = "after put"           // of exactly the version that a put acknowledged
 	AfterRepair Trigger = "after repair window" // depots re-read the bytes
 	PastPromise Trigger = "past promise"
+	ForRules    Trigger = "for rules" // depots re-read the bytes
 )
 
 // Observation is a file's exNode, with each depot's own answer about its
@@ -178,6 +179,8 @@ const (
 	RemovedSourcesAreSaved Claim = "removed sources are saved"
 	CachesAreCurrent       Claim = "caches show acknowledged changes"
 	LoadIsNotFailure       Claim = "load is not failure"
+	RulesAreKept           Claim = "rules are kept, and withdrawn"
+	NothingExpiresEarly    Claim = "nothing expires early"
 	QuotasHold             Claim = "quotas hold"
 	PermissionsHold        Claim = "permissions hold"
 	CatalogIsAvailable     Claim = "the catalog recovers by itself"

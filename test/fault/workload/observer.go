@@ -88,7 +88,7 @@ func (o *Observer) observeFiles(ctx context.Context, path string, trigger histor
 	}
 
 	ask, timeout := o.depots.Probe, probeTimeout
-	if trigger == history.AfterRepair || trigger == history.PastPromise {
+	if trigger == history.AfterRepair || trigger == history.PastPromise || trigger == history.ForRules {
 		ask, timeout = o.verifyAllocations, verifyTimeout
 	}
 	var group sync.WaitGroup

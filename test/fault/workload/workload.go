@@ -29,7 +29,7 @@ const (
 )
 
 // Workload is a set of clients that share a few busy files, projects whose trees they move, an archive that
-// never changes, watches that remove their sources, caches under read leases, and other users who interfere.
+// never changes, watches that remove their sources, caches under read leases, rules, and other users who interfere.
 type Workload struct {
 	*Observer
 	options   Options
@@ -37,6 +37,7 @@ type Workload struct {
 	writer    user
 	archive   *archive
 	projects  *projects
+	ruled     *ruledTree
 	workers   []*worker
 	watchers  []*watcher
 	usedSizes sync.Map
@@ -93,6 +94,7 @@ func New(ctx context.Context, record *history.History, options Options) (*Worklo
 		})
 	}
 	w.projects = &projects{Workload: w, root: options.Root + "/projects"}
+	w.ruled = &ruledTree{Workload: w, root: options.Root + "/ruled"}
 	w.archive, err = newArchive(ctx, w)
 	return w, err
 }
@@ -114,6 +116,7 @@ func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 		})
 	}
 	group.Go(func() error { return w.projects.saveInitialTrees(ctx) })
+	group.Go(func() error { return w.ruled.saveInitialFiles(ctx) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -130,7 +133,9 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	cached := &cachedTree{Workload: w, root: w.options.Root + "/cached"}
 	defer cached.closeCaches()
 	var senders []func(context.Context) error
-	for _, enroll := range []func(context.Context) ([]func(context.Context) error, error){w.enrollNeighbors, w.projects.enrollClients, w.enrollWatchers, cached.enrollClients} {
+	for _, enroll := range []func(context.Context) ([]func(context.Context) error, error){
+		w.enrollNeighbors, w.projects.enrollClients, w.enrollWatchers, cached.enrollClients, w.ruled.listSenders,
+	} {
 		enrolled, err := enroll(ctx)
 		if err != nil {
 			return err
@@ -142,10 +147,12 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	}
 	running, stop := context.WithCancel(ctx)
 	var group errgroup.Group
-	group.Go(func() error {
-		w.observePeriodically(running, w.busyRoot)
-		return nil
-	})
+	for _, root := range []string{w.busyRoot, w.ruled.root} {
+		group.Go(func() error {
+			w.observePeriodically(running, root)
+			return nil
+		})
+	}
 	for _, sendRequest := range senders {
 		group.Go(func() (err error) {
 			for running.Err() == nil && err == nil {
@@ -168,6 +175,7 @@ func (w *Workload) VerifyAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return verifyTree(w.busyRoot) })
 	group.Go(func() error { return verifyTree(w.archive.root) })
+	group.Go(func() error { return verifyTree(w.ruled.root + "/0") })
 	group.Go(func() error { return w.projects.runWhileIdle(func() error { return verifyTree(w.projects.root) }) })
 	return group.Wait()
 }
@@ -175,7 +183,7 @@ func (w *Workload) VerifyAll(ctx context.Context) error {
 // ObserveAfterRepair asserts that the catalog accepts a change, and has the depots re-read every replica for the observer.
 func (w *Workload) ObserveAfterRepair(ctx context.Context) error {
 	var group errgroup.Group
-	for _, root := range []string{w.busyRoot, w.archive.root} {
+	for _, root := range []string{w.busyRoot, w.archive.root, w.ruled.root + "/0"} {
 		group.Go(func() error {
 			_, err := w.observeTree(ctx, root, history.AfterRepair)
 			return err
