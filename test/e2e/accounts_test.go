@@ -76,7 +76,8 @@ func TestAccountsNeedNoAdmin(t *testing.T) {
 		member.Run("group", "remove", "flash", "ines").RequireExitCode(1)
 		member.MustRun("put", source, "/flash/a")
 		member.MustRun("chown", "-R", ":flash", "/flash")
-		require.Contains(t, member.Run("put", source, "/flash/b").RequireExitCode(4).Stderr, "the group flash")
+		member.MustRun("put", source, "/own")
+		require.Contains(t, member.Run("chown", ":flash", "/own").RequireExitCode(4).Stderr, "the group flash")
 		expected := client.Group{Name: "flash", Members: []string{"ines", "jonas"}, Owner: "ines", UsedBytes: 1000, QuotaBytes: 1500}
 		require.Equal(t, expected, harness.DecodeLastLine[client.Group](member.MustRun("group", "list", "--json")))
 	})

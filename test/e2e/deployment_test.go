@@ -115,8 +115,11 @@ func TestOwnershipQuotaAndRevocation(t *testing.T) {
 	cluster.MustRun("user", "quota", "mira", "1000")
 	require.Contains(t, mira.Run("put", source, "/mira/second", "--timeout", "5s").RequireExitCode(4).Stderr, "quota exceeded")
 	mira.Run("stat", "/mira/second").RequireExitCode(3)
-	require.Contains(t, harness.DecodeLines[map[string]any](cluster.MustRun("user", "list", "--json")),
-		map[string]any{"name": "mira", "role": "user", "site": "site-01", "state": "active", "used_bytes": 600.0, "quota_bytes": 1000.0})
+	users := harness.DecodeLines[map[string]any](cluster.MustRun("user", "list", "--json"))
+	delete(users[1], "week_read_bytes") // reads are added in batches
+	require.Equal(t, map[string]any{
+		"name": "mira", "role": "user", "site": "site-01", "state": "active", "used_bytes": 600.0, "quota_bytes": 1000.0, "week_saved_bytes": 600.0,
+	}, users[1])
 	mira.MustRun("rm", "/mira/data")
 	mira.MustRun("put", source, "/mira/second")
 

@@ -139,7 +139,8 @@ func testGroups(t *testing.T, f treesFixture) {
 	f.admin.Run("group", "add", "two words", "mira").RequireExitCode(2)
 	require.Empty(t, f.mira.MustRun("group", "list", "--json").Stdout)
 	f.admin.MustRun("group", "add", "flash", "mira", "omar")
-	require.JSONEq(t, `{"name": "flash", "members": ["mira", "omar"]}`, f.mira.MustRun("group", "list", "--json").Stdout)
+	require.JSONEq(t, `{"name": "flash", "members": ["mira", "omar"], "used_bytes": 0, "quota_bytes": 0}`,
+		f.mira.MustRun("group", "list", "--json").Stdout)
 
 	f.admin.MustRun("user", "quota", "omar", "1GB")
 	f.mira.MustRun("put", writeSmallTree(t, 1), "/project")
