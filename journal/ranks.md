@@ -42,8 +42,7 @@ An idle watch takes 0.5% of a core among 1,000 depots. With 2,000 on six cores o
 | The same with `-faults`, which kills the leader's site during the puts and the gets; four managers counted | 14.1 | 39.6 | 2.8 | 61 s |
 
 A third run of the first kind ran out of threads and gave no figure. **The goal of 1.3 is missed.** At 2,000 ranks the profile has TLS handshakes at 17%, garbage collection at 16%, the
-handler of probes at 5% and the apply thread at 6%. The likely cause is that a rank which waits opens connections to all five managers and probes them; connections were not counted.
-Next to try: probe a third and fourth manager only once the first two have failed, and let a reply say that all managers are busy.
+handler of probes at 5% and the apply thread at 6%. The [second attempt](#a-busy-group) counted their requests.
 
 | Cause | Change | Gain by itself |
 |---|---|---|
@@ -58,3 +57,31 @@ HTTP/2, TLS handshakes and garbage collection: a rank whose first request is slo
 long as it took gained nothing (27.3 against 27.9 ms), and was dropped. Moving the list of marks out of the directory's record would save about 0.1 ms.
 
 **Limit.** With 205 nodes on one core, and before the second change, 441 of 1,000 ranks ran into their 60 s timeout. A small request has no longer timeout at a manager that is ready.
+
+## A busy group
+
+Counting the managers' requests showed what a rank adds when it waits. These are single runs on a shared machine, with six cores for the clients.
+
+| For each `put` | 200 ranks | 2,000 | Only satisfied waiters wake | And one search of a busy group |
+|---|---|---|---|---|
+| Probes | 1.4 | 20 | 22 | 6.3 |
+| Connections | 1.5 | 6.2 | 6.3 | 4.8 |
+| Heartbeats and renewals of validity | 0 | 5.2 | 5.6 | 1.6 |
+| Managers' CPU, ms | 14.8 | 47.8 | 48.1 | 30.9 |
+
+- **Waiters.** Each request that waited for a log position woke at every applied batch, and made a timer: 12% of the profile. Removing that gained nothing measurable for `put`,
+  because the probes filled the time. `get` went from 12.0 to 8.7 ms, but was 12.4 in the next run.
+- **One search.** A client whose search has found no better manager takes twice that probe's latency as normal, for ten times as long. A search also stops at the first manager
+  that is ready, and waits four times as long before each further one. Two paused managers still cost a call 1 s.
+
+On an idle machine, with 28 cores for the clients, c3341c25 alternated with d8c42787. Cells are the median (worst) of three.
+
+| | d8c42787 | c3341c25 |
+|---|---|---|
+| Managers' CPU ms for a `put` of 200 ranks; of 2,000 | 15.1 (22.7); 38.2 (43.8) | 15.0 (16.9); 28.3 (30.3) |
+| Ratio | 2.3 (2.5) | **1.9 (2.1)** |
+| Slowest `put` of 2,000, s | 27.7 (31.6) | 21.2 (23.0) |
+
+**The goal of 1.3 is still missed,** and no single cause is left. Of the 15 ms that a `put` adds, 3 are in applying, 3 in handlers, 3 in garbage collection, and 2.4 in handshakes.
+Applying is slower with 2,000 open uploads, mostly in Pebble's lookups. A first request cannot tell a busy group from two paused sites, so it connects to most managers.
+Waiting seconds instead would save about two handshakes, and would slow every failover. It was not built.

@@ -22,7 +22,8 @@ Copies ran ahead of their commits without a bound, and every manager kept and so
 | Without the prefetch, and with removals meanwhile (a drain) | 450,000 | 250 | 2.5 s | 6,600 | 86 µs | 1,062 MiB |
 | All | 450,000 | 130 | 1.2 s | 23,200 | 16 µs | 1,053 MiB |
 | All | 4,400,000 | 250 to 360 | 15.1 s | 8,500 | 35 µs | 1,111 MiB |
+| c3341c25, on 32 idle cores | 4,400,000 | | **7.6 s** | **20,500** | 19 µs | 1,208 MiB |
 
-Each is one run on a shared machine. The large one preceded the wait for all of a site's depots to fail before a survey starts.
-The prefetch and the postponed removals were not measured apart. A scan passes over the extents that are already repaired, which probably makes the large repair slower for each replica.
-For the same reason, the first `status` late in such a repair shows a lower bound of zero until the count has finished.
+Each is one run, and the first three had a shared machine. The third preceded the wait for all of a site's depots to fail before a survey starts.
+The prefetch and the postponed removals were not measured apart. The slower large repair was blamed on scans, which pass over the extents that are already repaired, but the idle machine shows that it was the load.
+Because of those scans, the first `status` late in such a repair shows a lower bound of zero until the count has finished.
