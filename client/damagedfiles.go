@@ -57,7 +57,10 @@ func decodeDamagedFiles(messages []*pb.DamagedFile) (files []DamagedFile) {
 // ListDamagedTree returns every damaged file at or below remotePath, the worst first. Those whose paths the caller may not
 // see count as being below "/" only. isPartial means that the damage is still being counted, so that files may be missing.
 func (c *Client) ListDamagedTree(ctx context.Context, remotePath string) (files []DamagedFile, isPartial bool, err error) {
-	root, err := cleanPath(remotePath)
+	root, err := c.ResolvePath(ctx, remotePath)
+	if err == nil {
+		_, err = c.Stat(ctx, root) // a mistyped path must not look undamaged
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -121,6 +121,8 @@ func TestDashboardInChromium(t *testing.T) {
 	b.followLink("#damaged .heading a")
 	require.Equal(t, "/run/"+fileName, b.getText("#damaged-files td a"))
 	require.Contains(t, c.MustRun("status", "--files").Stdout, "/run/"+fileName)
+	require.Equal(t, "Lost: 0", b.getText("#lost-count"))
+	require.Contains(t, evaluateScript[string](b, `fetch(document.querySelector("#export").href).then(response => response.text())`), `"/run/<img`)
 	b.followLink(".brand")
 
 	t.Log("the extent map zooms in to the failed depot")
