@@ -125,6 +125,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newAugmentCommand(),
 		a.newTrimCommand(),
 		a.newRuleCommand(),
+		newParentCommand("policy", "Change how long, and at how many sites, files are kept", a.newPolicySetCommand()),
 		a.newDrainCommand(),
 		a.newTasksCommand(),
 	)

@@ -23,7 +23,7 @@ var (
 	// loggedFields are the fields of requests and results that a line shows. The others are cursors, conditions and secrets.
 	loggedFields = []protoreflect.Name{
 		"path", "destination", "bytes", "files", "entries", "recursive", "purge", "owner", "group", "users", "remove",
-		"name", "role", "site", "sites", "replicas", "quota_bytes", "draining",
+		"name", "role", "site", "sites", "replicas", "min_replicas", "retention_nanos", "dry_run", "quota_bytes", "draining",
 	}
 	// embeddedFields hold messages with more such fields.
 	embeddedFields = []protoreflect.Name{"request", "change", "grant"}

@@ -267,8 +267,8 @@ func chooseAttributes(commit *pb.FileCommit, replaced *Entry) *pb.Attributes {
 }
 
 // computeExpiryTime allows for catalog time, which lags by up to one tick and must not shorten retention.
-func (t *transaction) computeExpiryTime(retention time.Duration) Time {
-	return t.time.Add(t.settings.GetTickInterval()).Add(retention)
+func (s *state) computeExpiryTime(retention time.Duration) Time {
+	return s.time.Add(s.settings.GetTickInterval()).Add(retention)
 }
 
 // setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with

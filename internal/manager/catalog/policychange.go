@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -10,24 +11,33 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
-// PolicyChange is an augment or a trim. An augment never lowers the target
+// PolicyChange is an augment, a trim, or a new k or retention. An augment never lowers the target
 // count, and a trim never raises it.
 type PolicyChange struct {
 	IsTrim   bool
 	Replicas int           // the target count; zero derives it from Sites
 	Sites    []exnode.Site // pinned by an augment, excluded by a trim
+
+	// These are as in [pb.PolicyChange].
+	MinReplicas    int
+	RetentionNanos *int64
 }
 
 // DecodePolicyChange converts a message to a change.
 func DecodePolicyChange(message *pb.PolicyChange) PolicyChange {
 	sites := pbconv.ConvertStrings[exnode.Site](message.GetSites())
 	slices.Sort(sites)
-	return PolicyChange{IsTrim: message.GetTrim(), Replicas: int(message.GetReplicas()), Sites: slices.Compact(sites)}
+	return PolicyChange{
+		IsTrim: message.GetTrim(), Replicas: int(message.GetReplicas()), Sites: slices.Compact(sites),
+		MinReplicas: int(message.GetMinReplicas()), RetentionNanos: cmp.Or(message, &pb.PolicyChange{}).RetentionNanos,
+	}
 }
 
 // IsInEffect reports whether policy still includes the change.
 func (c PolicyChange) IsInEffect(policy exnode.Policy) bool {
 	switch {
+	case c.isPolicySet():
+		return c.MinReplicas == 0 || c.MinReplicas == policy.MinReplicas
 	case c.Replicas == 0 && len(c.Sites) == 0:
 		return c.IsTrim == (policy.TargetReplicas == policy.MinReplicas)
 	case c.IsTrim:

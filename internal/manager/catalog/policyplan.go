@@ -41,6 +41,9 @@ func (e PolicyEditor) IsInEffect(file File) bool {
 
 // editFile returns a file's content with the change applied. The file is without its rules' pins, which add ruleSites.
 func (e PolicyEditor) editFile(file File, onlineSites, ruleSites []exnode.Site) (_ Content, err error) {
+	if e.change.isPolicySet() {
+		return e.setFilePolicy(file, onlineSites)
+	}
 	var usedSites, completeSites []exnode.Site
 	if len(e.change.Sites) > 0 {
 		if usedSites, completeSites, err = e.reader.sampleSites(file.ID); err != nil {
@@ -156,6 +159,7 @@ func (e PolicyEditor) planFile(file File, onlineSites []exnode.Site) (policyEdit
 	user := e.caller.GetName()
 	hasSamePins := len(content.getAddition(user).PinnedSites) == len(file.getAddition(user).PinnedSites)
 	isChanged := !isSamePlacement(content.Policy, file.Policy.WithoutRules()) || !hasSamePins && !e.reader.predatesFormat(4)
+	isChanged = isChanged || content.Policy.MinReplicas != file.Policy.MinReplicas || content.ExpiresAt != file.ExpiresAt
 	return policyEdit{before: file.Content, after: e.reader.restoreRulePins(content, file.Content), isChanged: isChanged}, err
 }
 

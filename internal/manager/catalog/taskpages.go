@@ -239,6 +239,7 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 	progress := task.GetProgress()
 	for _, edit := range page.edits {
+		t.indexNewExpiry(edit)
 		before, after := edit.before.getAddition(task.GetOwner()), edit.after.getAddition(task.GetOwner())
 		added := ReplicaAddition{Replicas: max(0, after.Replicas-before.Replicas), PinnedSites: exnode.SubtractSites(after.PinnedSites, before.PinnedSites)}
 		t.setMessage(encodeTaskContentKey(task.GetId(), edit.after.ID), encodeAdditions([]ReplicaAddition{added})[0])

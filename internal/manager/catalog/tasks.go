@@ -114,7 +114,7 @@ func (t *transaction) startRequestedTask(request *pb.StartTaskRequest) (uint64, 
 		return 0, reject(connect.CodeInvalidArgument, "a task of kind %v cannot be started with this change", kind)
 	}
 	root, err := t.access.RequireEntry(string(request.GetPath()))
-	if err != nil {
+	if err := cmp.Or(err, checkPolicySet(request, root)); err != nil {
 		return 0, err
 	}
 	return t.startTask(&pb.TaskRecord{

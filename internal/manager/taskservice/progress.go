@@ -63,6 +63,7 @@ func (r *taskRun) trackProgress(ctx context.Context, task *pb.TaskRecord) error 
 	if task.GetKind() == pb.TaskKind_TASK_KIND_DRAIN {
 		countPage = count.countDrain
 	}
+	count.isComplete = task.GetKind() == pb.TaskKind_TASK_KIND_POLICY && task.GetChange().GetMinReplicas() == 0 // no replica changes
 	for !count.isComplete {
 		if err := r.readPage(ctx, countPage); err != nil {
 			return err
@@ -241,7 +242,9 @@ func (c *remainderCount) countExtent(content catalog.Content, extent catalog.Ext
 	}
 	copyCount := max(0, policy.TargetReplicas-len(exnode.SubtractSites(health.Sites, policy.ExcludedSites)))
 	var remainingCount int
-	if c.task.GetChange().GetTrim() {
+	if c.task.GetKind() == pb.TaskKind_TASK_KIND_POLICY {
+		remainingCount = max(copyCount, len(replicas)-policy.TargetReplicas)
+	} else if c.task.GetChange().GetTrim() {
 		remainingCount = max(0, len(replicas)-policy.TargetReplicas)
 		if slices.ContainsFunc(replicas, func(replica exnode.Replica) bool {
 			return slices.Contains(namedSites, replica.Depot.Site) && slices.Contains(policy.ExcludedSites, replica.Depot.Site)

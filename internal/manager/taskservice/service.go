@@ -30,6 +30,9 @@ type Service struct {
 
 // StartTask records a task, which the leader then checks.
 func (s Service) StartTask(ctx context.Context, request *pb.StartTaskRequest) (*pb.StartTaskResponse, error) {
+	if err := s.Catalog.CheckManagerSites(int(request.GetChange().GetMinReplicas())); err != nil {
+		return nil, err
+	}
 	view, err := s.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err

@@ -1266,11 +1266,14 @@ type PolicyChange struct {
 	Trim  bool                   `protobuf:"varint,1,opt,name=trim,proto3" json:"trim,omitempty"`
 	// The target count. If zero, each of sites adds or removes one replica; with
 	// no sites either, an augment adds one and a trim returns to k.
-	Replicas      uint32   `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Sites         []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                 // pinned by an augment, excluded by a trim
-	IfVersion     *uint64  `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"` // fail if content or policy changed after this version
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas  uint32   `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Sites     []string `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                 // pinned by an augment, excluded by a trim
+	IfVersion *uint64  `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"` // fail if content or policy changed after this version
+	// With either of these, the change is neither an augment nor a trim.
+	MinReplicas    uint32 `protobuf:"varint,320,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`                // if positive, the new k
+	RetentionNanos *int64 `protobuf:"varint,321,opt,name=retention_nanos,json=retentionNanos,proto3,oneof" json:"retention_nanos,omitempty"` // from when each file is changed; zero means never
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PolicyChange) Reset() {
@@ -1327,6 +1330,20 @@ func (x *PolicyChange) GetSites() []string {
 func (x *PolicyChange) GetIfVersion() uint64 {
 	if x != nil && x.IfVersion != nil {
 		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *PolicyChange) GetMinReplicas() uint32 {
+	if x != nil {
+		return x.MinReplicas
+	}
+	return 0
+}
+
+func (x *PolicyChange) GetRetentionNanos() int64 {
+	if x != nil && x.RetentionNanos != nil {
+		return *x.RetentionNanos
 	}
 	return 0
 }
@@ -1781,14 +1798,17 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12#\n" +
 	"\rallocation_id\x18\x03 \x01(\fR\fallocationId\"\x18\n" +
-	"\x16ReportReplicasResponse\"\x87\x01\n" +
+	"\x16ReportReplicasResponse\"\xee\x01\n" +
 	"\fPolicyChange\x12\x12\n" +
 	"\x04trim\x18\x01 \x01(\bR\x04trim\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12\"\n" +
 	"\n" +
-	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
-	"\v_if_version\"\xa1\x02\n" +
+	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\"\n" +
+	"\fmin_replicas\x18\xc0\x02 \x01(\rR\vminReplicas\x12-\n" +
+	"\x0fretention_nanos\x18\xc1\x02 \x01(\x03H\x01R\x0eretentionNanos\x88\x01\x01B\r\n" +
+	"\v_if_versionB\x12\n" +
+	"\x10_retention_nanos\"\xa1\x02\n" +
 	"\x13ChangePolicyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
