@@ -152,6 +152,8 @@ type PutResult struct {
 	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
 	// ExpiringFiles is the part of Files that has a retention.
 	ExpiringFiles int64 `json:"expiring_files,omitempty"`
+	// FilesMadePermanent is the part of Files that has no retention, at a path whose file had one.
+	FilesMadePermanent int64 `json:"files_made_permanent,omitempty"`
 	// UncheckedFiles is the part of Files that SkipExisting has skipped without a read of their replicas.
 	UncheckedFiles int64 `json:"unchecked_files,omitempty"`
 	// Version and Content are set if the source is a single file.

@@ -266,6 +266,9 @@ func formatExpiry(result client.PutResult, retention time.Duration) string {
 	if permanentCount := result.Files - result.ExpiringFiles; retention > 0 && permanentCount > 0 {
 		text += "; no expiry for " + terminal.FormatCount(permanentCount, "file") + " already saved without one"
 	}
+	if result.FilesMadePermanent > 0 {
+		text += "; removed the expiry of " + terminal.FormatCount(result.FilesMadePermanent, "file") + `; "policy set --retention" sets a new one`
+	}
 	return text
 }
 

@@ -88,6 +88,9 @@ func (o *operation) countEntry(source *sourceFile, saved session.Saved) {
 	}
 	if source.attributes.Type == exnode.TypeFile {
 		o.totals.countFile(1, source.size, o.options.Retention > 0 && !source.isPermanent())
+		if saved.HasLostExpiry {
+			o.totals.FilesMadePermanent++
+		}
 		if source.saved != nil && source.saved.isUnchecked {
 			o.totals.UncheckedFiles++
 		}

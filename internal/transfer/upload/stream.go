@@ -198,6 +198,8 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	result := Result{Files: 1, Bytes: u.size, TransferredBytes: u.size, Version: saved.Version, Content: saved.Content}
 	if u.Retention > 0 {
 		result.ExpiringFiles = 1
+	} else if saved.HasLostExpiry {
+		result.FilesMadePermanent = 1
 	}
 	return result, nil
 }

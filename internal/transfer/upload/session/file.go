@@ -50,6 +50,8 @@ type Saved struct {
 	Content exnode.ContentID
 	// HasStricterMode means that the mode of the source would have opened the entry to more users.
 	HasStricterMode bool
+	// HasLostExpiry means that the file is permanent, and that its path had one with a retention.
+	HasLostExpiry bool
 }
 
 // File is a file being written. One goroutine at a time calls Add any number of times, AddLast at

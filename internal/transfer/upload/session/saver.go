@@ -73,7 +73,10 @@ type saveReply struct {
 }
 
 func (r saveReply) getSaved() Saved {
-	return Saved{Version: exnode.Version(r.GetVersion()), Content: exnode.ContentID(r.GetContentId()), HasStricterMode: r.FileResult != nil && r.Mode != nil}
+	return Saved{
+		Version: exnode.Version(r.GetVersion()), Content: exnode.ContentID(r.GetContentId()),
+		HasStricterMode: r.FileResult != nil && r.Mode != nil, HasLostExpiry: r.GetHasLostExpiry(),
+	}
 }
 
 func (r saveReply) getRejection() error {
