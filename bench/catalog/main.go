@@ -2,7 +2,7 @@
 // with large objects, a failing leader, many users at once, or a large catalog.
 //
 //	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
-//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election|task|rule...
+//	go run ./bench/catalog -seed-files 30000000 [flags] ingest|purge|restart|catch-up|election|task|rule|ageing...
 //	go run ./bench/catalog -count 4400000 -repair-window 4m ingest repair
 //
 // Several scenarios run one after another on the same cluster. -seed-files first fills the catalog with files
@@ -61,6 +61,7 @@ var scenarios = map[string]scenario{
 	"ingest":    {(*benchmark).runIngest, 1_000_000},
 	"purge":     {(*benchmark).runPurge, 500_000},
 	"rule":      {(*benchmark).runRule, 0},
+	"ageing":    {(*benchmark).runAgeing, 0},
 	"restart":   {(*benchmark).runRollingRestart, 0},
 	"catch-up":  {(*benchmark).runCatchUp, 0},
 	"repair":    {(*benchmark).runRepair, 0},
@@ -90,11 +91,13 @@ func main() {
 	duration := flag.Duration("duration", 2*time.Minute, "how long to run with -config")
 	flag.Parse()
 	isUnknown := func(name string) bool { return scenarios[name].run == nil }
-	needsSeed := slices.Contains(flag.Args(), "purge") || slices.Contains(flag.Args(), "election") || slices.Contains(flag.Args(), "rule")
+	needsSeed := slices.ContainsFunc(flag.Args(), func(name string) bool {
+		return slices.Contains([]string{"purge", "election", "rule", "ageing"}, name)
+	})
 	if slices.ContainsFunc(flag.Args(), isUnknown) || b.seedFileCount == 0 && (needsSeed || flag.NArg() == 0) ||
 		*configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
-		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election|task|rule...")
+		fmt.Fprintln(os.Stderr, "       catalog -seed-files N [flags] ingest|purge|restart|catch-up|election|task|rule|ageing...")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
