@@ -15,8 +15,12 @@ import (
 // An open task has a row for each file that it has visited, with what it added to that file. So it changes
 // no file twice, follows its files wherever they move, and can withdraw exactly its own additions.
 
-// maxTaskWalks bounds the walks over a tree in which entries keep being moved.
-const maxTaskWalks = 4
+const (
+	// maxTaskWalks bounds the walks over a tree in which entries keep being moved.
+	maxTaskWalks = 4
+	// taskPageEntries bounds the time for which one command of a task delays other users' requests.
+	taskPageEntries = 512
+)
 
 // The open tasks of one user may have rows for twice the catalog's files, and for at least minUserTaskFiles.
 var minUserTaskFiles int64 = 1 << 24
@@ -116,9 +120,12 @@ func (r *reader) findTaskRootPath(task *pb.TaskRecord) (string, error) {
 // planTaskPage returns the page of a task's tree that starts at cursor.
 func (r *reader) planTaskPage(task *pb.TaskRecord, root Entry, cursor []byte, onlineSites []string) (policyPage, error) {
 	var nextKey string
-	entryCount := 0
-	walk := Walk{Start: root.SortKey() + string(cursor), Seek: func(sortKey string) (string, bool) {
-		if entryCount++; entryCount > 2*policyBatchSize { // directories and skipped files count too
+	start, entryCount := root.SortKey()+string(cursor), 0
+	walk := Walk{Start: start, Seek: func(sortKey string) (string, bool) {
+		if sortKey >= start { // the cursor's ancestors do not count, but other directories and skipped files do
+			entryCount++
+		}
+		if entryCount > taskPageEntries {
 			nextKey = sortKey
 		}
 		return sortKey, nextKey == ""
@@ -252,7 +259,7 @@ func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 
 // forgetTaskContents deletes one page of a task's rows, and stores the task. If that is being cancelled, it withdraws their additions.
 func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
-	rows, hasMore, err := Collect(t.scanTaskContents(task.GetId(), exnode.ContentID(task.GetNextContentId())), policyBatchSize)
+	rows, hasMore, err := Collect(t.scanTaskContents(task.GetId(), exnode.ContentID(task.GetNextContentId())), taskPageEntries)
 	if err != nil {
 		return err
 	}
