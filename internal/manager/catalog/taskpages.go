@@ -306,5 +306,10 @@ func (c Content) GetRequester(site exnode.Site) string {
 			return addition.User
 		}
 	}
+	for _, pin := range c.rulePins {
+		if pin.GetSite() == string(site) {
+			return pin.GetUser()
+		}
+	}
 	return c.Owner
 }
