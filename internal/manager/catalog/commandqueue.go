@@ -184,7 +184,8 @@ func (p *bulkPacer) scheduleCommand(command *pb.Command, encodedSize int, now ti
 		}
 		return 0, cost
 	}
-	if user == p.bulkUser {
+	// The pages of tasks and the copies that they cause are one series. As two, they would get the whole catalog.
+	if user = command.GetCaller().GetName(); user == p.bulkUser {
 		delay = min(max(0, p.nextStart.Sub(now)), activityWindow)
 	}
 	// The limit keeps one slow command, as during a disk stall, from delaying its successors for long.

@@ -35,3 +35,16 @@ func TestBulkCommandsAreSpacedOnlyWhileAnotherUserIsActive(t *testing.T) {
 	now = now.Add(activityWindow + 1)
 	require.Equal(t, []time.Duration{0, 0, 0}, reserveThree(10*time.Millisecond/loneUserDivisor))
 }
+
+func TestPagesOfATaskAndItsCopiesAreSpacedAsOneSeries(t *testing.T) {
+	var pacer bulkPacer
+	now := time.Now()
+	page := &pb.Command{Operation: &pb.Command_AdvanceTask{AdvanceTask: &pb.AdvanceTaskCommand{Owner: "alice"}}}
+	pacer.recordRequest("bob", now)
+	var delays []time.Duration
+	for _, command := range []*pb.Command{page, {Operation: &pb.Command_AddReplicas{}}, page} {
+		delay, _ := pacer.scheduleCommand(command, 1, now)
+		delays = append(delays, delay)
+	}
+	require.Equal(t, []time.Duration{0, bulkTimeFactor * minCommandCost, 2 * bulkTimeFactor * minCommandCost}, delays)
+}

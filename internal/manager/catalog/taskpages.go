@@ -230,11 +230,12 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 	t.recordTaskPage(task, page)
 	if page.nextCursor == "" {
 		tree, err := t.GetTree(root)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if tree.LastMove <= Revision(task.GetWalkRevision()) {
+		case tree.LastMove <= Revision(task.GetWalkRevision()):
 			task.State = pb.TaskState_TASK_STATE_RUNNING
-		} else if task.GetWalkCount() == maxTaskWalks {
+		case task.GetWalkCount() == maxTaskWalks:
 			return reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
 		}
 	}
