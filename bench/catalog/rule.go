@@ -43,16 +43,15 @@ func (b *benchmark) runRule(ctx context.Context) error {
 		}},
 		{"second half, after a kill of the leader", func() error {
 			leader, err := b.findManager(ctx, client.RoleLeader)
-			if err := cmp.Or(err, b.cluster.Kill(leader)); err != nil {
+			if err := cmp.Or(err, b.cluster.Kill(leader), b.cluster.Start(ctx, leader)); err != nil {
 				return err
 			}
 			err = waitForRules(func(rules []client.Rule) bool { rule = rules[0]; return rule.State == "active" })
 			if err == nil && rule.Files != fileCount {
 				err = fmt.Errorf("the rule has pinned %d of %d files: %+v", rule.Files, fileCount, rule.Gaps)
 			}
-			return cmp.Or(err, b.cluster.Start(ctx, leader))
+			return err
 		}},
-		{"catch-up", func() error { return b.waitForManagers(ctx) }},
 		{"withdrawal", func() error {
 			_, err := owner.RemoveRule(ctx, rule.ID)
 			return cmp.Or(err, waitForRules(func(rules []client.Rule) bool { return len(rules) == 0 }))

@@ -1,0 +1,72 @@
+package catalog_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func startDiskSession(b *testing.B) session {
+	fixture := catalogtest.Open(b, catalog.StoreConfig{Directory: b.TempDir()})
+	fixture.AddSites(8)
+	return session{Fixture: fixture, t: b}.switchUser("alice")
+}
+
+func (s session) newBatchCommand(directory string) *pb.Command {
+	updates := make([]*pb.FileUpdate, benchmarkBatchSize)
+	for index := range updates {
+		updates[index] = catalogtest.NewFile(fmt.Sprintf("%s/file-%04d", directory, index), 1)
+	}
+	command := s.NewSaveCommand(s.ctx, s.token, updates...)
+	command.Space = s.NewSpace(ampleSiteBytes)
+	return command
+}
+
+// BenchmarkSaveWithRules times commands of benchmarkBatchSize files, without the scans to which they leave their excess.
+func BenchmarkSaveWithRules(b *testing.B) {
+	for _, test := range []struct {
+		name, root, include string
+		ruleCount           int
+	}{
+		{"none", "", "", 0}, {"elsewhere", "/other", "plt*", 1024}, {"no match", "/runs", "chk*", 1},
+		{"match", "/runs", "plt*", 1}, {"match", "/runs", "plt*", 3}, {"match", "/runs", "plt*", 1024},
+	} {
+		b.Run(fmt.Sprint(test.name, "/", test.ruleCount), func(b *testing.B) {
+			s := startDiskSession(b)
+			for index := range test.ruleCount {
+				owner := s
+				owner.ctx = catalogtest.WithUser(b.Context(), fmt.Sprint("user-", index))
+				owner.addRule(newRuleRequest(test.root, fmt.Sprint("site-0", 4+index%4), test.include))
+			}
+			s.finishRuleScans()
+			for index := 0; b.Loop(); index++ {
+				b.StopTimer()
+				command := s.newBatchCommand(fmt.Sprint("/runs/42/plt", index))
+				b.StartTimer()
+				s.MustPropose(s.ctx, command)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*benchmarkBatchSize), "µs/file")
+		})
+	}
+}
+
+// BenchmarkRuleScan times the application and the withdrawal of a rule.
+func BenchmarkRuleScan(b *testing.B) {
+	const batchCount = 100
+	s := startDiskSession(b)
+	for index := range batchCount {
+		s.MustPropose(s.ctx, s.newBatchCommand(fmt.Sprint("/runs/42/plt", index)))
+	}
+	for b.Loop() {
+		id := s.addRule(newRuleRequest("/runs", "site-04", "plt*"))
+		s.finishRuleScans()
+		require.NoError(b, s.removeRule(id))
+		s.finishRuleScans()
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(2*b.N*batchCount*benchmarkBatchSize), "µs/file")
+}
