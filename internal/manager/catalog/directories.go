@@ -257,6 +257,9 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 		return err
 	}
 	delete(t.treeChanges, id)
+	if err := t.addRuleCounts(id, change.summary.rulePins); err != nil {
+		return err
+	}
 	t.countGuardedTotals(id, directory, -1)
 	if directory.applyChange(change, t.revision); change.hasNameChange && directory.isPublishedOutput {
 		directory.isPublishedOutput, t.changedOutputs = false, append(t.changedOutputs, id)
@@ -278,6 +281,7 @@ func (t *transaction) passChangeToParent(id DirectoryID) error {
 
 func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	d.summary.add(change.summary, 1)
+	d.summary.rulePins = nil
 	d.protectionSum += change.protectionSum
 	d.maxPathLength = max(d.maxPathLength, change.maxPathLength)
 	d.readDay, d.treeReadDay = max(d.readDay, change.readDay), max(d.treeReadDay, change.treeReadDay)

@@ -41,7 +41,7 @@ func (r *reader) CheckDirectories() error {
 			return err
 		}
 	}
-	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableMarkCount, tableMarkedName, tableFormat4Missing, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
+	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableMarkCount, tableRuleCount, tableMarkedName, tableFormat4Missing, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
 		keys := rowstore.WithPrefix(newKey(table))
 		if table == tableDirectory {
 			keys = keys.StartAfter(encodeDirectoryKey(lastReservedDirectory))
@@ -68,6 +68,10 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 	if directory.summary, err = r.readWholeSummary(entry.Directory, directory); err != nil {
 		return nil, err
 	}
+	if directory.summary.rulePins, err = r.listRuleCounts(entry.Directory); err != nil {
+		return nil, err
+	}
+	rowCounts[tableRuleCount] += len(directory.summary.rulePins)
 	var expected summary
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
@@ -106,7 +110,7 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			return nil, fmt.Errorf("%q has %+v, and its parent %+v", child.Path, below, directory)
 		}
 	}
-	if !proto.Equal(expected.encode(), directory.summary.encode()) {
+	if !proto.Equal(expected.encode(), directory.summary.encode()) || !maps.Equal(expected.rulePins, directory.summary.rulePins) {
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
 	}
 	return directory, r.checkGuards(entry, directory)

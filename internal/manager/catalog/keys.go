@@ -12,6 +12,7 @@ const (
 	tableTask         = '3' // see tasks.go
 	tableTaskContent  = '4' // task, content -> ReplicaAddition
 	tableRule         = '1' // rule -> RuleRecord
+	tableRuleCount    = '2' // directory, rule -> files and bytes that the rule has pinned in the directory's tree
 	tableGroup        = '7' // name -> GroupRecord
 	tableTraffic      = '8' // user -> TrafficRecord
 	tableAuditBacklog = 'A' // depot -> earliest period that the audit has missed

@@ -98,6 +98,9 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 			return Entry{}, err
 		}
 		whole, err := t.readWholeSummary(entry.Directory, directory)
+		if err == nil {
+			whole.rulePins, err = t.listRuleCounts(entry.Directory)
+		}
 		if err != nil {
 			return Entry{}, err
 		}

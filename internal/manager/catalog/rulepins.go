@@ -79,6 +79,9 @@ type ruleApplier struct {
 	extents     *ExtentReader
 	depotCounts map[exnode.Site]int64
 
+	lastParent         DirectoryID
+	hasPinInLastParent bool
+
 	pinned, unpinned []pinChange
 	gaps             []*pb.RuleGap
 }
@@ -167,8 +170,15 @@ func (a *ruleApplier) visitEntry(entry Entry) error {
 	if !entry.IsFile() || a.owner.groupsErr != nil {
 		return a.owner.groupsErr
 	}
-	if siblings, err := a.countRulePins(a.rule.GetId(), entry.parent); err != nil || !isSelected && siblings.Files == 0 {
-		return err
+	if !isSelected && entry.parent != a.lastParent {
+		siblings, err := a.countRulePins(a.rule.GetId(), entry.parent)
+		if err != nil {
+			return err
+		}
+		a.lastParent, a.hasPinInLastParent = entry.parent, siblings.Files > 0
+	}
+	if !isSelected && !a.hasPinInLastParent {
+		return nil
 	}
 	file, err := a.extents.RequireFile(entry)
 	if err != nil {

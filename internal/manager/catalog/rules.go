@@ -19,7 +19,8 @@ import (
 // (rulepins.go), and leaves whole trees to scans that the leader advances (rulescans.go). The reconciler sees only the policies.
 
 const (
-	maxRules, maxRulesPerUser = 1024, 64
+	// A user may always have minRulesPerUser rules, and up to maxRulesPerUser while the cluster has fewer than maxRules.
+	minRulesPerUser, maxRulesPerUser, maxRules = 16, 128, 4096
 	// maxRulePatternBytes bounds a rule's patterns, with their alternatives expanded.
 	maxRulePatternBytes = 4096
 	maxRuleHints        = 16
@@ -143,9 +144,13 @@ func (t *transaction) checkNewRule(added rule, request *pb.AddRuleRequest) error
 
 func (t *transaction) checkRuleCount(owner string) error {
 	ownCount := len(slices.DeleteFunc(slices.Clone(t.rules), func(other rule) bool { return other.GetOwner() != owner }))
-	if ownCount >= maxRulesPerUser || len(t.rules) >= maxRules {
-		return reject(connect.CodeResourceExhausted, "%s has %d rules and the cluster %d; the limits are %d and %d",
-			owner, ownCount, len(t.rules), maxRulesPerUser, maxRules)
+	limit := maxRulesPerUser
+	if len(t.rules) >= maxRules {
+		limit = minRulesPerUser
+	}
+	if ownCount >= limit {
+		return reject(connect.CodeResourceExhausted, "%s has %d rules, including any that are still ending; the limit is %d while the cluster has %d",
+			owner, ownCount, limit, len(t.rules))
 	}
 	return nil
 }
@@ -193,8 +198,8 @@ func (t *transaction) reviewRules() error {
 		case hasNewGroups || owner.GetQuotaBytes() != current.GetOwnerQuotaBytes() || current.isRetryDue(t.time):
 			updated := current.clone()
 			updated.OwnerGroups, updated.OwnerQuotaBytes = owner.GetGroups(), owner.GetQuotaBytes()
-			if updated.requestScan(updated.path); hasNewGroups && updated.LastContentId != nil {
-				updated.requestScan(rootPath) // its files may have been moved anywhere
+			if updated.requestScan(updated.path, 0); hasNewGroups && updated.LastContentId != nil {
+				updated.requestScan(rootPath, 0) // its files may have been moved anywhere
 			}
 			t.writeRule(updated)
 		}
@@ -228,15 +233,6 @@ func (r *reader) describeRule(described rule) (*pb.RuleInfo, error) {
 		info.RemainingNanos = new(max(0, described.GetExpiryTime()-int64(r.time)))
 	}
 	return info, err
-}
-
-// countRulePins counts the files below a directory that a rule has pinned.
-func (r *reader) countRulePins(ruleID uint64, id DirectoryID) (Totals, error) {
-	directory, err := r.getDirectory(id)
-	if err != nil {
-		return Totals{}, err
-	}
-	return directory.summary.rulePins[ruleID], nil
 }
 
 // ListRuleHints returns the rules that are likely to pin the new files of an upload.

@@ -33,7 +33,7 @@ func BenchmarkSaveWithRules(b *testing.B) {
 		name, root, include string
 		ruleCount           int
 	}{
-		{"none", "", "", 0}, {"elsewhere", "/other", "plt*", 1024}, {"no match", "/runs", "chk*", 1},
+		{"none", "", "", 0}, {"elsewhere", "/other", "plt*", 4096}, {"no match", "/runs", "chk*", 1},
 		{"match", "/runs", "plt*", 1}, {"match", "/runs", "plt*", 3}, {"match", "/runs", "plt*", 1024},
 	} {
 		b.Run(fmt.Sprint(test.name, "/", test.ruleCount), func(b *testing.B) {
@@ -69,4 +69,23 @@ func BenchmarkRuleScan(b *testing.B) {
 		s.finishRuleScans()
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(2*b.N*batchCount*benchmarkBatchSize), "µs/file")
+}
+
+// BenchmarkSmallCommandWithRules saves one file at a time, while each of the rules has a pin on another path.
+func BenchmarkSmallCommandWithRules(b *testing.B) {
+	for _, ruleCount := range []int{0, 4096} {
+		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
+			s := startDiskSession(b)
+			for index := range ruleCount {
+				owner, path := s, fmt.Sprint("/runs/other-", index)
+				owner.ctx = catalogtest.WithUser(b.Context(), fmt.Sprint("user-", index%300))
+				s.saveWithSpace(ampleSiteBytes, path)
+				owner.addRule(newRuleRequest(path, "site-04"))
+			}
+			s.finishRuleScans()
+			for index := 0; b.Loop(); index++ {
+				s.saveWithSpace(ampleSiteBytes, fmt.Sprint("/runs/42/file-", index))
+			}
+		})
+	}
 }

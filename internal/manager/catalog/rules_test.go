@@ -318,7 +318,7 @@ func TestInvalidRulesAreRejected(t *testing.T) {
 			requireErrorCode(t, expectedCode, err)
 		}
 	}
-	for index := range 64 {
+	for index := range 128 {
 		bob.addRule(newRuleRequest(fmt.Sprint("/runs/", index), "site-01"))
 	}
 	_, err := bob.tryAddRule(newRuleRequest("/runs", "site-01"))
@@ -367,7 +367,7 @@ func TestRulePinsMatchTheirDefinition(t *testing.T) {
 					command.Space = alice.NewSpace(ampleSiteBytes)
 					alice.MustPropose(alice.ctx, command)
 				}
-				if step%10 == 9 {
+				if step%(10+90*int(seed%2)) == 9 { // a long interval makes scans merge
 					alice.finishRuleScans()
 					requireExpectedRulePins(t, alice.GetView(), rules)
 				}
@@ -403,4 +403,27 @@ func requireExpectedRulePins(t *testing.T, view *catalog.View, rules map[uint64]
 		require.ElementsMatch(t, expected, actual, entry.Path)
 		require.Equal(t, exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, pbconv.DecodePolicy(pbconv.EncodePolicy(content.Policy.WithoutRules())))
 	}
+}
+
+func TestMergedScansSkipUnchangedTrees(t *testing.T) {
+	const fileCount, moveCount = 20_000, 40
+	alice := startSession(t)
+	var paths []string
+	for index := range fileCount {
+		paths = append(paths, fmt.Sprint("/runs/old/", index))
+	}
+	for index := range moveCount {
+		paths = append(paths, fmt.Sprintf("/incoming/%d/level/plt", index))
+	}
+	alice.saveWithSpace(ampleSiteBytes, paths...)
+	id := alice.addRule(newRuleRequest("/runs", "site-04", "plt"))
+	alice.finishRuleScans()
+	for index := range moveCount {
+		require.NoError(t, alice.moveTree(fmt.Sprint("/incoming/", index), fmt.Sprint("/runs/", index)))
+	}
+	for range 2 { // the first scan, and one for all the others
+		require.Equal(t, 1, alice.advanceRuleScans(ampleSiteBytes))
+	}
+	require.False(t, alice.getRule(id).GetIsScanning())
+	require.EqualValues(t, moveCount, alice.getRule(id).GetPinnedFiles())
 }

@@ -27,20 +27,34 @@ func findCommonAncestor(ancestor, path string) string {
 	return ancestor
 }
 
-// requestScan modifies the rule's record.
-func (r rule) requestScan(path string) {
+// requestScan modifies the rule's record. firstRevision is that of the change to the tree at path, or zero to visit all of it.
+func (r rule) requestScan(path string, firstRevision Revision) {
 	isCovering := func(scan *pb.RuleRecord_Scan) bool {
-		return len(scan.GetCursor()) == 0 && exnode.IsWithin(path, string(scan.GetPath()))
+		return len(scan.GetCursor()) == 0 && Revision(scan.GetFirstRevision()) <= firstRevision && exnode.IsWithin(path, string(scan.GetPath()))
 	}
 	if slices.ContainsFunc(r.GetScans(), isCovering) {
 		return
 	} else if len(r.GetScans()) == maxRuleScans {
 		for _, scan := range r.GetScans()[1:] {
-			path = findCommonAncestor(path, string(scan.GetPath()))
+			path, firstRevision = findCommonAncestor(path, string(scan.GetPath())), min(firstRevision, Revision(scan.GetFirstRevision()))
 		}
 		r.Scans = r.Scans[:1]
 	}
-	r.Scans = append(r.Scans, &pb.RuleRecord_Scan{Path: []byte(path)})
+	r.Scans = append(r.Scans, &pb.RuleRecord_Scan{Path: []byte(path), FirstRevision: uint64(firstRevision)})
+}
+
+// hasChangedSince reports whether an entry, one below it or one of the directories above it has changed at or after revision.
+func (r *reader) hasChangedSince(entry Entry, revision Revision) (bool, error) {
+	for changed := &entry; changed != nil; changed = changed.above {
+		if changed.Revision >= revision {
+			return true, nil
+		}
+	}
+	if !entry.IsDirectory() {
+		return false, nil
+	}
+	directory, err := r.getDirectory(entry.Directory)
+	return err == nil && directory.version >= revision, err
 }
 
 func (r rule) isRetryDue(now Time) bool {
@@ -71,7 +85,7 @@ func (t *transaction) restartScans(updated rule, path string) error {
 	waiting := updated.GetScans()
 	updated.Scans = []*pb.RuleRecord_Scan{{Path: []byte(path)}}
 	for _, scan := range waiting {
-		updated.requestScan(string(scan.GetPath()))
+		updated.requestScan(string(scan.GetPath()), Revision(scan.GetFirstRevision()))
 	}
 	if err := cmp.Or(t.stopTask(updated.GetTaskId()), t.stopTask(updated.GetScanTaskId()), t.startScanTask(updated, false)); err != nil {
 		return err
@@ -99,7 +113,7 @@ func (t *transaction) advanceRule(task *pb.TaskRecord) error {
 	index, _ := t.findRule(task.GetRuleId())
 	current := t.rules[index].clone()
 	scan := current.GetScans()[0]
-	isWhole := exnode.IsWithin(current.path, string(scan.GetPath()))
+	isWhole := scan.GetFirstRevision() == 0 && exnode.IsWithin(current.path, string(scan.GetPath()))
 	if isWhole && len(scan.GetCursor()) == 0 {
 		current.HasOutdatedGaps = false
 	}
@@ -136,6 +150,9 @@ func (t *transaction) advanceScan(current rule, scan *pb.RuleRecord_Scan, task *
 	applier := t.newRuleApplier(current)
 	defer applier.extents.Close()
 	walk := Walk{Start: string(scan.GetCursor()), Descend: func(directory Entry) (bool, error) {
+		if hasChanged, err := t.hasChangedSince(directory, Revision(scan.GetFirstRevision())); !hasChanged {
+			return false, err
+		}
 		pinned, err := t.countRulePins(current.GetId(), directory.Directory)
 		isAbove := !current.GetHasEnded() && directory.Path != current.path && exnode.IsWithin(current.path, directory.Path)
 		return pinned.Files > 0 || isAbove || applier.owner.MayRead(directory) && applier.selectsEntry(directory), err
@@ -172,6 +189,7 @@ func (t *transaction) advanceScan(current rule, scan *pb.RuleRecord_Scan, task *
 type ruleTargets struct {
 	entries, trees []Entry
 	ancestor       string          // of the final paths of them all
+	revision       Revision        // of the command, or zero for a change of policy, which entries do not show
 	pinningRules   map[uint64]bool // those with a pin on any of them
 }
 
@@ -191,7 +209,7 @@ func (t *transaction) applyRules() error {
 	for _, id := range slices.Sorted(maps.Keys(targets.pinningRules)) {
 		if _, found := t.findRule(id); !found { // the pin was in the trash when its rule ended
 			ended := rule{RuleRecord: &pb.RuleRecord{Id: id, HasEnded: true}}
-			ended.requestScan(targets.ancestor)
+			ended.requestScan(targets.ancestor, targets.revision)
 			t.writeRule(ended)
 		}
 	}
@@ -210,19 +228,19 @@ func (t *transaction) applyRules() error {
 // applyRule leaves the targets to a scan if they are trees, exceed maxRowCount, or cannot be admitted for lack of an estimate of space.
 func (t *transaction) applyRule(current rule, targets ruleTargets, maxRowCount int) error {
 	if t.budget.rowCount > maxRowCount {
-		current.requestScan(targets.ancestor)
+		current.requestScan(targets.ancestor, targets.revision)
 		return nil
 	}
 	for _, tree := range targets.trees {
 		if t.budget.chargeWork(1, 0); targets.pinningRules[current.GetId()] || current.overlaps(getFinalPath(tree.Path)) {
-			current.requestScan(tree.Path)
+			current.requestScan(tree.Path, t.revision)
 		}
 	}
 	applier := t.newRuleApplier(current)
 	defer applier.extents.Close()
 	for _, entry := range targets.entries {
 		if t.budget.chargeWork(1, 0); t.budget.rowCount > maxRowCount {
-			current.requestScan(targets.ancestor)
+			current.requestScan(targets.ancestor, targets.revision)
 			break
 		} else if err := applier.visitEntry(entry); err != nil {
 			return err
@@ -230,7 +248,7 @@ func (t *transaction) applyRule(current rule, targets ruleTargets, maxRowCount i
 	}
 	if t.space == nil {
 		for _, change := range applier.pinned {
-			current.requestScan(change.Path)
+			current.requestScan(change.Path, targets.revision)
 		}
 		applier.pinned = nil
 	}
@@ -279,6 +297,9 @@ func (t *transaction) listRuleTargets() (targets ruleTargets, _ error) {
 	if isNearRule || len(targets.pinningRules) > 0 {
 		targets.ancestor = ancestor
 	}
+	if len(t.changes) > 0 {
+		targets.revision = t.revision
+	}
 	return targets, nil
 }
 
@@ -288,11 +309,12 @@ func (t *transaction) addRuleTarget(targets *ruleTargets, entry Entry, isTree, m
 		if err != nil || len(directory.summary.users) == 0 {
 			return err
 		}
-		for id := range directory.summary.rulePins {
+		counts, err := t.listRuleCounts(entry.Directory)
+		for id := range counts {
 			targets.pinningRules[id] = true
 		}
 		targets.trees = append(targets.trees, entry)
-		return nil
+		return err
 	}
 	if targets.entries = append(targets.entries, entry); !entry.IsFile() || !mayHavePins {
 		return nil

@@ -47,7 +47,7 @@ type summary struct {
 	space  admission.Demand
 	marks  map[UploadID]int64 // the number of directories that each upload has marked
 
-	rulePins map[uint64]Totals // the files that each rule has pinned
+	rulePins map[uint64]Totals // the files that each rule has pinned; a directory has them in rows instead, see rulecounts.go
 }
 
 func (s *summary) addShare(user string, change userShare, sign int64) {
@@ -143,9 +143,6 @@ func (s summary) encode() *pb.Summary {
 	for _, upload := range slices.Sorted(maps.Keys(s.marks)) {
 		message.Marks = append(message.Marks, &pb.Summary_Marks{UploadId: uint64(upload), Count: s.marks[upload]})
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.rulePins)) {
-		message.RulePins = append(message.RulePins, &pb.Summary_RulePins{RuleId: id, Files: s.rulePins[id].Files, Bytes: s.rulePins[id].Bytes})
-	}
 	return message
 }
 
@@ -162,9 +159,6 @@ func decodeSummary(message *pb.Summary) summary {
 	}
 	for _, marks := range message.GetMarks() {
 		decoded.addMarks(UploadID(marks.GetUploadId()), marks.GetCount())
-	}
-	for _, pins := range message.GetRulePins() {
-		decoded.addRulePins(pins.GetRuleId(), Totals{Files: pins.GetFiles(), Bytes: pins.GetBytes()}, 1)
 	}
 	return decoded
 }

@@ -931,6 +931,7 @@ type RuleRecord_Scan struct {
 	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // a sort key
 	EntryCount    int64                  `protobuf:"varint,3,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	Gaps          []*RuleGap             `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	FirstRevision uint64                 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"` // it skips the entries and trees that have not changed since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +994,13 @@ func (x *RuleRecord_Scan) GetGaps() []*RuleGap {
 	return nil
 }
 
+func (x *RuleRecord_Scan) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
 var File_depotfs_v1_rules_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_rules_proto_rawDesc = "" +
@@ -1052,7 +1060,7 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\fREASON_LIMIT\x10\x05\"\\\n" +
 	"\bRuleHint\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.depotfs.v1.RuleScopeR\x05scope\x12#\n" +
-	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"\xd0\x05\n" +
+	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"\xf8\x05\n" +
 	"\n" +
 	"RuleRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1073,13 +1081,14 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\x11has_outdated_gaps\x18\x0e \x01(\bR\x0fhasOutdatedGaps\x12\x17\n" +
 	"\atask_id\x18\x0f \x01(\x04R\x06taskId\x12 \n" +
 	"\fscan_task_id\x18\x10 \x01(\x04R\n" +
-	"scanTaskId\x1a|\n" +
+	"scanTaskId\x1a\xa3\x01\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\ventry_count\x18\x03 \x01(\x03R\n" +
 	"entryCount\x12'\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x13.depotfs.v1.RuleGapR\x04gapsB\x12\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x13.depotfs.v1.RuleGapR\x04gaps\x12%\n" +
+	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevisionB\x12\n" +
 	"\x10_last_content_id\"m\n" +
 	"\aRulePin\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\x04R\x06ruleId\x12\x12\n" +
