@@ -157,6 +157,9 @@ func (a *attempt) applyResults(ctx context.Context) {
 		if a.source.kind != kindPeer { // a peer is late whenever its own source is
 			health.RecordLate(a.source.Depot.ID)
 		}
+		if a.source.kind == kindReplica && a.receivedBytes == 0 && !a.queuedAt.IsZero() { // what it serves from memory is on time
+			health.Avoid(a.source.Depot.ID, queueAvoidanceFactor*a.stream.GetQueueTime())
+		}
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]

@@ -28,6 +28,13 @@ type diskLoader struct {
 	reads     map[exnode.Depot]int
 }
 
+func newDiskLoader(slowDepot exnode.Depot, slowReadTime time.Duration) *diskLoader {
+	return &diskLoader{
+		readTimes: map[exnode.Depot]time.Duration{slowDepot: slowReadTime},
+		idleAt:    map[exnode.Depot]time.Time{}, cachedAt: map[exnode.ReadKey]time.Time{}, reads: map[exnode.Depot]int{},
+	}
+}
+
 func (l *diskLoader) startRead(depot exnode.Depot, key exnode.ReadKey) (cachedAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -63,10 +70,7 @@ func readSections(t *testing.T, sectionCount int, slowReadTime time.Duration) (r
 	for index := range network.Depots {
 		network.Depots[index].Site = exnode.Site(fmt.Sprint("site-", index/4))
 	}
-	loader := &diskLoader{
-		readTimes: map[exnode.Depot]time.Duration{network.Depots[0]: slowReadTime},
-		idleAt:    map[exnode.Depot]time.Time{}, cachedAt: map[exnode.ReadKey]time.Time{}, reads: map[exnode.Depot]int{},
-	}
+	loader := newDiskLoader(network.Depots[0], slowReadTime)
 	fetcher := New(Config{Loader: loader, Timeout: testTimeout, Network: network.NewLinkNetwork(t.Context(), "")})
 	readSection := func(number int) {
 		extent := exnode.Extent{Length: SectionBytes, Digest: exnode.Digest{byte(number)}}
@@ -165,4 +169,23 @@ func TestExtentsAreWidelyReadOnlyIfManyOtherSitesAnnounceThem(t *testing.T) {
 			require.False(t, f.fetcher.IsWidelyRead(t.Context(), announced))
 		})
 	}
+}
+
+func TestLocalDiskThatWasLateIsAvoidedForLongerThanItsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := fetchtest.NewNetwork(2)
+		local := network.Depots[0]
+		loader := newDiskLoader(local, 50*sectionReadTime)
+		fetcher := New(Config{Loader: loader, Site: local.Site, Timeout: testTimeout, Network: network.NewLinkNetwork(t.Context(), local.Site)})
+		for number := range 10 {
+			requested := &Range{Extent: exnode.Extent{Length: MaxRequestBytes, Digest: exnode.Digest{byte(number)}}, Length: MaxRequestBytes}
+			for _, depot := range network.Depots {
+				requested.Extent.Replicas = append(requested.Extent.Replicas, exnode.Replica{Depot: depot, ReadKey: exnode.NewManageKey().ReadKey()})
+			}
+			requested.OnBlock = func(int64, []byte, exnode.BlockHashes) error { return nil }
+			fetcher.Fetch(t.Context(), []*Range{requested})
+			require.NoError(t, requested.Err)
+		}
+		require.Equal(t, 1, loader.reads[local])
+	})
 }

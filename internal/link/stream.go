@@ -122,6 +122,13 @@ func (s *Stream) RecordQueued() {
 	s.startedAt, s.progressedAt = time.Now(), time.Now()
 }
 
+// GetQueueTime returns how long the stream has waited in queues.
+func (s *Stream) GetQueueTime() time.Duration {
+	s.flow.mutex.Lock()
+	defer s.flow.mutex.Unlock()
+	return s.queueTime
+}
+
 // AssessQueueTime compares the wait of a stream that is in a depot's queue with that of the others.
 func (s *Stream) AssessQueueTime() Delay {
 	s.flow.mutex.Lock()
