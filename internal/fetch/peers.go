@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// After caches at minWideSiteCount other sites, each of the two replicas outside the writer's site would send an extent at least twice.
-	minWideSiteCount = 3
+	// After caches at minWideSiteCount other sites, each of the two replicas outside the writer's site would send an extent three times.
+	// With fewer, relaying costs the depots' links more than peers save (journal/following-a-delivery.md).
+	minWideSiteCount = 5
 	// wideReadRetention is how long one such extent speaks for the others.
 	wideReadRetention = 30 * time.Second
 )

@@ -152,7 +152,7 @@ func TestCacheThatDeclinesIsAskedOnlyForSampledRangesUntilItServesOne(t *testing
 }
 
 func TestExtentsAreWidelyReadOnlyIfManyOtherSitesAnnounceThem(t *testing.T) {
-	for siteNumbers, expected := range map[string]bool{"12": false, "1122": false, "012": false, "123": true} {
+	for siteNumbers, expected := range map[string]bool{"1234": false, "112234": false, "01234": false, "12345": true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.fetcher.config.Announce = func(context.Context, exnode.Replica, exnode.Depot) ([]exnode.Depot, error) {
 				var peers []exnode.Depot
