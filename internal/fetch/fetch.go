@@ -98,6 +98,9 @@ type Range struct {
 	// SharesSources means that many other processes pull from the same sources. While paths have queues, or on a LAN, each job
 	// then runs a few streams, because the oldest would otherwise put all of them on one source's link.
 	SharesSources bool
+	// IsUnlisted means that an upload is still storing the replicas, and may replace them. Their
+	// failure is then no wait to report, and says nothing about the depots.
+	IsUnlisted bool
 	// OnQueued, if set, is called periodically while a request for the range waits in a depot's queue. It must not block.
 	OnQueued func()
 	// OnProgress, if set, receives the number of new bytes in each block. It must not block.

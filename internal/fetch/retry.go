@@ -52,7 +52,9 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 			j.reviewSilentRequests(t, now)
 		}
 		if j.idleTime >= t.Timeout && !j.isStarved(t, now) {
-			j.operation.hasTimedOut.Store(true)
+			if !t.IsUnlisted {
+				j.operation.hasTimedOut.Store(true)
+			}
 			j.failTask(t, now)
 		}
 		return t.Err != nil
@@ -60,7 +62,7 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 	if len(tasks) == 0 {
 		return
 	}
-	if j.idleTime >= minReportedWait {
+	if j.idleTime >= minReportedWait && !tasks[0].IsUnlisted {
 		j.operation.reportWait(ctx, tasks[0].newMissingError)
 	}
 	if now.Before(j.nextRetryAt) {
@@ -104,7 +106,7 @@ func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
 func (j *job) failTask(task *task, now time.Time) {
 	task.Err = task.newMissingError()
 	for _, request := range task.requests {
-		if request.source.kind != kindReplica {
+		if request.source.kind != kindReplica || task.IsUnlisted {
 			continue
 		}
 		// A depot that has reported a fault of this replica may still serve others.

@@ -24,6 +24,7 @@ type fileJob struct {
 	node         exnode.ExNode
 	localName    string
 	avoidedSites []exnode.Site
+	isUnlisted   bool // as in [fetch.Range]
 	// partial is nil if the file is identical already.
 	partial *destination.Partial
 	// isSmall means that the file is one piece, and takes its slot when that arrives.
@@ -192,7 +193,7 @@ func (j *fileJob) queuePrefix(extent exnode.Extent, endOffset int64) {
 func (j *fileJob) newPiece(extent exnode.Extent, offset, endOffset int64, onFinish func(*fetch.Range)) *piece {
 	j.references.Add(1)
 	return &piece{
-		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
+		Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites, IsUnlisted: j.isUnlisted},
 		length:   endOffset - offset,
 		onFinish: onFinish,
 	}

@@ -172,7 +172,9 @@ func (f *fixture) encodeExtents(extents []exnode.Extent) (messages []*pb.Extent)
 	for _, extent := range extents {
 		message := &pb.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest[:]}
 		for _, replica := range extent.Replicas {
-			message.Replicas = append(message.Replicas, &pb.Replica{DepotNumber: uint32(slices.Index(f.Depots, replica.Depot)), ReadKey: replica.ReadKey[:]})
+			message.Replicas = append(message.Replicas, &pb.Replica{
+				DepotNumber: uint32(slices.Index(f.Depots, replica.Depot)), ReadKey: replica.ReadKey[:], State: pbconv.EncodeReplicaState(replica.State),
+			})
 		}
 		messages = append(messages, message)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -61,6 +62,43 @@ func TestFollowDiscardsExtentsThatWereNotSaved(t *testing.T) {
 		require.NoError(t, wait())
 		f.requireLocalFiles(map[string][]byte{"a": data})
 	})
+}
+
+func TestFollowFetchesAnExtentAgainIfItsAnnouncedReplicasAreReplaced(t *testing.T) {
+	for _, behavior := range []fetchtest.Behavior{{Latency: time.Second}, {IsPaused: true}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			var group errgroup.Group
+			group.Go(func() error {
+				_, err := f.getRun(Options{Follow: true, OnNotice: func(notice string) { t.Error("unexpected notice:", notice) }})
+				return err
+			})
+			time.Sleep(time.Second)
+			f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
+			data := fetchtest.GenerateData(1, 100)
+			file, announced := f.storeContent("/run/a", data, 100), f.StoreExtent(0, data, f.Depots...)
+			listed := file.extents
+			for index := range announced.Replicas {
+				announced.Replicas[index].State = exnode.StateUnknown
+			}
+			f.FreeReplicas(announced.Replicas...)
+			f.SetBehavior(behavior, f.Depots...)
+			file.extents = nil
+			f.registerExtents(file, announced)
+			time.Sleep(testTimeout + testTimeout/4)
+
+			f.SetBehavior(fetchtest.Behavior{}, f.Depots...)
+			f.mutex.Lock()
+			file.extents = listed
+			f.mutex.Unlock()
+			f.registerExtents(file, listed...)
+			time.Sleep(time.Second)
+			require.EqualValues(t, len(data), f.GetTraffic(f.Depots...).ByteCount)
+			f.commitFile(file)
+			f.setUploadState(nil)
+			require.NoError(t, group.Wait())
+			f.requireLocalFiles(map[string][]byte{"a": data})
+		})
+	}
 }
 
 func TestFollowLingersBetweenUploads(t *testing.T) {

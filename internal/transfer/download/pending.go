@@ -34,6 +34,12 @@ type claim struct {
 	offset, end int64
 	digest      exnode.Digest
 	isWritten   bool
+	// hasFailed lets another prefetch take over.
+	hasFailed atomic.Bool
+}
+
+func (c *claim) hasRange(extent exnode.Extent) bool {
+	return c.offset == extent.Offset && c.end == extent.End()
 }
 
 // maxPrefetchedFiles bounds the memory of the staged files that wait for their publication, each as an output of its own.
@@ -104,27 +110,49 @@ func (t *treeDownload) prefetchExtents(ctx context.Context, offer changefeed.Off
 	if p.usedAt = time.Now(); !offer.IsPending {
 		t.stagedPaths = append(t.stagedPaths[max(0, len(t.stagedPaths)-maxPrefetchedFiles):], offer.Path)
 	}
-	var claims []*claim
-	var extents []exnode.Extent
+	startPrefetch := func(extents []exnode.Extent, isUnlisted bool) {
+		extents, claims := p.claimExtents(extents)
+		p.prefetches.Add(1)
+		job := t.newFileJob(exnode.ExNode{File: offer.File}, avoidedSites, func(job *fileJob) {
+			for _, claim := range claims {
+				claim.isWritten = job.hasSucceeded()
+				claim.hasFailed.Store(!claim.isWritten)
+			}
+			if !offer.IsPending && p.partial.Sync() != nil {
+				p.hasLostWrite.Store(true)
+			}
+			p.prefetches.Done()
+		})
+		job.partial, job.isUnlisted = p.partial, isUnlisted
+		job.startPlanner(func() error { return job.planExtents(ctx, exnode.IterateExtents(extents)) })
+	}
+	var listed []exnode.Extent
 	for _, extent := range offer.FirstExtents {
-		if existing, index := p.findClaim(extent); existing == nil {
-			claim := &claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest}
-			p.claims = slices.Insert(p.claims, index, claim)
-			claims, extents = append(claims, claim), append(extents, extent)
+		// An announced extent has a job of its own, so that its failure is known by the time of its registration.
+		if offer.IsPending && !slices.ContainsFunc(extent.Replicas, func(r exnode.Replica) bool { return r.State == exnode.StateVerified }) {
+			startPrefetch([]exnode.Extent{extent}, true)
+		} else {
+			listed = append(listed, extent)
 		}
 	}
-	p.prefetches.Add(1)
-	job := t.newFileJob(exnode.ExNode{File: offer.File}, avoidedSites, func(job *fileJob) {
-		for _, claim := range claims {
-			claim.isWritten = job.hasSucceeded()
+	startPrefetch(listed, false)
+}
+
+// claimExtents returns the extents whose bytes no other prefetch has written or is writing, and their claims.
+func (p *pendingFile) claimExtents(extents []exnode.Extent) (claimed []exnode.Extent, claims []*claim) {
+	for _, extent := range extents {
+		added := &claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest}
+		switch existing, index := p.findClaim(extent); {
+		case existing == nil:
+			p.claims = slices.Insert(p.claims, index, added)
+		case existing.hasFailed.Load() && existing.hasRange(extent):
+			p.claims[index] = added
+		default:
+			continue
 		}
-		if !offer.IsPending && p.partial.Sync() != nil {
-			p.hasLostWrite.Store(true)
-		}
-		p.prefetches.Done()
-	})
-	job.partial = p.partial
-	job.startPlanner(func() error { return job.planExtents(ctx, exnode.IterateExtents(extents)) })
+		claimed, claims = append(claimed, extent), append(claims, added)
+	}
+	return claimed, claims
 }
 
 // startCompletion fetches the rest of the saved file and publishes it. No prefetch may start afterwards.
@@ -162,6 +190,5 @@ func (p *pendingFile) listUnwrittenExtents(node exnode.ExNode) iter.Seq2[exnode.
 
 func (p *pendingFile) isWritten(extent exnode.Extent) bool {
 	found, _ := p.findClaim(extent)
-	expected := claim{offset: extent.Offset, end: extent.End(), digest: extent.Digest, isWritten: true}
-	return found != nil && *found == expected && !p.hasLostWrite.Load()
+	return found != nil && found.hasRange(extent) && found.digest == extent.Digest && found.isWritten && !p.hasLostWrite.Load()
 }
