@@ -49,3 +49,12 @@ the result by name, so a new command is logged without further code. `trashed_by
 
 Saved bytes are added to the user's row by the command that saves them, which costs no log entry. Reads are summed on each manager and proposed at once if it
 was idle, then at most every 5 s, and once more before it stops. A row has eight days.
+
+`go run ./bench/catalog -seed-files 100000 -count 400000 ingest`, five managers on 32 idle cores, alternating, three runs each, with files that have no group:
+
+| | Files a second, median (worst) | Apply time for each file, median |
+|---|---|---|
+| Before | 19,220 (17,767) | 47.8 µs |
+| With the audit log, traffic and group summaries | 19,005 (18,605) | 46.6 µs |
+
+A `get` of 20,001 files writes 7 lines. `checksum` lists small files twice, so they count twice: the log shows keys, not transfers.

@@ -150,7 +150,8 @@ func testGroups(t *testing.T, f treesFixture) {
 	putText(f.omar, "/project/notes", "shared").RequireExitCode(0)
 	require.Regexp(t, `omar +flash .* notes`, f.mira.MustRun("ls", "-l", "/project").Stdout)
 	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Device: before.Device, Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
-	require.Equal(t, expected, harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json")))
+	expected.WeekSavedBytes = before.WeekSavedBytes + 6
+	require.Equal(t, expected, getAccountWithoutReads(f.omar))
 
 	logPath := t.TempDir() + "/log"
 	require.NoError(t, os.WriteFile(logPath, []byte("first"), 0o640))
@@ -324,7 +325,7 @@ func testLostDevice(t *testing.T, f treesFixture) {
 	putText(lost, "/noor", "private").RequireExitCode(0)
 	lost.MustRun("chmod", "600", "/noor")
 	lost.MustRun("login") // a renewed certificate belongs to the same device
-	expected := harness.DecodeLastLine[client.Account](lost.MustRun("whoami", "--json"))
+	expected := getAccountWithoutReads(lost)
 
 	f.omar.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
 	lost.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
@@ -335,7 +336,7 @@ func testLostDevice(t *testing.T, f treesFixture) {
 	lost.Run("login").RequireExitCode(1)
 	require.Equal(t, "private", replacement.MustRun("cat", "/noor").Stdout)
 	expected.Device = "laptop-2"
-	require.Equal(t, expected, harness.DecodeLastLine[client.Account](replacement.MustRun("whoami", "--json")))
+	require.Equal(t, expected, getAccountWithoutReads(replacement))
 	require.Regexp(t, `laptop .* revoked\nlaptop-2 .* active\n$`, f.admin.MustRun("user", "devices", "noor").Stdout)
 	require.Contains(t, f.admin.MustRun("user", "devices").Stdout, "initial")
 
@@ -373,4 +374,11 @@ func testPrivateTreeOntoSharedDirectory(t *testing.T, f treesFixture) {
 	for remotePath, expectedExitCode := range map[string]int{"/implicit/top": 1, "/implicit/0/0": 1, "/implicit/omar": 0} {
 		f.omar.Run("cat", remotePath).RequireExitCode(expectedExitCode)
 	}
+}
+
+// getAccountWithoutReads omits the one field that lags behind the commands, because reads are added in batches.
+func getAccountWithoutReads(user harness.User) client.Account {
+	account := harness.DecodeLastLine[client.Account](user.MustRun("whoami", "--json"))
+	account.WeekReadBytes = 0
+	return account
 }

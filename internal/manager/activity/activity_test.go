@@ -59,6 +59,8 @@ func TestEachChangeIsLoggedOnce(t *testing.T) {
 	f.SaveFiles(ctx, token, catalogtest.NewFile("/run/a/1", 1), catalogtest.NewFile("/run/ab/2", 2), catalogtest.NewFile("invalid", 1))
 	f.SaveFiles(ctx, token, catalogtest.NewFile("/run/a/1", 3))
 	f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_Move{Move: &pb.MoveRequest{Source: []byte("/run"), Destination: []byte("/old")}}})
+	task := &pb.StartTaskRequest{Kind: pb.TaskKind_TASK_KIND_AUGMENT, Path: []byte("/old/ab"), Change: &pb.PolicyChange{Replicas: 3}}
+	f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_StartTask{StartTask: task}})
 	f.MustPropose(ctx, newRemoval("/old/a"))
 	require.True(t, f.MustPropose(ctx, newRemoval("/old/a")).GetReplayed())
 	_, err := f.Propose(ctx, newRemoval("/absent"))
@@ -77,6 +79,7 @@ func TestEachChangeIsLoggedOnce(t *testing.T) {
 		{User: "mira", Action: "save_files", Path: "/run", Files: 2, Bytes: 300},
 		{User: "mira", Action: "save_files", Path: "/run/a/1", Files: 1, Bytes: 300, TrashedBytes: 100},
 		{User: "mira", Action: "move", Path: "/run", Destination: "/old", Bytes: 500},
+		{User: "mira", Action: "start_task", Path: "/old/ab", Bytes: 200},
 		{User: "mira", Action: "remove", Path: "/old/a", Bytes: 300, TrashedBytes: 300},
 	}, takeLines(t, recorder))
 }

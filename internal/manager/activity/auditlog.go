@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -23,10 +25,11 @@ var (
 	// loggedFields are the fields of requests and results that a line shows. The others are cursors, conditions and secrets.
 	loggedFields = []protoreflect.Name{
 		"path", "destination", "bytes", "files", "entries", "recursive", "purge", "owner", "group", "users", "remove",
-		"name", "role", "site", "sites", "replicas", "min_replicas", "retention_nanos", "dry_run", "quota_bytes", "draining",
+		"name", "role", "site", "sites", "replicas", "quota_bytes", "draining",
+		"id", "kind", "includes", "excludes", "lifetime_nanos", "retention_nanos", "min_replicas",
 	}
 	// embeddedFields hold messages with more such fields.
-	embeddedFields = []protoreflect.Name{"request", "change", "grant"}
+	embeddedFields = []protoreflect.Name{"request", "change", "grant", "scope"}
 )
 
 // RecordCommand is [catalog.StoreConfig.OnOwnCommand]. It logs the changes that users ask for, and whatever fills the trash.
@@ -41,7 +44,9 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 		*pb.Command_Revalidate, *pb.Command_SetChecksums:
 		isChange = false
 	case *pb.Command_Move:
-		attributes = append(attributes, formatText("path", string(request.Move.GetSource())), slog.Int64("bytes", applied.MovedBytes))
+		attributes = append(attributes, formatText("path", string(request.Move.GetSource())), slog.Int64("bytes", applied.TreeBytes))
+	case *pb.Command_StartTask, *pb.Command_AddRule:
+		attributes, isChange = append(attributes, slog.Int64("bytes", applied.TreeBytes)), isChange && !command.GetStartTask().GetDryRun()
 	case *pb.Command_ChangeAccess:
 		var mode string
 		for _, change := range request.ChangeAccess.GetModeChanges() {
@@ -93,6 +98,10 @@ func appendFields(attributes []slog.Attr, message protoreflect.Message) []slog.A
 			attributes = appendFields(attributes, value)
 		case protoreflect.List:
 			attributes = append(attributes, formatText(key, formatList(value)))
+		case protoreflect.EnumNumber:
+			if known := field.Enum().Values().ByNumber(value); known != nil {
+				attributes = append(attributes, slog.String(key, string(known.Name())))
+			}
 		case []byte, string:
 			attributes = append(attributes, formatText(key, fmt.Sprintf("%s", value)))
 		default:
@@ -104,7 +113,7 @@ func appendFields(attributes []slog.Attr, message protoreflect.Message) []slog.A
 
 func formatList(list protoreflect.List) (text string) {
 	for index := 0; index < list.Len() && len(text) < exnode.MaxPathLength; index++ {
-		text += "," + list.Get(index).String()
+		text += fmt.Sprintf(",%s", list.Get(index).Interface())
 	}
 	return text[1:]
 }
@@ -131,7 +140,10 @@ func findCommonAncestor(root, other string) string {
 
 func (r *Recorder) queueLine(caller *pb.Caller, action string, attributes ...slog.Attr) {
 	line := slog.NewRecord(clock.Wall(), slog.LevelInfo, "audit", 0)
-	line.Add("user", caller.GetName(), "device", caller.GetDevice(), "action", action)
+	if caller != nil {
+		line.Add("user", caller.GetName(), "device", cmp.Or(caller.GetDevice(), identity.InitialDevice))
+	}
+	line.Add("action", action)
 	line.AddAttrs(attributes...)
 	select {
 	case r.lines <- line:

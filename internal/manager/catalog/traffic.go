@@ -54,26 +54,3 @@ func (t *transaction) recordReads(command *pb.RecordReadsCommand) error {
 	}
 	return t.recordReadDays(command.GetContents())
 }
-
-// AppliedCommand is a command that has taken effect. The sizes are before replication.
-type AppliedCommand struct {
-	Command *pb.Command
-	Result  *pb.CommandResult
-	// SavedBytes is the length of the new extents, MovedBytes the size of a move's source, and TrashedBytes the growth of the trash.
-	SavedBytes, MovedBytes, TrashedBytes int64
-}
-
-// reportOwnCommand precedes the commit of t. It reads nothing through t, whose cache and work must be the same on every manager.
-func (s *Store) reportOwnCommand(t *transaction, command *pb.Command, result *pb.CommandResult) {
-	if command.GetProposerId() != s.proposerID || s.config.OnOwnCommand == nil {
-		return
-	}
-	applied := AppliedCommand{Command: command, Result: result, SavedBytes: t.insertedBytes, TrashedBytes: t.charges.space.trash.CountBytes()}
-	if move := command.GetMove(); move != nil {
-		before := &reader{rows: rowstore.Reader{Source: s.db}, state: s.state}
-		source, _, _ := before.GetEntry(string(move.GetSource())) // the move has read the same rows
-		totals, _ := before.countTree(source)
-		applied.MovedBytes = totals.Bytes
-	}
-	s.config.OnOwnCommand(applied)
-}
