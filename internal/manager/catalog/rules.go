@@ -66,9 +66,10 @@ func (r rule) clone() rule {
 
 func (r rule) getOwner() *pb.Caller { return &pb.Caller{Name: r.GetOwner(), Admin: r.GetIsAdmin()} }
 
-// overlaps reports whether the rule may select a file at or below path.
+// overlaps reports whether the rule may select a file at or below path. Each command asks every rule, so the first test is the cheapest.
 func (r rule) overlaps(path string) bool {
-	return !r.GetHasEnded() && (exnode.IsWithin(path, r.path) || exnode.IsWithin(r.path, path))
+	length := min(len(path), len(r.path))
+	return path[:length] == r.path[:length] && !r.GetHasEnded() && (exnode.IsWithin(path, r.path) || exnode.IsWithin(r.path, path))
 }
 
 // writeRule stores a rule whose record may be modified, and starts a task for its next scan if that has none.

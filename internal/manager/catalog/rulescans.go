@@ -214,7 +214,7 @@ func (t *transaction) applyRules() error {
 		}
 	}
 	for _, current := range t.rules {
-		if hasPins := targets.pinningRules[current.GetId()]; hasPins || current.overlaps(targets.ancestor) {
+		if current.overlaps(targets.ancestor) || len(targets.pinningRules) > 0 && targets.pinningRules[current.GetId()] {
 			current = current.clone()
 			if err := t.applyRule(current, targets, maxRowCount); err != nil {
 				return err

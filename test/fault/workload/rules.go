@@ -25,7 +25,7 @@ const (
 	maxChangingRules = 3
 )
 
-// ruledTree is the part of the workload in which one user saves and moves small files, and others keep adding and ending rules for them.
+// ruledTree is the part of the workload in which one user saves, moves and ages small files, and others add and end rules for them.
 // Each directory has a file plt-I for each site index I, which a rule that never ends keeps at that site.
 type ruledTree struct {
 	*Workload
@@ -34,6 +34,8 @@ type ruledTree struct {
 	subscribers []*subscriber
 	// lastSize gives each upload its own size, by which the checks identify a content.
 	lastSize atomic.Int64
+	// permanentPaths have had a retention, which was taken back.
+	permanentPaths []string
 }
 
 // subscriber is a user with rules.
@@ -88,6 +90,8 @@ func (t *ruledTree) listSenders(context.Context) (senders []func(context.Context
 		})
 	}
 	addSender(t.newRandom("ruled-files"), t.changeFiles)
+	addSender(t.newRandom("ruled-policies"), t.setPolicy)
+	addSender(t.newRandom("aged-files"), t.ageFile)
 	for _, s := range t.subscribers {
 		addSender(s.random, s.changeRules)
 	}
@@ -118,6 +122,34 @@ func (t *ruledTree) changeFiles(ctx context.Context, random *rand.Rand) {
 		_, _ = t.owner.Remove(ctx, chooseDirectory(1), client.RemoveOptions{Recursive: true})
 	default:
 		_ = t.saveFile(ctx, chooseFile(0))
+	}
+}
+
+// setPolicy raises or lowers the k of files that never move, and ignores the result. The observer requires the cluster's k throughout.
+func (t *ruledTree) setPolicy(ctx context.Context, random *rand.Rand) {
+	time.Sleep(maxRuleRequestDelay)
+	_, _ = t.owner.SetPolicy(ctx, t.root+"/0", client.SetPolicyOptions{Replicas: t.history.MinReplicas + random.IntN(2), NoWait: true})
+}
+
+// ageFile gives a new file a retention, and perhaps takes it back. The file must exist until the retention has passed, or else for good.
+func (t *ruledTree) ageFile(ctx context.Context, random *rand.Rand) {
+	remotePath := fmt.Sprint(t.root, "-aged/", t.lastSize.Add(1))
+	if t.saveFile(ctx, remotePath) != nil {
+		return
+	}
+	retention := time.Second + time.Duration(random.Int64N(int64(maxRuleLifetime)))
+	keptUntil := time.Now().Add(retention)
+	if _, err := t.owner.SetPolicy(ctx, remotePath, client.SetPolicyOptions{Retention: &retention}); err == nil && random.IntN(3) == 0 {
+		if _, err := t.owner.SetPolicy(ctx, remotePath, client.SetPolicyOptions{Retention: new(time.Duration)}); err == nil {
+			keptUntil = time.Time{}
+			t.permanentPaths = append(t.permanentPaths, remotePath)
+		}
+	}
+	for time.Now().Before(keptUntil) {
+		if _, err := t.owner.Stat(ctx, remotePath); time.Now().Before(keptUntil) && (err == nil || errors.Is(err, client.ErrNotFound)) {
+			t.history.Assert(history.NothingExpiresEarly, err)
+		}
+		time.Sleep(history.ObservationInterval / 5)
 	}
 }
 
@@ -184,6 +216,10 @@ func (w *Workload) CheckRules(ctx context.Context, timeout time.Duration) error 
 		if errors.Join(err, errors.Join(results...)) == nil || time.Now().After(deadline) {
 			for _, result := range results {
 				w.history.Assert(history.RulesAreKept, result)
+			}
+			for _, remotePath := range w.ruled.permanentPaths {
+				_, statErr := w.Client.Stat(ctx, remotePath)
+				w.history.Assert(history.NothingExpiresEarly, statErr)
 			}
 			return err
 		}
