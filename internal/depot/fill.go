@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/diskqueue"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch"
@@ -72,6 +73,10 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		call.transfer.markAsCopy(siteLink{s.getSite(), true})
 	}
 	defer call.transfer.end()
+	call.batch.OnEarlyWriteback = func() (diskqueue.Requester, func()) {
+		s.load.addWaits(1)
+		return call.transfer.newDiskRequester(), func() { s.load.addWaits(-1) }
+	}
 	pulled, hasFill := call.addFills(reportBlock)
 	if hasFill {
 		_ = stream.Send(&pb.FillResponse{Progress: &pb.DepotProgress{}, Load: s.getSiteLoad()}) // a failure also ends ctx

@@ -26,6 +26,8 @@ const (
 	// expressShare of the disk's time, or expressBurst of them at once.
 	maxSmallBytes              = 256 << 10
 	expressShare, expressBurst = 0.25, 20
+	// A user's write of up to maxShortWriteBytes passes the long ones. No other depot can pull a batch of small files before it is synced.
+	maxShortWriteBytes = 1<<20 + maxTailBytes
 	// maxTurnsInSequence is how many turns a request takes before it yields to the other users of its class.
 	maxTurnsInSequence = 4
 	// A slow disk serves the turns of slowRequestCount requests of a class, so that one is waiting when another's turn ends.
@@ -134,6 +136,9 @@ func (q *Queue) GetLoad() Load {
 
 // IsSlow reports whether the disk has the measured rate of a hard disk, so that each seek and sync matters.
 func (q *Queue) IsSlow() bool { return q.isSlow.Load() }
+
+// IsIdle reports whether no request waits or runs.
+func (q *Queue) IsIdle() bool { return q.backlogBytes.Load() == 0 }
 
 // WriteBack waits until the disk has a range of file. The caller must keep an error of the disk, which a sync does not repeat.
 func (q *Queue) WriteBack(requester Requester, file disk.File, offset, length int64) error {

@@ -42,6 +42,8 @@ func (q *Queue) runRequest(w *waiter, isWrite bool, ranges []Range, start startF
 			}
 			return r.steps.Wait()
 		}
+	} else if r.Class == ClassUser && isWrite && countBytes(ranges) <= maxShortWriteBytes {
+		r.Class = classSmall
 	}
 	for r.turns = planTurns(ranges); len(r.turns) > 0 && err == nil; {
 		err = r.submitSequence(flowKey{r.User, isWrite})

@@ -33,6 +33,8 @@ type Source interface {
 type Batch struct {
 	// Requester is for the turns of Commit, which its context does not cancel.
 	Requester diskqueue.Requester
+	// OnEarlyWriteback, if set, lets an idle disk write parts of fills before Commit. It is called before each, and its result after it.
+	OnEarlyWriteback func() (requester diskqueue.Requester, finish func())
 
 	store     *Store
 	tag       uint64

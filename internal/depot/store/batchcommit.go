@@ -89,7 +89,7 @@ func (b *Batch) listFileItems() []*batchItem {
 func (b *Batch) writeBack() {
 	var writes sync.WaitGroup
 	for _, item := range b.listFileItems() {
-		writes.Go(func() { item.file.writeBack(b.Requester, 0, item.getStoredSize()) })
+		writes.Go(func() { item.file.writeBack(b.Requester, item.file.writtenBackBytes, item.getStoredSize()) })
 	}
 	if b.segments != nil {
 		b.segments.writeBack(b.Requester)

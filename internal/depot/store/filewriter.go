@@ -18,6 +18,8 @@ type fileWriter struct {
 	reserve    *diskReserve
 	offset     int64
 	err        error
+	// writtenBackBytes is the end of the last range of writeBack.
+	writtenBackBytes int64
 }
 
 // newFileWriter creates the file if offset is zero.
@@ -60,19 +62,23 @@ func (w *fileWriter) startWriteback(unitStart int64) {
 	}
 }
 
+// preallocate keeps a range in one piece on a slow disk. Each step of its writeback would otherwise be allocated by itself.
+func (w *fileWriter) preallocate(offset, end int64) {
+	if directory := w.reserve.directory; directory.queue.IsSlow() {
+		defer directory.watchWrite()()
+		w.file.Preallocate(offset, end-offset)
+	}
+}
+
 // writeBack waits until the disk has the bytes from offset to end.
 func (w *fileWriter) writeBack(requester diskqueue.Requester, offset, end int64) {
 	if w.err != nil {
 		return
 	}
 	directory := w.reserve.directory
-	if directory.queue.IsSlow() { // each step would otherwise be allocated by itself
-		finish := directory.watchWrite()
-		w.file.Preallocate(offset, end-offset)
-		finish()
-	}
+	w.preallocate(offset, end)
 	requester.OnStep = directory.watchWrite
-	w.err = directory.queue.WriteBack(requester, w.file, offset, end-offset)
+	w.err, w.writtenBackBytes = directory.queue.WriteBack(requester, w.file, offset, end-offset), end
 }
 
 func (w *fileWriter) sync() error {

@@ -19,6 +19,7 @@ const anyBlock = -1
 // Fill is an item of a batch whose blocks arrive in any order. Its state is in memory: only
 // the batch's Commit seals it, and only if it is complete. It is safe for concurrent use.
 type Fill struct {
+	batch   *Batch
 	entry   entry
 	file    *fileWriter // nil for a small allocation
 	memory  []byte      // the bytes of a small allocation, which Commit appends to a segment
@@ -34,6 +35,7 @@ type Fill struct {
 	err       error              // why no further block is accepted
 	// arrivals has a channel for each block that a reader waits for, so that a write wakes no other reader.
 	arrivals map[int]chan struct{}
+	early    earlyWriteback
 }
 
 // AddFill adds an allocation of 1 to exnode.MaxExtentSize bytes, and reserves its space. hashes may be nil, and
@@ -44,7 +46,10 @@ func (b *Batch) AddFill(id exnode.AllocationID, length int64, digest exnode.Dige
 	if item.err = b.store.reserveSpace(item); item.err != nil {
 		return nil, item.err
 	}
-	fill := &Fill{entry: item.entry, onBlock: onBlock, hashes: hashes, isPresent: make([]bool, exnode.CountBlocks(length)), arrivals: map[int]chan struct{}{}}
+	fill := &Fill{
+		batch: b, entry: item.entry, onBlock: onBlock, hashes: hashes, isPresent: make([]bool, exnode.CountBlocks(length)),
+		arrivals: map[int]chan struct{}{},
+	}
 	if item.kind == inOwnFile {
 		b.openDestination(item)
 		if fill.file, item.err = item.file, item.file.err; item.err != nil {
@@ -125,6 +130,7 @@ func (f *Fill) recordWrite(offset int64, data []byte, hashes exnode.BlockHashes,
 		}
 		blockOffset += exnode.BlockSize
 	}
+	f.startEarlyWritebackLocked()
 	unitStart := offset - offset%writebackSize
 	return addedBytes, unitStart+writebackSize <= int64(f.entry.length) && f.hasBytesLocked(unitStart, unitStart+writebackSize)
 }
@@ -167,7 +173,8 @@ func (b *Batch) sealFills() {
 		if item.fill == nil {
 			continue
 		}
-		switch item.err = item.fill.endWrites(); {
+		item.err = item.fill.endWrites()
+		switch item.fill.early.running.Wait(); {
 		case item.err != nil:
 		case item.file != nil:
 			item.err = item.file.writeAt(item.fill.hashes, int64(item.length))
