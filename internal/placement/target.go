@@ -27,14 +27,18 @@ const (
 	maxDiskSlowdown = 1.15
 	// Nor may it take longer than the rest of the upload and endingSlowdown times the best, because it would be the tail.
 	endingSlowdown = 1.2
-	// A site with readers is passed over if the fastest site has over maxReaderSlowdown times its rate.
-	maxReaderSlowdown = 4
+	// A site is slow if the fastest has over slowSiteFactor times its rate. It gets no replica while it has readers, and none that feeds
+	// another while a fast site could, because followers may need its uplink. Toward the end its time counts slowSiteMargin times:
+	// its link is full at its measured rate, while the estimates of the others are too high.
+	slowSiteFactor, slowSiteMargin = 4, 2
 )
 
 // getAssumedRate takes a site without a rate for just fast enough to be tried.
 func (p *Pool) getAssumedRate(site *sitePool) float64 {
 	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
 }
+
+func (p *Pool) isSlow(site *sitePool) bool { return slowSiteFactor*p.getAssumedRate(site) < p.maxLinkRate }
 
 // TargetRequest describes the replicas that an upload still has to start for one batch of extents.
 type TargetRequest struct {
@@ -120,8 +124,13 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		for _, site := range sites {
 			leastSeconds = min(leastSeconds, estimate(site, request.Length))
 		}
-		maxSeconds := max(min(factor*leastSeconds, endingSlowdown*leastSeconds+request.RemainingTime.Seconds()), QueueTime.Seconds()/2)
-		sites = keepPreferred(sites, func(site *sitePool) bool { return estimate(site, request.Length) <= maxSeconds })
+		sites = keepPreferred(sites, func(site *sitePool) bool {
+			endSeconds := endingSlowdown*leastSeconds + request.RemainingTime.Seconds()
+			if p.isSlow(site) {
+				endSeconds /= slowSiteMargin
+			}
+			return estimate(site, request.Length) <= max(min(factor*leastSeconds, endSeconds), QueueTime.Seconds()/2)
+		})
 	}
 	if slices.ContainsFunc(sites, func(site *sitePool) bool { return site.hasReserve() && estimateSeconds(site, 0) < maxQueueSeconds/2 }) {
 		sites = keepPreferred(sites, (*sitePool).hasReserve)
@@ -129,9 +138,11 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	if len(sites) > request.Count {
 		sites = keepPreferred(sites, func(site *sitePool) bool { return !request.AvoidsLocalSite || site.name != request.LocalSite })
 	}
-	sites = keepPreferred(sites, func(site *sitePool) bool {
-		return !loads[site].hasReader || maxReaderSlowdown*p.getAssumedRate(site) >= p.maxLinkRate
-	})
+	hasIdleUplink := func(site *sitePool) bool { // what the site has yet to receive, it cannot send
+		return !p.isSlow(site) && !loads[site].hasWriter && loads[site].outboundBytes <= loads[site].queuedBytes
+	}
+	needsFastSite := request.Count > 1 && slices.ContainsFunc(sites, hasIdleUplink)
+	sites = keepPreferred(sites, func(site *sitePool) bool { return !p.isSlow(site) || !needsFastSite && !loads[site].hasReader })
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
 		keepQuick(estimateLinkSeconds, maxSlowdown)
 	}

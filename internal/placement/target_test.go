@@ -90,3 +90,18 @@ func TestSlowSiteIsUsedWhenItIsNeeded(t *testing.T) {
 	require.Contains(t, chooseSites(t, pool, Request{Count: 3, Length: 1, PinnedSites: []exnode.Site{formatSite(3)}}), formatSite(3))
 	require.Contains(t, chooseSites(t, pool, Request{Count: 3, Length: 1, WriterSite: formatSite(3)}), formatSite(3))
 }
+
+func TestSlowSiteIsNeitherARelayNorTheTail(t *testing.T) {
+	pool := newPoolWithRates(1000, 1000, 1000, 200)
+	for _, site := range pool.sites[:3] {
+		pool.RecordLoad(testTime, site.depots[0].candidate.ID, &pb.DepotLoad{QueuedBytes: 9000})
+	}
+	countSlow := func(count int, length int64, remainingTime time.Duration) int {
+		request := TargetRequest{Request: Request{Count: count, Length: length}, RemainingTime: remainingTime}
+		return countTargets(t, pool, request)[formatSite(3)]
+	}
+	require.NotZero(t, countSlow(1, 2000, time.Minute))
+	require.Zero(t, countSlow(2, 500, time.Minute))
+	require.Zero(t, countSlow(1, 2000, 0), "it would need 10 s, and the others 11")
+	require.NotZero(t, countSlow(1, 500, 0))
+}
