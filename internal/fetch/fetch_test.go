@@ -443,13 +443,8 @@ func TestSlowReceiverMakesNoSourceLate(t *testing.T) {
 }
 
 func TestJobsThatShareSourcesRunFewStreamsEach(t *testing.T) {
-	for jobCount, expectedCount := range map[int]int{1: 4, 3: 3 * minSharedAttempts} {
+	for jobCount, expectedCount := range map[int]int{1: sharedAttempts, 3: 3 * sharedAttempts} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			if jobCount > 1 { // these hold the streams that any job may add
-				for range maxSharedStreams {
-					defer f.fetcher.flow.StartStream(f.Depots[3], 1).Finish(false)
-				}
-			}
 			extent := f.StoreExtent(0, make([]byte, 4*MaxRequestBytes), f.Depots[1])
 			var jobs sync.WaitGroup
 			for range jobCount {

@@ -6,16 +6,19 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
 const (
 	reviewInterval = 50 * time.Millisecond
 	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
-	// A job that shares its sources runs minSharedAttempts, and more only while the process has fewer than maxSharedStreams.
-	// TCP divides a full link by streams, so more would delay readers without moving replicas sooner (journal/forty-machines.md).
-	minSharedAttempts, maxSharedStreams = 2, 16
-	// minSharedUnit is the smallest request of a job that shares its sources.
+	// Across a link, a job that shares its sources runs sharedAttempts, each for a part of the extent. So its bytes arrive about in
+	// order, and the jobs' first bursts lose few packets. It gets further streams only after sharedStartTime, and while paths have no
+	// queue: TCP divides a full link by streams, so they would delay readers without moving replicas sooner (journal/extents-in-order.md).
+	sharedAttempts, sharedStartTime = 4, time.Second
+	// minSharedUnit is the smallest request within a site, to a site's cache or of a job that shares its sources.
 	minSharedUnit = 1 << 20
 )
 
@@ -170,7 +173,8 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }
 
 func (j *job) isSharingSources() bool {
-	return len(j.tasks) > 0 && j.tasks[0].SharesSources && (!j.flow.HasClearPaths() || j.getMaxSharedAttempts() < maxAttemptsPerJob)
+	return len(j.tasks) > 0 && j.tasks[0].SharesSources &&
+		(!j.flow.HasClearPaths() || j.getMaxSharedAttempts() < sharedAttempts || time.Since(j.operation.startedAt) < sharedStartTime)
 }
 
 // getMaxSharedAttempts returns what the farthest source of the first task needs.
@@ -178,13 +182,15 @@ func (j *job) getMaxSharedAttempts() (attemptCount int) {
 	for _, replica := range j.tasks[0].Extent.Replicas {
 		attemptCount = max(attemptCount, j.flow.GetMaxStreamsPerExtent(replica.Depot))
 	}
-	return min(attemptCount, maxAttemptsPerJob)
+	return min(attemptCount, sharedAttempts)
 }
 
 func (j *job) chooseUnit() int64 {
 	unit := j.flow.ChooseUnit(j.unstartedBytes.Load())
-	if j.isSharingSources() {
-		unit = max(unit, minSharedUnit)
+	if len(j.tasks) > 0 && j.tasks[0].SharesSources {
+		if unit = max(unit, minSharedUnit); j.getMaxSharedAttempts() == sharedAttempts {
+			unit = wire.ChooseRangeLength(j.tasks[0].Extent.Length)
+		}
 	}
 	return min(unit, MaxRequestBytes)
 }
@@ -202,7 +208,7 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
+		return count < j.getMaxSharedAttempts()
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }

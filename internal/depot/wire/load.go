@@ -69,3 +69,10 @@ func ParseLoadItems(body []byte) ([]LoadItem, error) {
 		return item, item.Validate()
 	})
 }
+
+// ChooseRangeLength returns the length of the requests in which an extent crosses a link while it is replicated. The next depot and
+// the disk can take only the blocks before the first gap, so the ranges in flight should be a small part of the extent.
+func ChooseRangeLength(extentLength int64) int64 {
+	const rangesPerExtent, minRangeLength = 16, 256 << 10
+	return max(extentLength/rangesPerExtent/exnode.BlockSize*exnode.BlockSize, minRangeLength)
+}

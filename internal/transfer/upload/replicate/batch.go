@@ -85,11 +85,13 @@ type hop struct {
 	isDuplicate bool
 
 	// These fields are for methodWrite.
-	unsent                        []byteRange
-	writes                        sync.WaitGroup
-	writeCount, writeFailureCount int
-	writtenBytes                  int64
-	writeErr                      error
+	unsent                            []byteRange
+	writing                           []*rangeWrite
+	writes                            sync.WaitGroup
+	writeTime                         time.Duration // a moving average over those that succeeded
+	writeFailureCount, lateWriteCount int
+	writtenBytes                      int64
+	writeErr                          error
 }
 
 type progressSample struct {
@@ -109,13 +111,13 @@ func (h *hop) hasLateUpstream() bool {
 
 // isWaitingForStream reports whether the client itself holds the hop back.
 func (h *hop) isWaitingForStream() bool {
-	return h.isReadable && len(h.unsent) > 0 && h.writeCount == 0
+	return h.isReadable && len(h.unsent) > 0 && len(h.writing) == 0
 }
 
 // isPushing reports whether the client has yet to send the first replica of a ranged batch.
 func (b *batch) isPushing() bool {
 	isUnsent := func(h *hop) bool {
-		return h.method == methodWrite && h.isCounted() && (len(h.unsent) > 0 || h.writeCount > 0)
+		return h.method == methodWrite && h.isCounted() && (len(h.unsent) > 0 || len(h.writing) > 0)
 	}
 	return b.isRanged && b.hasData() && (len(b.hops) == 0 && len(b.extents[0].Sites) == 0 || slices.ContainsFunc(b.hops, isUnsent))
 }

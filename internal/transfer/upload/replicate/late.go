@@ -40,14 +40,18 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 		sendTime := computeDuration(unsentBytes+b.byteCount, cmp.Or(s.goodput.GetRate(), minAssumedGoodput))
 		sendTime = max(sendTime, computeDuration(b.byteCount, cmp.Or(s.pool.GetIntakeRate(now), math.Inf(1))))
 		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
-		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime+diskTime, minHopTime), b.lateCount, maxLateTime)
+		newTime := wait.ComputeBackoff(max(sendTime+s.answerTime+diskTime, minHopTime), b.lateCount, maxLateTime)
 		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
 		for _, h := range b.hops {
 			if h.isWaitingForStream() {
 				h.progressedAt = now
 			}
+			factor := factor
+			if h.receivedBytes == b.byteCount { // its file's commit waits, and the duplicate does not need the writer's link
+				factor = idleLateFactor
+			}
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
-			isSlow := s.estimateHopTime(b, h, now) > maxTime && now.Sub(h.queuedAt) > wire.QueueReportTimeout &&
+			isSlow := s.estimateHopTime(b, h, now) > min(factor*newTime, maxLateTime) && now.Sub(h.queuedAt) > wire.QueueReportTimeout &&
 				(now.Sub(h.startedAt) > factor*s.hopTime || !s.mayOtherDisksBeAsSlow(b, h, now, diskTime))
 			isSlow = isSlow || b.lateCount == 0 && s.hopTime > 0 && slices.Contains(b.extents[0].job.PreferredSites, h.target.Site) &&
 				h.upstream == nil && len(b.extents[0].Sites) > 0 && now.Sub(h.startedAt) > max(preferredLateFactor*s.hopTime, minPreferredHopTime)

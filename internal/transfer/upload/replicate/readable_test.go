@@ -13,6 +13,9 @@ func TestLargeExtentIsReportedOnceBeforeItsReplicasAreSealed(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			depots := newFakeDepots(3, 1)
 			depots.setFault(fault{slowness: time.Second}, 0, 1, 2)
+			for _, candidate := range depots.candidates {
+				depots.disks[candidate.ID] = &fakeDisk{rate: 2 * float64(length)}
+			}
 			job := newRandomJob(1, length)
 			var reported []*Extent
 			job.OnReadable = func(extent *Extent) {

@@ -247,6 +247,7 @@ func (s *Scheduler) runTicker() {
 				if now.Sub(tickedAt) < link.BaseStallTimeout/2 { // otherwise this process was suspended, and has yet to read the depots' reports
 					s.replaceStragglers(now)
 					s.replaceLateHops(now)
+					s.cancelLateWrites(now)
 				}
 				s.checkIdleBatches(now)
 				s.reportReadableExtents(now)

@@ -2,8 +2,10 @@ package replicate
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,6 +75,45 @@ func TestStoreLeavesTheQueueOfASlowDiskAtTheWritersSite(t *testing.T) {
 			scheduler := depots.startScheduler(t)
 			scheduler.update(func() { scheduler.config.Depots = slowDiskClient{fakeClient{depots, host{"site-0", "client"}}} })
 			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, size)), testTimeout/2, "size %d", size)
+		})
+	}
+}
+
+// stalledWriteClient never answers the first write of the range at offset. With isDelivered, the depot gets it all the same.
+type stalledWriteClient struct {
+	fakeClient
+	offset      int64
+	isDelivered bool
+	hasStalled  *atomic.Bool
+}
+
+func (c stalledWriteClient) Write(ctx context.Context, request depotclient.WriteRequest) error {
+	switch {
+	case request.Offset != c.offset:
+	case !c.hasStalled.Swap(true):
+		if c.isDelivered {
+			_ = c.fakeClient.Write(ctx, request)
+		}
+		return sleep(ctx, paused.silence)
+	case c.isDelivered:
+		return depotclient.ErrAbsent // a complete fill takes no write
+	}
+	return c.fakeClient.Write(ctx, request)
+}
+
+func TestStalledRangeIsRepeatedAloneAtTheSameDepot(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const length = 8 << 20
+			depots := newFakeDepots(3, 1)
+			for _, candidate := range depots.candidates {
+				depots.disks[candidate.ID] = &fakeDisk{rate: length / 2}
+			}
+			scheduler := depots.startScheduler(t)
+			client := stalledWriteClient{fakeClient{depots, host{"site-0", "client"}}, 0, isDelivered, &atomic.Bool{}}
+			scheduler.update(func() { scheduler.config.Depots = client })
+			require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, length)), 5*time.Second)
+			require.LessOrEqual(t, depots.sentBytes.Load(), int64(length), "delivered: %v", isDelivered)
 		})
 	}
 }

@@ -59,7 +59,7 @@ type judgedHop struct {
 
 // updateRate must be called at each tick. The rate is by stream, because the client gives a write any number of them.
 func (h *hop) updateRate() {
-	rate := float64(h.receivedBytes-h.tickBytes) / tickInterval.Seconds() / float64(max(h.writeCount, 1))
+	rate := float64(h.receivedBytes-h.tickBytes) / tickInterval.Seconds() / float64(max(len(h.writing), 1))
 	decay := math.Exp(-tickInterval.Seconds() / rateTimeConstant.Seconds())
 	h.recentRate, h.tickBytes = decay*h.recentRate+(1-decay)*rate, h.receivedBytes
 }
@@ -84,7 +84,7 @@ func (s *Scheduler) replaceStragglers(now time.Time) {
 	}
 	for _, h := range judged {
 		maxSeconds := wait.ComputeBackoff(minStragglerTime, h.batch.lateCount, maxLateTime).Seconds()
-		remainingSeconds := float64(h.batch.byteCount-h.receivedBytes) / h.recentRate / float64(max(h.writeCount, 1))
+		remainingSeconds := float64(h.batch.byteCount-h.receivedBytes) / h.recentRate / float64(max(len(h.writing), 1))
 		isSlow := stragglerFactor*h.recentRate < references[s.getKind(h.hop)] && remainingSeconds > maxSeconds
 		if h.stragglingTime += tickInterval; !isSlow || remainingSeconds < queueFactor*s.estimateQueueTime(now, h.hop).Seconds() {
 			h.stragglingTime = 0

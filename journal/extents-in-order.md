@@ -1,0 +1,1 @@
+# Extents in order
