@@ -98,16 +98,30 @@ func (p *pass) planOutputs() error {
 				p.recordUnchanged(t)
 			}
 		}
-		c.isNew, c.compared = c.compared[0].remote.entryCount == 0, nil
+		c.published, c.compared = c.compared[0].remote, nil
 	}
 	p.selectStaged(changed)
-	err = p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck())
+	if err = p.compareOutputs(p.staged, p.getStagedPath, p.chooseReplicaCheck()); err == nil && p.share.IsDivided() {
+		err = p.excludePublished()
+	}
 	for _, c := range p.staged {
 		for _, t := range c.compared {
 			err = cmp.Or(err, p.discardOtherType(t))
 			p.planTask(t)
 		}
 		c.compared = nil
+	}
+	return err
+}
+
+// excludePublished leaves to the next pass each output that another shard has published between the two comparisons.
+func (p *pass) excludePublished() error {
+	remotes, err := statItems(p.operation, p.staged, func(c *candidate) string { return p.getPublishedPath(c.output) })
+	for index, remote := range slices.Backward(remotes) {
+		if remote.LinkRevision != p.staged[index].published.linkRevision {
+			p.staged = slices.Delete(p.staged, index, index+1)
+			p.needsRepeat.Store(true)
+		}
 	}
 	return err
 }
@@ -132,7 +146,7 @@ func (p *pass) selectStaged(changed []*candidate) {
 		case isStaged[c.name]:
 			reportSkipped("another incomplete version of it is staged")
 		default:
-			if isStaged[c.name], p.staged = true, append(p.staged, c); c.isNew && !p.hasRun() {
+			if isStaged[c.name], p.staged = true, append(p.staged, c); c.published.entryCount == 0 && !p.hasRun() {
 				p.declarations.addFile(c.name, false) // so that only its publication finishes the tree
 			}
 		}
@@ -141,7 +155,7 @@ func (p *pass) selectStaged(changed []*candidate) {
 
 // checkSelection fails if the patterns of a plain Put leave out a part of the published output that c would replace.
 func (p *pass) checkSelection(c *candidate) error {
-	if c.isNew || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || len(p.options.Include)+len(p.options.Exclude) == 0 {
+	if c.published.entryCount == 0 || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || len(p.options.Include)+len(p.options.Exclude) == 0 {
 		return nil
 	}
 	for remote, err := range p.reader.List(p.ctx, p.getPublishedPath(c.output), listing.Options{Brief: true, Recursive: true}) {

@@ -40,7 +40,8 @@ type candidate struct {
 	sealedPath string
 	// isInherited means that this attempt has not changed the output, and that the caller has not declared the output complete.
 	isComplete, isFromAttempt, isInherited, needsEveryPart bool
-	isNew                                                  bool // its path is unused
+	// published is what a pass has found at its path.
+	published remoteStatus
 
 	// The stage sets these. unstaged has the files that kept it from sealing.
 	result   outputState

@@ -133,9 +133,12 @@ func (w *watch) compareBatch(batch []task) ([]task, error) {
 		}
 	}
 	var comparisons errgroup.Group
-	for tasks, check := range map[*[]task]replicaCheck{&ordinary: rereadReplicas, &published: skipReplicas, &staged: skipReplicas} {
+	if w.isSharded() { // in this order, an output that its owner publishes meanwhile is found at one of its two paths
+		comparisons.SetLimit(1)
+	}
+	for index, tasks := range []*[]task{&ordinary, &staged, &published} {
 		comparisons.Go(func() (err error) {
-			*tasks, err = w.compareAll(*tasks, check)
+			*tasks, err = w.compareAll(*tasks, []replicaCheck{rereadReplicas, skipReplicas, skipReplicas}[index])
 			return err
 		})
 	}
