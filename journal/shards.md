@@ -49,6 +49,26 @@ Several subscriptions cannot share one copy. Each moves a replaced directory asi
 - The last shard repeated its pass until nothing had changed. Slurm's log, which gets that shard's own progress lines, would then fail any tree whose walk takes 10 s. Appends no longer count.
 - A piece was registered, stamped and committed in three rounds. The stamp now travels with the last registration.
 
+## A shard that has left no trace
+
+Shard 0 found a tree complete and exited 0. The source then changed, and shard 1 waited for shard 0 for ever, although both had exited 0. The same happened once a plain `put` had ended
+the upload of a shard. A late shard cannot tell that from the start of a new transfer.
+
+| Option | Verdict |
+|---|---|
+| Remember which shards have succeeded, until all N have | Wrong for a script that is submitted again. A shard of the first job and one of the second make N, and the rest of the second job then begins a new transfer |
+| Remember them for good | Right, but it grows with history |
+| Await absent shards only if the destination was absent or empty | Chosen, for `put` and `get`. No shard can have completed such a destination. The price is that the shards of an update divide it only if they overlap in time |
+
+The other races came from comparisons that another command's removal or publication overtook:
+
+- A name was declared after another `put` had saved it and removed its source, so no walk confirmed it. The last shard now confirms the names of only copies.
+- A source that vanished while it was hashed counted as a new version. It now matches an only copy with its inode, size and mtime.
+- An output that was published between a shard's two comparisons was at neither path, and was staged again. The published path is now read last.
+
+A shard whose argument is gone looks like one with a mistyped path. It succeeds only if the destination has the argument's name and holds nothing but only copies.
+Two commands that both send a file, while one removes its source, still leave the first copy as `.NAME.~VERSION~`: the later write may not replace an only copy.
+
 ## Figures
 
 `go run ./bench/hosts -scale 5 -duration 16s shard-tree shard-file`, both at once on an idle machine with 32 cores: hosts of 150 Mbit/s, 80 ms, sources on tmpfs, and 290 MB for each host.

@@ -1,0 +1,58 @@
+# How much of the upload is duplication
+
+## The problem
+
+`internal/transfer/upload` had 14,422 lines, and the aim was 11,435 with every documented behaviour, safety check and test kept.
+The guess was that puts, watches, outputs, shards, streams and imports had parallel paths that one pipeline could replace.
+
+**That guess was mostly wrong.** Puts, watches, outputs, parts and shards already shared their compare, declare, send, publish and remove stages.
+A watch adds only its scan and its queues. What was written twice came to about 350 lines.
+
+## What was merged
+
+| Change | Lines |
+|---|---|
+| An import keeps one record for each entry, in place of four maps. It, the passes and the watch share the helpers for names, batched status requests and concurrent updates | −206 |
+| One removal for files and directories; one cache of process scans, progress count and set of sent notices; tasks and candidates pass the later stages without wrappers. About 40 of these lines are the headers of merged files | −148 |
+| The fixes in [shards.md](shards.md#a-shard-that-has-left-no-trace) | +70 |
+
+An import of a new tree now holds about 200 bytes for each entry, where it held only names. `bench/trees -files 20000` on two cores of a loaded machine, with everything on tmpfs:
+`put` took 4.86 (7.08) s after both changes and 5.26 (5.35) s before; median (worst) of five, alternating. A series of three had 4.94 (5.33) and 4.76 (5.06).
+The `put` of `bench/deliver -size 256MiB -sites 4 -depots-per-site 1` took 1.68 (2.19) and 1.88 (2.57) s. Neither difference exceeds the noise.
+
+## What was not merged
+
+These were weighed from the code, and not built. The savings are estimates.
+
+| Option | Saving | Why not |
+|---|---|---|
+| A watch runs passes over the paths that are due | 100 | A pass owns the table of outputs, the marks and the results. Passes that overlap need locks on all three, and a pass reports the failures that a watch retries |
+| Shards become parts | None | [The reasons](shards.md#when-a-put-is-complete) stand. The races were about shards that had left no record, which parts would have too |
+| An import goes through a put's pipeline | 150 | The stages read inodes, ctimes and writers throughout, so each would need a second branch |
+| A file is sent through a stream's buffers | 300 | Its extents would be read one after another, and a full memory would stop the transfer, where it now costs a second read |
+| Only snapshots, for all files without trusted times | 150 | Every file on tmpfs would be read twice before its first byte leaves |
+| The scanner has one flat map of paths | 50 | Whether an output is saved would need a walk in each scan |
+| `procfs` reads the mappings | 10 | It collapses the white space in paths |
+
+The rest is one mechanism for each promise, so a smaller package needs fewer promises. `replicate` and `session` have 4,500 lines, and are needed by every upload. The separable features are:
+
+| Feature | Lines |
+|---|---|
+| `put --shard` | 450 |
+| MD5s of large files and streams, which the gateway can also compute | 200 |
+| One read of a source, by its cache and the kernel's proof on tmpfs | 300 |
+| `--part` | 200 |
+| Shared sessions of short streams | 200 |
+| The two rounds that a small `put` saves by an optimistic opening and a closing commit | 150 |
+| A watch's suggested flags | 120 |
+
+All of these together are 1,600 lines, so the aim is out of reach even then.
+
+## Why the check before a seal grows with the output
+
+The catalog publishes with one command. Before that, the client reads the status of each file, and compares it with the staged one. Invariant 14 requires it: a write in place changes no
+directory, and a poll sees an old file only in its turn, so nothing smaller than all files' status shows that the staged version is the signalled one. A digest of the staged
+fingerprints in the catalog would replace the requests, but neither those calls of `stat` nor the hashing of files without trusted times.
+
+From the marker to the publication of 30,000 staged files took 1.41 (1.51) s; median (worst) of three, on ext4 and two cores of a loaded machine. Skipping the lookups below an absent
+published path gave 1.00 (1.11) s for 13 more lines. The ranges overlap and the cost stays linear, so it was not kept. After a rename, one run took 5.5 s, because the scanner then finds, opens and compares each file under its new name.
