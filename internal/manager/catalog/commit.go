@@ -266,9 +266,14 @@ func chooseAttributes(commit *pb.FileCommit, replaced *Entry) *pb.Attributes {
 	return attributes
 }
 
-// computeExpiryTime allows for catalog time, which lags by up to one tick and must not shorten retention.
+// computeExpiryTime allows for the lag of catalog time, which must not shorten retention. The tick that is in flight
+// and the one after it can each add up to maxTickIntervals of the time before this command.
 func (s *state) computeExpiryTime(retention time.Duration) Time {
-	return s.time.Add(s.settings.GetTickInterval()).Add(retention)
+	lag := 2 * maxTickIntervals * s.settings.GetTickInterval()
+	if s.predatesFormat(5) {
+		lag = s.settings.GetTickInterval()
+	}
+	return s.time.Add(lag).Add(retention)
 }
 
 // setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with

@@ -132,7 +132,9 @@ func TestRulePinsPresentAndFutureMatchesUntilItExpires(t *testing.T) {
 	require.EqualValues(t, 5*catalogtest.ExtentLength, bob.getUsage("alice"))
 	require.Equal(t, id, bob.addRule(request), "the same rule is only extended")
 
-	bob.AdvanceTime(time.Minute)
+	bob.AdvanceTime(3 * time.Second) // two slow ticks, of which the first was in flight, count the time before the command
+	bob.AdvanceTime(3 * time.Second)
+	bob.AdvanceTime(time.Minute - time.Second)
 	bob.finishRuleScans()
 	alice.requirePlacement("/runs/2/plt2", 4, "site-04")
 	bob.AdvanceTime(time.Second)

@@ -220,7 +220,7 @@ func TestRetentionFollowsCatalogTime(t *testing.T) {
 		s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: command}})
 	}
 
-	s.AdvanceTime(time.Hour)
+	s.AdvanceTime(time.Hour + 5*time.Second) // two slow ticks may have counted 6 s from before the commit
 	expireAll()
 	require.Len(t, s.listSortKeys(), 3)
 	s.AdvanceTime(time.Second)
