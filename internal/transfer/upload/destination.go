@@ -151,7 +151,7 @@ func (o Options) skipsChecks(remote *exnode.File) bool {
 
 // isSatisfiedBy reports whether a saved file has every part of the policy that the options state.
 func (o Options) isSatisfiedBy(actual exnode.Policy) bool {
-	isMissing := func(site exnode.Site) bool { return !slices.Contains(actual.PinnedSites, site) }
+	isMissing := func(site exnode.Site) bool { return !slices.Contains(actual.WithoutRules().PinnedSites, site) }
 	return (o.Replicas == 0 || actual.MinReplicas == o.Replicas) && !slices.ContainsFunc(o.Sites, isMissing)
 }
 
