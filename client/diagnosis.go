@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A link or disk limits a transfer if it was saturated for this share of the time, which includes the start and the tail.
+	// Remote links and disks limit a transfer if they were saturated for this share of the time, which includes the start and the tail.
 	limitingTimeShare = 0.5
 	// Transfers avoid a slow site or depot if they can. So saturated ones limit a transfer only if they carry this share of its rate.
 	limitingRateShare = 0.25

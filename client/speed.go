@@ -22,6 +22,8 @@ const (
 	minDiagnosedTime = 2 * time.Second
 	// fileWaitShare is that share for the local files, which are idle while the last bytes travel.
 	fileWaitShare = 0.7
+	// queueTimeShare is that share for a queue on the links of this host, which the stream limit drains from time to time.
+	queueTimeShare = 0.4
 )
 
 // SpeedReport says how fast the transfers of one direction went. It covers all of a client's concurrent transfers.
@@ -71,16 +73,17 @@ func (s speedSample) computeSiteRates(earlier speedSample) map[exnode.Site]float
 // buildReport prefers the resources that all bytes pass. Waits for local files come last, because they overlap with the others.
 func (m speedMonitor) buildReport(earlier, later speedSample, remote remoteLimits) SpeedReport {
 	report, elapsed := SpeedReport{SiteRates: later.computeSiteRates(earlier), Limits: remote.limits}, later.takenAt.Sub(earlier.takenAt)
-	maxRate, limitingSeconds := m.flow.GetMaxRate(), limitingTimeShare*elapsed.Seconds()
+	maxRate, hostTime, siteTime := m.flow.GetMaxRate(), later.queues.host-earlier.queues.host, later.queues.site-earlier.queues.site
+	hasFullLink := (hostTime + siteTime).Seconds() >= queueTimeShare*elapsed.Seconds()
 	switch saturatedSeconds := saturatedShare * elapsed.Seconds(); {
 	case elapsed < minDiagnosedTime:
 	case maxRate > 0 && float64(later.streamBytes-earlier.streamBytes) >= float64(maxRate)*saturatedSeconds:
 		report.Bottleneck = "--bwlimit"
 	case (later.cpuTime - earlier.cpuTime).Seconds() >= float64(runtime.GOMAXPROCS(0))*saturatedSeconds:
 		report.Bottleneck = "this host's CPU"
-	case (later.queues.host - earlier.queues.host).Seconds() >= limitingSeconds:
+	case hasFullLink && hostTime >= siteTime:
 		report.Bottleneck = "this host's link"
-	case (later.queues.site - earlier.queues.site).Seconds() >= limitingSeconds:
+	case hasFullLink:
 		report.Bottleneck = Limit{Resource: ResourceSiteLink, Site: m.site}.String()
 	case m.diagnosis != nil && (later.fileTime-earlier.fileTime).Seconds() >= fileWaitShare*elapsed.Seconds():
 		report.Bottleneck = cmp.Or(remote.bottleneck, "this host's disk")

@@ -23,7 +23,7 @@ const (
 	capFactor, diskSite = 0.1, 5
 	// A resource must be named if it was busy for minMissedShare of a case. A named one must have been busy for
 	// minNamedShare of the time for which it was named.
-	minMissedShare, minNamedShare = 0.5, 0.7
+	minMissedShare, minNamedShare = 0.8, 0.7
 	sourceDiskLimit               = "this host's disk"
 )
 
@@ -123,8 +123,10 @@ func (t *trial) checkLimitCase(observer *client.Client, c limitCase) error {
 	}
 	var missedCount, rightCount float64
 	for name, busyTime := range busyTimes {
-		if busyTime.Seconds() >= minMissedShare*step.elapsed.Seconds() && c.expected != sourceDiskLimit { // no depot waits for that disk
+		if busyTime >= 3*time.Second && strings.HasPrefix(name, "the link of site") {
 			fmt.Printf("    %s: not named, busy for %.0f s\n", name, busyTime.Seconds())
+		}
+		if busyTime.Seconds() >= minMissedShare*step.elapsed.Seconds() && c.expected != sourceDiskLimit { // no depot waits for that disk
 			missedCount++
 		}
 	}

@@ -71,11 +71,12 @@ func (l *QueueLocator) RestoreRoundTrips(roundTrips RoundTrips) { l.bases[0] = r
 
 // LocateQueue probes targets once. A site's first probe shows no queue, so it should precede the load.
 func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) QueueLocation {
-	if time.Since(l.rotatedAt) >= baseRetention {
-		l.bases, l.rotatedAt = [2]RoundTrips{{}, l.bases[0]}, time.Now()
+	spacing := probeSpacing
+	if time.Since(l.rotatedAt) >= baseRetention { // as in the first round, which may have only a moment before the load
+		l.bases, l.rotatedAt, spacing = [2]RoundTrips{{}, l.bases[0]}, time.Now(), 0
 	}
 	var localQueues, remoteQueues []bool
-	for index, roundTrip := range l.probeTargets(ctx, targets) {
+	for index, roundTrip := range l.probeTargets(ctx, targets, spacing) {
 		site := targets[index].Site
 		base := min(cmp.Or(l.bases[0][site], math.MaxInt64), cmp.Or(l.bases[1][site], math.MaxInt64))
 		if roundTrip > 0 && roundTrip < locatorTimeout {
@@ -102,12 +103,12 @@ func (l *QueueLocator) LocateQueue(ctx context.Context, targets []exnode.Depot) 
 }
 
 // probeTargets returns locatorTimeout for a probe that timed out, as in a deep queue, and zero for one that was refused.
-func (l *QueueLocator) probeTargets(ctx context.Context, targets []exnode.Depot) []time.Duration {
+func (l *QueueLocator) probeTargets(ctx context.Context, targets []exnode.Depot, spacing time.Duration) []time.Duration {
 	roundTrips := make([]time.Duration, len(targets))
 	var probes sync.WaitGroup
 	for index, target := range targets {
 		probes.Go(func() {
-			if wait.Sleep(ctx, time.Duration(index)*probeSpacing) != nil {
+			if wait.Sleep(ctx, time.Duration(index)*spacing) != nil {
 				return
 			}
 			startedAt := time.Now()
