@@ -24,6 +24,8 @@ const (
 	rateRequestTimeout, maxRateRequestCount = 10 * time.Second, 128
 	// minSaturatedTime separates a limit from the bursts of a transfer that is limited elsewhere.
 	minSaturatedTime = 3 * time.Second
+	// A step counts only if a site's link had a queue in minSaturatedShare of its probes. An hour's jitter would otherwise add up.
+	minSaturatedShare = 0.25
 )
 
 // RateHistory has the rates of a period that has just ended.
@@ -167,31 +169,33 @@ func (h *RateHistory) addSite(name exnode.Site, answers []depotSamples) {
 	}
 	siteLink := Limit{Resource: ResourceSiteLink, Site: name}
 	for index, samples := range samplesByStep {
-		h.addSaturation(&siteLink, index, combineSiteLink(samples))
+		h.addSaturation(&siteLink, index, h.combineSiteLink(samples))
 	}
 	h.addLimit(siteLink)
 	h.Sites = append(h.Sites, site)
 }
 
-// combineSiteLink takes the median time of the depots that probed for most of a step, because one depot's targets may all have
-// queues of their own.
-func combineSiteLink(samples []*pb.RateSample) *pb.Saturation {
-	var maxProbedMillis, maxMillis, byteCount int64
-	for _, sample := range samples {
-		maxProbedMillis, maxMillis = max(maxProbedMillis, sample.GetSiteLinkProbedMillis()), max(maxMillis, sample.GetSiteLink().GetMillis())
-		byteCount += sample.GetSiteLink().GetBytes()
-	}
-	if maxMillis <= 0 {
-		return nil
-	}
-	var times []int64
-	for _, sample := range samples {
-		if sample.GetSiteLinkProbedMillis() >= maxProbedMillis/2 {
-			times = append(times, sample.GetSiteLink().GetMillis())
+// combineSiteLink lets the depots that probed in each second of a step vote, because one depot's targets may all have queues of their own.
+func (h *RateHistory) combineSiteLink(samples []*pb.RateSample) *pb.Saturation {
+	var saturatedSeconds, probedSeconds, reportedSeconds, byteCount int64
+	for second := range h.Step / time.Second {
+		var saturatedCount, probedCount int64
+		for _, sample := range samples {
+			saturatedCount += int64(sample.GetSiteLinkSaturatedSeconds() >> second & 1)
+			probedCount += int64(sample.GetSiteLinkProbedSeconds() >> second & 1)
+		}
+		probedSeconds, reportedSeconds = probedSeconds+min(probedCount, 1), reportedSeconds+min(saturatedCount, 1)
+		if saturatedCount > 0 && 2*saturatedCount >= probedCount {
+			saturatedSeconds++
 		}
 	}
-	millis := statistics.Percentile(times, 50)
-	return &pb.Saturation{Millis: millis, Bytes: byteCount * millis / maxMillis}
+	if saturatedSeconds == 0 || float64(saturatedSeconds) < minSaturatedShare*float64(probedSeconds) {
+		return nil
+	}
+	for _, sample := range samples {
+		byteCount += sample.GetSiteLinkSaturatedBytes()
+	}
+	return &pb.Saturation{Millis: 1000 * saturatedSeconds, Bytes: byteCount * saturatedSeconds / reportedSeconds}
 }
 
 func (h *RateHistory) newRates() Rates {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/bits"
 	"testing"
 	"time"
 
@@ -20,15 +21,22 @@ func newSaturation(seconds, rate int64) *pb.Saturation {
 }
 
 func TestSlowSiteRanksBeforeBusyOnesAndOneWitnessNamesNoSite(t *testing.T) {
-	probeSiteLink := func(seconds, rate int64) *pb.RateSample {
-		return &pb.RateSample{Index: 1, RemoteReceivedBytes: 30 * rate, SiteLink: newSaturation(seconds, rate), SiteLinkProbedMillis: 30_000}
+	const allSeconds = 1<<30 - 1
+	probeSiteLink := func(probed, saturated uint64, rate int64) *pb.RateSample {
+		return &pb.RateSample{
+			Index: 1, RemoteReceivedBytes: 30 * rate, SiteLinkProbedSeconds: probed,
+			SiteLinkSaturatedSeconds: saturated, SiteLinkSaturatedBytes: int64(bits.OnesCount64(saturated)) * rate,
+		}
 	}
+	full, empty := probeSiteLink(allSeconds, allSeconds, 500), probeSiteLink(allSeconds, 0, 500)
 	history := RateHistory{Step: 30 * time.Second, StepCount: 4}
 	history.addAnswers([]depotSamples{
-		newAnswer("busy", "a", probeSiteLink(30, 500)), newAnswer("busy", "b", probeSiteLink(30, 500)),
+		newAnswer("busy", "a", full), newAnswer("busy", "b", full),
 		newAnswer("busy", "c", &pb.RateSample{Index: 3, DiskBytes: 6000, Disk: newSaturation(30, 200), Link: newSaturation(1, 1)}),
-		newAnswer("healthy", "d", probeSiteLink(30, 1)), newAnswer("healthy", "e", probeSiteLink(0, 1)), newAnswer("healthy", "f", probeSiteLink(0, 1)),
-		newAnswer("slow", "g", probeSiteLink(10, 10)), newAnswer("slow", "h", &pb.RateSample{Index: 1}, &pb.RateSample{Index: 4, DiskBytes: 1}),
+		newAnswer("healthy", "d", full), newAnswer("healthy", "e", empty), newAnswer("healthy", "f", empty),
+		newAnswer("jittery", "g", probeSiteLink(allSeconds, 0b1010101, 1), &pb.RateSample{Index: 4, DiskBytes: 1}),
+		// These depots get transfers in turn.
+		newAnswer("slow", "h", probeSiteLink(0b11111, 0b11111, 10)), newAnswer("slow", "i", probeSiteLink(0b11111<<5, 0b11111<<5, 10)),
 		{},
 	})
 	require.Equal(t, []Limit{

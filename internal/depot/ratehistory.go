@@ -43,15 +43,12 @@ func (c rateCounters) subtract(earlier rateCounters) rateCounters {
 	}
 }
 
-// saturationFlags marks the resources that were saturated in an interval.
-type saturationFlags struct{ link, disk, siteLink bool }
-
 type rateSample struct {
 	rateCounters
-	endedAt          time.Time // on the wall clock, which also advances while the host is suspended
-	duration         time.Duration
-	saturated        saturationFlags
-	isSiteLinkProbed bool
+	endedAt                          time.Time // on the wall clock, which also advances while the host is suspended
+	duration                         time.Duration
+	location                         link.QueueLocation
+	isLinkSaturated, isDiskSaturated bool
 	// busyDiskRate is measured at the disk, whereas diskBytes counts a write when it enters the page cache.
 	busyDiskRate float64
 }
@@ -60,20 +57,12 @@ type rateSample struct {
 type rateHistory struct {
 	mutex   sync.Mutex
 	samples []rateSample
-	// previous has the flags of the last sample as it was added.
-	previous saturationFlags
 }
 
-// addSample keeps a flag only if the previous sample had it too, because any burst fills a queue for a moment.
 func (h *rateHistory) addSample(sample rateSample) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	current := sample.saturated
-	sample.saturated = saturationFlags{current.link && h.previous.link, current.disk && h.previous.disk, current.siteLink && h.previous.siteLink}
-	h.previous = current
-	if sample.rateCounters != (rateCounters{}) || sample.saturated != (saturationFlags{}) {
-		h.samples = append(h.samples[max(0, len(h.samples)+1-maxSampleCount):], sample)
-	}
+	h.samples = append(h.samples[max(0, len(h.samples)+1-maxSampleCount):], sample)
 }
 
 // sumSteps adds up the samples in each of the last stepCount steps.
@@ -82,18 +71,20 @@ func (h *rateHistory) sumSteps(step time.Duration, stepCount uint32) (sums []*pb
 	samples, now := slices.Clone(h.samples), clock.Wall()
 	h.mutex.Unlock()
 	for _, sample := range samples {
-		index := int64(stepCount) - 1 - int64(now.Sub(sample.endedAt)/step)
-		if index < 0 || index >= int64(stepCount) { // the clock may have been set back
+		age := now.Sub(sample.endedAt)
+		index := int64(stepCount) - 1 - int64(age/step)
+		if index < 0 || age < 0 { // the clock may have been set back
 			continue
 		} else if len(sums) == 0 || sums[len(sums)-1].Index != uint32(index) {
-			sums = append(sums, &pb.RateSample{Index: uint32(index), Link: &pb.Saturation{}, Disk: &pb.Saturation{}, SiteLink: &pb.Saturation{}})
+			sums = append(sums, &pb.RateSample{Index: uint32(index), Link: &pb.Saturation{}, Disk: &pb.Saturation{}})
 		}
-		sample.addTo(sums[len(sums)-1])
+		sample.addTo(sums[len(sums)-1], age%step)
 	}
 	return sums
 }
 
-func (s rateSample) addTo(sum *pb.RateSample) {
+// addTo takes the time from the end of s to the end of the step of sum.
+func (s rateSample) addTo(sum *pb.RateSample, age time.Duration) {
 	sum.ReceivedBytes += s.receivedBytes
 	sum.SentBytes += s.sentBytes
 	sum.RemoteReceivedBytes += s.remoteReceivedBytes
@@ -104,19 +95,23 @@ func (s rateSample) addTo(sum *pb.RateSample) {
 			total.Millis, total.Bytes = total.Millis+s.duration.Milliseconds(), total.Bytes+byteCount
 		}
 	}
-	addSaturation(s.saturated.link, sum.Link, max(s.receivedBytes, s.sentBytes))
-	addSaturation(s.saturated.disk, sum.Disk, int64(s.busyDiskRate*s.duration.Seconds()))
-	addSaturation(s.saturated.siteLink, sum.SiteLink, max(s.remoteReceivedBytes, s.remoteSentBytes))
-	if s.isSiteLinkProbed {
-		sum.SiteLinkProbedMillis += s.duration.Milliseconds()
+	addSaturation(s.isLinkSaturated, sum.Link, max(s.receivedBytes, s.sentBytes))
+	addSaturation(s.isDiskSaturated, sum.Disk, int64(s.busyDiskRate*s.duration.Seconds()))
+	seconds := (uint64(1)<<(s.duration.Round(time.Second)/time.Second) - 1) << (age / time.Second)
+	if s.location == link.QueueAtSite {
+		sum.SiteLinkSaturatedSeconds |= seconds
+		sum.SiteLinkSaturatedBytes += max(s.remoteReceivedBytes, s.remoteSentBytes)
+	}
+	if s.location == link.QueueAtSite || s.location == link.QueueNowhere {
+		sum.SiteLinkProbedSeconds |= seconds
 	}
 }
 
 // GetRateHistory is empty unless RecordRates runs.
 func (s controlService) GetRateHistory(_ context.Context, request *pb.GetRateHistoryRequest) (*pb.GetRateHistoryResponse, error) {
 	step := time.Duration(request.GetStepNanos())
-	if step < sampleInterval {
-		return nil, newInvalidArgumentError(fmt.Errorf("step_nanos is %v, expected at least %v", step, sampleInterval))
+	if step < sampleInterval || step > time.Minute {
+		return nil, newInvalidArgumentError(fmt.Errorf("step_nanos is %v, expected %v to %v", step, sampleInterval, time.Minute))
 	}
 	return &pb.GetRateHistoryResponse{Samples: s.rates.sumSteps(step, request.GetStepCount())}, nil
 }
@@ -143,23 +138,23 @@ func (s *Server) RecordRates(ctx context.Context, listTargets func() []exnode.De
 	})
 	locator := link.QueueLocator{Site: s.getSite(), MeasureRoundTrip: s.config.Dialer.MeasureRoundTrip}
 	var targets []exnode.Depot
+	var location link.QueueLocation // as probed during the current interval
 	for last, lastAt := s.readCounters(), time.Now(); wait.Sleep(ctx, sampleInterval-time.Since(lastAt)) == nil; {
 		counters, now := s.readCounters(), time.Now()
-		sample, location := rateSample{rateCounters: counters.subtract(last), endedAt: clock.Wall(), duration: now.Sub(lastAt)}, link.QueueUnknown
-		if len(newTargets) > 0 {
+		sample := rateSample{rateCounters: counters.subtract(last), endedAt: clock.Wall(), duration: now.Sub(lastAt), location: location}
+		disk, minWait := s.diskQueue.GetLoad(), time.Duration(saturatedShare*float64(sample.duration))
+		hasBacklog := disk.IsSlow || float64(disk.BacklogBytes) >= minFastDiskBacklog.Seconds()*disk.BytesPerSecond
+		sample.isLinkSaturated = location == link.QueueAtHost || max(sample.inboundWait, sample.outboundWait) >= minWait
+		sample.isDiskSaturated, sample.busyDiskRate = sample.diskWait >= minWait && hasBacklog, disk.BytesPerSecond
+		if sample.rateCounters != (rateCounters{}) || location != link.QueueUnknown {
+			s.rates.addSample(sample)
+		}
+		if location = link.QueueUnknown; len(newTargets) > 0 {
 			targets = <-newTargets
-			location = locator.LocateQueue(ctx, targets) // an idle depot learns the round trips without queues
+			locator.LocateQueue(ctx, targets) // an idle depot learns the round trips without queues
 		} else if s.traffic.getRecentUserCount() > 0 || sample.receivedBytes+sample.sentBytes >= minProbedBytes {
 			location = locator.LocateQueue(ctx, targets)
 		}
-		disk, minWait := s.diskQueue.GetLoad(), time.Duration(saturatedShare*float64(sample.duration))
-		sample.saturated = saturationFlags{
-			link:     location == link.QueueAtHost || max(sample.inboundWait, sample.outboundWait) >= minWait,
-			disk:     sample.diskWait >= minWait && (disk.IsSlow || float64(disk.BacklogBytes) >= minFastDiskBacklog.Seconds()*disk.BytesPerSecond),
-			siteLink: location == link.QueueAtSite,
-		}
-		sample.isSiteLinkProbed, sample.busyDiskRate = location == link.QueueAtSite || location == link.QueueNowhere, disk.BytesPerSecond
-		s.rates.addSample(sample)
 		last, lastAt = counters, now
 	}
 }

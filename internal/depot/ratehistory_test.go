@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/diskqueue"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -40,18 +41,18 @@ func TestRateHistoryKeepsASaturatedLinkForAnHour(t *testing.T) {
 			return receivedBytes, saturation
 		}
 
-		t.Log("half of the rate, and a burst of a second, are no saturation")
+		t.Log("half of the rate, and a short burst, are no saturation")
 		receiveBlocks(80, time.Second/8)
-		receiveBlocks(20, 0)
+		receiveBlocks(10, 0)
 		time.Sleep(5 * time.Second)
 		receivedBytes, saturation := sumHistory()
-		require.EqualValues(t, 100*exnode.BlockSize, receivedBytes)
+		require.EqualValues(t, 90*exnode.BlockSize, receivedBytes)
 		require.Zero(t, saturation.Millis)
 
 		receiveBlocks(20*16, 0)
 		time.Sleep(58 * time.Minute)
 		_, saturation = sumHistory()
-		require.InDelta(t, 18_000, saturation.Millis, 1000)
+		require.InDelta(t, 19_500, saturation.Millis, 1000)
 		require.InEpsilon(t, maxRate, 1000*saturation.Bytes/saturation.Millis, 0.02)
 
 		time.Sleep(3 * time.Minute)
@@ -68,4 +69,20 @@ func TestRateHistoryKeepsASaturatedLinkForAnHour(t *testing.T) {
 func TestRateHistoryRefusesAStepBelowItsResolution(t *testing.T) {
 	_, err := controlService{&Server{}}.GetRateHistory(context.Background(), &pb.GetRateHistoryRequest{StepCount: 1})
 	require.ErrorContains(t, err, "step_nanos is 0s")
+}
+
+func TestSecondsOfTheSiteLinkAreCountedFromTheEndOfTheirStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var history rateHistory
+		for _, location := range []link.QueueLocation{link.QueueAtSite, link.QueueAtHost, link.QueueNowhere} {
+			time.Sleep(2 * time.Second)
+			history.addSample(rateSample{endedAt: time.Now(), duration: 2 * time.Second, location: location})
+		}
+		time.Sleep(31 * time.Second)
+		sums := history.sumSteps(30*time.Second, 3)
+		require.Len(t, sums, 1)
+		require.EqualValues(t, 1, sums[0].GetIndex())
+		require.EqualValues(t, 0b1100110, sums[0].GetSiteLinkProbedSeconds())
+		require.EqualValues(t, 0b1100000, sums[0].GetSiteLinkSaturatedSeconds())
+	})
 }

@@ -23,7 +23,7 @@ const (
 
 type GetRateHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	StepNanos     int64                  `protobuf:"varint,1,opt,name=step_nanos,json=stepNanos,proto3" json:"step_nanos,omitempty"`
+	StepNanos     int64                  `protobuf:"varint,1,opt,name=step_nanos,json=stepNanos,proto3" json:"step_nanos,omitempty"` // from 1 to 60 s
 	StepCount     uint32                 `protobuf:"varint,2,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"` // the steps end now, and a depot has at most an hour
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,19 +119,21 @@ func (x *GetRateHistoryResponse) GetSamples() []*RateSample {
 
 // RateSample has a depot's sums for one step.
 type RateSample struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Index                uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`                                      // of the step; the oldest is 0
-	ReceivedBytes        int64                  `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // file bytes, before compression
-	SentBytes            int64                  `protobuf:"varint,3,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	RemoteReceivedBytes  int64                  `protobuf:"varint,4,opt,name=remote_received_bytes,json=remoteReceivedBytes,proto3" json:"remote_received_bytes,omitempty"` // the part from other sites
-	RemoteSentBytes      int64                  `protobuf:"varint,5,opt,name=remote_sent_bytes,json=remoteSentBytes,proto3" json:"remote_sent_bytes,omitempty"`
-	DiskBytes            int64                  `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // read and written, except for hits in the page cache
-	Link                 *Saturation            `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`                             // the depot's own link or rate limit
-	Disk                 *Saturation            `protobuf:"bytes,8,opt,name=disk,proto3" json:"disk,omitempty"`
-	SiteLink             *Saturation            `protobuf:"bytes,9,opt,name=site_link,json=siteLink,proto3" json:"site_link,omitempty"`                                           // with only this depot's bytes
-	SiteLinkProbedMillis int64                  `protobuf:"varint,10,opt,name=site_link_probed_millis,json=siteLinkProbedMillis,proto3" json:"site_link_probed_millis,omitempty"` // the time for which the state of the site's link is known
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Index               uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`                                      // of the step; the oldest is 0
+	ReceivedBytes       int64                  `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"` // file bytes, before compression
+	SentBytes           int64                  `protobuf:"varint,3,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	RemoteReceivedBytes int64                  `protobuf:"varint,4,opt,name=remote_received_bytes,json=remoteReceivedBytes,proto3" json:"remote_received_bytes,omitempty"` // the part from other sites
+	RemoteSentBytes     int64                  `protobuf:"varint,5,opt,name=remote_sent_bytes,json=remoteSentBytes,proto3" json:"remote_sent_bytes,omitempty"`
+	DiskBytes           int64                  `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // read and written, except for hits in the page cache
+	Link                *Saturation            `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`                             // the depot's own link or rate limit
+	Disk                *Saturation            `protobuf:"bytes,8,opt,name=disk,proto3" json:"disk,omitempty"`
+	// These have a bit for each second of the step, the newest first, so that those of a site's depots can be compared.
+	SiteLinkProbedSeconds    uint64 `protobuf:"varint,9,opt,name=site_link_probed_seconds,json=siteLinkProbedSeconds,proto3" json:"site_link_probed_seconds,omitempty"` // in which the depot knew the state of its site's link
+	SiteLinkSaturatedSeconds uint64 `protobuf:"varint,10,opt,name=site_link_saturated_seconds,json=siteLinkSaturatedSeconds,proto3" json:"site_link_saturated_seconds,omitempty"`
+	SiteLinkSaturatedBytes   int64  `protobuf:"varint,11,opt,name=site_link_saturated_bytes,json=siteLinkSaturatedBytes,proto3" json:"site_link_saturated_bytes,omitempty"` // the depot's own, in those seconds
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RateSample) Reset() {
@@ -220,16 +222,23 @@ func (x *RateSample) GetDisk() *Saturation {
 	return nil
 }
 
-func (x *RateSample) GetSiteLink() *Saturation {
+func (x *RateSample) GetSiteLinkProbedSeconds() uint64 {
 	if x != nil {
-		return x.SiteLink
+		return x.SiteLinkProbedSeconds
 	}
-	return nil
+	return 0
 }
 
-func (x *RateSample) GetSiteLinkProbedMillis() int64 {
+func (x *RateSample) GetSiteLinkSaturatedSeconds() uint64 {
 	if x != nil {
-		return x.SiteLinkProbedMillis
+		return x.SiteLinkSaturatedSeconds
+	}
+	return 0
+}
+
+func (x *RateSample) GetSiteLinkSaturatedBytes() int64 {
+	if x != nil {
+		return x.SiteLinkSaturatedBytes
 	}
 	return 0
 }
@@ -299,7 +308,7 @@ const file_depotfs_v1_rates_proto_rawDesc = "" +
 	"\n" +
 	"step_count\x18\x02 \x01(\rR\tstepCount\"J\n" +
 	"\x16GetRateHistoryResponse\x120\n" +
-	"\asamples\x18\x01 \x03(\v2\x16.depotfs.v1.RateSampleR\asamples\"\xab\x03\n" +
+	"\asamples\x18\x01 \x03(\v2\x16.depotfs.v1.RateSampleR\asamples\"\xf2\x03\n" +
 	"\n" +
 	"RateSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12%\n" +
@@ -311,10 +320,11 @@ const file_depotfs_v1_rates_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x06 \x01(\x03R\tdiskBytes\x12*\n" +
 	"\x04link\x18\a \x01(\v2\x16.depotfs.v1.SaturationR\x04link\x12*\n" +
-	"\x04disk\x18\b \x01(\v2\x16.depotfs.v1.SaturationR\x04disk\x123\n" +
-	"\tsite_link\x18\t \x01(\v2\x16.depotfs.v1.SaturationR\bsiteLink\x125\n" +
-	"\x17site_link_probed_millis\x18\n" +
-	" \x01(\x03R\x14siteLinkProbedMillis\":\n" +
+	"\x04disk\x18\b \x01(\v2\x16.depotfs.v1.SaturationR\x04disk\x127\n" +
+	"\x18site_link_probed_seconds\x18\t \x01(\x04R\x15siteLinkProbedSeconds\x12=\n" +
+	"\x1bsite_link_saturated_seconds\x18\n" +
+	" \x01(\x04R\x18siteLinkSaturatedSeconds\x129\n" +
+	"\x19site_link_saturated_bytes\x18\v \x01(\x03R\x16siteLinkSaturatedBytes\":\n" +
 	"\n" +
 	"Saturation\x12\x16\n" +
 	"\x06millis\x18\x01 \x01(\x03R\x06millis\x12\x14\n" +
@@ -343,12 +353,11 @@ var file_depotfs_v1_rates_proto_depIdxs = []int32{
 	2, // 0: depotfs.v1.GetRateHistoryResponse.samples:type_name -> depotfs.v1.RateSample
 	3, // 1: depotfs.v1.RateSample.link:type_name -> depotfs.v1.Saturation
 	3, // 2: depotfs.v1.RateSample.disk:type_name -> depotfs.v1.Saturation
-	3, // 3: depotfs.v1.RateSample.site_link:type_name -> depotfs.v1.Saturation
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_rates_proto_init() }
