@@ -23,7 +23,8 @@ const (
 	// rateRequestTimeout allows for a handshake across a full link.
 	rateRequestTimeout, maxRateRequestCount = 10 * time.Second, 128
 	// minSaturatedTime separates a limit from the bursts of a transfer that is limited elsewhere.
-	minSaturatedTime = 3 * time.Second
+	// A slow depot may get a single extent before it is avoided, so its link needs less.
+	minSaturatedTime, minDepotLinkTime = 3 * time.Second, 2 * time.Second
 	// A step counts only if a site's link had a queue in minSaturatedShare of its probes. An hour's jitter would otherwise add up.
 	minSaturatedShare = 0.25
 )
@@ -164,14 +165,14 @@ func (h *RateHistory) addSite(name exnode.Site, answers []depotSamples) {
 			}
 		}
 		site.Depots = append(site.Depots, depot)
-		h.addLimit(link)
-		h.addLimit(disk)
+		h.addLimit(link, minDepotLinkTime)
+		h.addLimit(disk, minSaturatedTime)
 	}
 	siteLink := Limit{Resource: ResourceSiteLink, Site: name}
 	for index, samples := range samplesByStep {
 		h.addSaturation(&siteLink, index, h.combineSiteLink(samples))
 	}
-	h.addLimit(siteLink)
+	h.addLimit(siteLink, minSaturatedTime)
 	h.Sites = append(h.Sites, site)
 }
 
@@ -216,8 +217,8 @@ func (h *RateHistory) addSaturation(limit *Limit, index int, saturation *pb.Satu
 	}
 }
 
-func (h *RateHistory) addLimit(limit Limit) {
-	if limit.Duration >= minSaturatedTime && limit.byteCount > 0 { // what moves nothing has failed
+func (h *RateHistory) addLimit(limit Limit, minTime time.Duration) {
+	if limit.Duration >= minTime && limit.byteCount > 0 { // what moves nothing has failed
 		limit.Rate, limit.Duration = int64(statistics.ComputeRate(limit.byteCount, limit.Duration)), limit.Duration.Round(time.Second)
 		h.Limits = append(h.Limits, limit)
 	}
