@@ -17,9 +17,9 @@ func (a *app) newStatusCommand() *cobra.Command {
 	var listsFiles, writesCSV, showsRates, checksFiles bool
 	period := units.Duration(client.MaxRatePeriod)
 	command := &cobra.Command{
-		Use:     "status [--files [PATH]]",
-		Short:   "Show space, managers, lease margin, files at risk and repair progress",
-		Long:    "Show space, managers, lease margin, files at risk and repair progress.\n\nWithout a quorum it still shows what one manager knows, and exits with code 7.",
+		Use:   "status [--files [PATH]]",
+		Short: "Show space, managers, lease margin, files at risk and repair progress",
+		Long:  "Show space, managers, lease margin, files at risk and repair progress.\n\nWithout a quorum it still shows what one manager knows, and exits with code 7.",
 		Example: "  depotfs status\n  depotfs status --check >/dev/null || echo 'files are at risk'\n" +
 			"  depotfs status --files /runs/42 --csv >damaged.csv\n  depotfs status --rates --last 10m",
 		Args: func(command *cobra.Command, args []string) error {
