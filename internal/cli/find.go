@@ -45,7 +45,7 @@ Reads are recorded by day and directory. Saving, moving and restoring count as r
 	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 		// An unset variable in a script must not select everything.
 		for _, name := range []string{"type", "older-than", "newer-than", "unread-for"} {
-			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == flag.DefValue {
+			if flag := flags.Lookup(name); flag.Changed && (flag.Value.String() == "" || flag.Value.String() == "0s") {
 				return newUsageError("--%s must not be zero or empty", name)
 			}
 		}

@@ -25,6 +25,7 @@ func TestRunIsFoundAgedAndRestored(t *testing.T) {
 	archive := admin.MustRun("get", "/run/plt1", "--tar", "-").Stdout
 	require.Equal(t, "/run/log\x00/run/plt1\x00", admin.MustRun("find", "/run", "-0").Stdout)
 	require.Empty(t, admin.MustRun("find", "/run", "--unread-for", "1s").Stdout)
+	require.Equal(t, 2, admin.Run("find", "/run", "--older-than", "0").ExitCode)
 
 	for _, step := range []struct {
 		flags         string
