@@ -111,7 +111,7 @@ func (s *treeSearch) hasAge(entry Entry) bool {
 // isMatch checks every condition but the age.
 func (s *treeSearch) isMatch(entry Entry) bool {
 	size, isDirectory := entry.Size+entry.Tree.Bytes, entry.Type == exnode.TypeDirectory
-	return !(isDirectory && (entry.Unreadable || entry.Tree.HasUncountedEntries)) &&
+	return (!isDirectory || !entry.Unreadable && !entry.Tree.HasUncountedEntries) &&
 		(s.Type == "" || entry.Type == s.Type) &&
 		(s.LargerThan == nil || size > *s.LargerThan) && (s.SmallerThan == nil || size < *s.SmallerThan) &&
 		(s.UnreadFor == 0 || entry.LastReadDay != 0 && s.now.Sub(entry.LastReadDay.GetEnd()) >= s.UnreadFor) &&

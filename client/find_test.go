@@ -18,13 +18,15 @@ func TestFindYieldsOutermostEntriesWhoseWholeTreesMatch(t *testing.T) {
 		entry.Path, entry.Type, entry.Size = strings.TrimSuffix(sortKey, "/"), exnode.TypeFile, size
 		entry.ModTime, entry.LastReadDay = now.Add(-ageDays*day), exnode.GetDay(now.Add(-unreadDays*day).UnixNano())
 		if entry.Path != sortKey {
-			entry.Type, entry.Size, entry.Tree.Bytes, entry.Tree.HasUncountedEntries = exnode.TypeDirectory, 0, size, entry.Path == "/private"
+			entry.Type, entry.Size, entry.Tree.Bytes = exnode.TypeDirectory, 0, size
+			entry.Tree.HasUncountedEntries = entry.Path == "/private"
 		}
 		return entry
 	}
 	entries := []Entry{
-		newEntry("/mixed/", 30, 9, 1), newEntry("/mixed/chk/", 20, 9, 5), newEntry("/mixed/chk/chk1", 20, 9, 5), newEntry("/mixed/new", 10, 1, 1),
-		newEntry("/mixed/old", 0, 9, 2), newEntry("/old/", 5, 9, 9), newEntry("/old/chk2", 5, 9, 9), newEntry("/private/", 0, 9, 9),
+		newEntry("/mixed/", 30, 9, 1), newEntry("/mixed/chk/", 20, 9, 5), newEntry("/mixed/chk/chk1", 20, 9, 5),
+		newEntry("/mixed/new", 10, 1, 1), newEntry("/mixed/old", 0, 9, 2),
+		newEntry("/old/", 5, 9, 9), newEntry("/old/chk2", 5, 9, 9), newEntry("/private/", 0, 9, 9),
 	}
 	findPaths := func(options FindOptions, entryCount int, finalErr error) (paths []string) {
 		search, err := newTreeSearch(options, now)

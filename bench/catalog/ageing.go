@@ -34,7 +34,9 @@ func (b *benchmark) runAgeing(ctx context.Context) error {
 			return b.setRetentionAcrossElection(ctx)
 		}},
 		{"catch-up", func() error { return b.waitForManagers(ctx) }},
-		{"policy set", func() error { return b.newCommand(ctx, "policy", "set", seedRoot, "--retention", retention.String()).Run() }},
+		{"policy set", func() error {
+			return b.newCommand(ctx, "policy", "set", seedRoot, "--retention", retention.String()).Run()
+		}},
 		{"until the first expiry", func() error { return waitForFileCount(b.count - 1) }},
 		{"expiry", func() error { return waitForFileCount(0) }},
 	} {

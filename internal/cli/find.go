@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +43,7 @@ Reads are recorded by day and directory. Saving, moving and restoring count as r
 	flags.Var((*units.Duration)(&options.NewerThan), "newer-than", "last modified more recently than this")
 	flags.Var((*units.Duration)(&options.UnreadFor), "unread-for", "not read for at least this long")
 	endsWithNUL := flags.BoolP("null", "0", false, "end each path with a NUL byte, and do not escape it")
-	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
+	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 		// An unset variable in a script must not select everything.
 		for _, name := range []string{"type", "older-than", "newer-than", "unread-for"} {
 			if flag := flags.Lookup(name); flag.Changed && (flag.Value.String() == "" || flag.Value.String() == "0s") {
@@ -59,26 +60,30 @@ Reads are recorded by day and directory. Saving, moving and restoring count as r
 			options.SmallerThan = new(int64(smallerThan))
 		}
 		options.Type = cmp.Or(fileTypesByLetter[*fileType], exnode.FileType(*fileType))
-		output := bufio.NewWriter(a.stdout)
-		defer func() { err = cmp.Or(err, output.Flush()) }()
-		for entry, err := range c.Find(ctx, arguments[0], options) {
-			line := []byte(entry.Path + "\x00")
-			if err == nil && a.json {
-				line, err = json.Marshal(newEntryReport(entry.File))
-				line = append(line, '\n')
-			} else if !*endsWithNUL {
-				line = fmt.Appendln(nil, terminal.EscapeText(entry.Path))
-			}
-			// A killed process must not leave a part of a path, which may be that of an ancestor.
-			if err == nil && output.Available() < len(line) {
-				err = output.Flush()
-			}
-			if err != nil {
-				return err
-			}
-			_, _ = output.Write(line) // Flush returns the error
-		}
-		return nil
+		return a.printMatches(c.Find(ctx, arguments[0], options), *endsWithNUL)
 	})
 	return command
+}
+
+func (a *app) printMatches(matches iter.Seq2[client.Entry, error], endsWithNUL bool) (err error) {
+	output := bufio.NewWriter(a.stdout)
+	defer func() { err = cmp.Or(err, output.Flush()) }()
+	for entry, err := range matches {
+		line := []byte(entry.Path + "\x00")
+		if err == nil && a.json {
+			line, err = json.Marshal(newEntryReport(entry.File))
+			line = append(line, '\n')
+		} else if !endsWithNUL {
+			line = fmt.Appendln(nil, terminal.EscapeText(entry.Path))
+		}
+		// A killed process must not leave a part of a path, which may be that of an ancestor.
+		if err == nil && output.Available() < len(line) {
+			err = output.Flush()
+		}
+		if err != nil {
+			return err
+		}
+		_, _ = output.Write(line) // Flush returns the error
+	}
+	return nil
 }

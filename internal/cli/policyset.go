@@ -78,7 +78,9 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	if retention := options.Retention; retention != nil && *retention > 0 && task.Files > 0 {
 		suffix = fmt.Sprint("; expiry at ", time.Now().Add(*retention).Format(time.DateTime))
 	}
-	report := policySetReport{newPathReport(entry.Path), policyReport{task.ID, task.Files, task.Bytes, task.Version}, task.ChangedFiles, task.ChangedBytes}
+	report := policySetReport{
+		newPathReport(entry.Path), policyReport{task.ID, task.Files, task.Bytes, task.Version}, task.ChangedFiles, task.ChangedBytes,
+	}
 	return a.printResult(report, "%s: %s %d of %s (%s)%s",
 		entry.Path, verb, task.ChangedFiles, terminal.FormatCount(task.Files, "file"), terminal.FormatSize(task.ChangedBytes), suffix)
 }

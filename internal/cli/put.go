@@ -267,7 +267,8 @@ func formatExpiry(result client.PutResult, retention time.Duration) string {
 		text += "; no expiry for " + terminal.FormatCount(permanentCount, "file") + " already saved without one"
 	}
 	if result.FilesMadePermanent > 0 {
-		text += "; removed the expiry of " + terminal.FormatCount(result.FilesMadePermanent, "file") + `; "policy set --retention" sets a new one`
+		text += "; removed the expiry of " + terminal.FormatCount(result.FilesMadePermanent, "file") +
+			`; "policy set --retention" sets a new one`
 	}
 	return text
 }

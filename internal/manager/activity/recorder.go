@@ -46,7 +46,10 @@ type Recorder struct {
 
 // NewRecorder returns a Recorder, which needs [Recorder.RunLog] and [Recorder.RunFlush].
 func NewRecorder() *Recorder {
-	return &Recorder{lines: make(chan slog.Record, maxQueuedLines), hasPending: make(chan struct{}, 1), readBytes: map[string]int64{}, directories: readDirectories{}}
+	return &Recorder{
+		lines: make(chan slog.Record, maxQueuedLines), hasPending: make(chan struct{}, 1),
+		readBytes: map[string]int64{}, directories: readDirectories{},
+	}
 }
 
 // RecordReads takes the reads of one response to the request of ctx. A nil Recorder ignores them.
@@ -110,7 +113,8 @@ func (r *Recorder) takeCommands(target *catalog.Catalog) (commands []*pb.Command
 	for contents := directories.listUnrecorded(target); len(readBytes)+len(contents) > 0; {
 		count := min(len(contents), catalog.BatchLimit)
 		operation := &pb.Command_RecordReads{RecordReads: &pb.RecordReadsCommand{BytesByUser: readBytes, Contents: contents[:count]}}
-		commands, readBytes, contents = append(commands, &pb.Command{RequestId: []byte(rand.Text()), Operation: operation}), nil, contents[count:]
+		commands = append(commands, &pb.Command{RequestId: []byte(rand.Text()), Operation: operation})
+		readBytes, contents = nil, contents[count:]
 	}
 	return commands
 }

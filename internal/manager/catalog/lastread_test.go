@@ -63,7 +63,9 @@ func TestMovedAndRestoredEntriesCountAsRead(t *testing.T) {
 		require.NoError(t, s.restore("/restored", ""))
 		require.NoError(t, s.removeTree("/shrunk/removed"))
 		s.mustSetMode("/shrunk/kept", 0o600, "")
-		s.requireUnreadDays(map[string]int{"/target": 0, "/target/moved/deep/file": 0, "/restored/file": 0, "/target/file": 10, "/shrunk": 10})
+		s.requireUnreadDays(map[string]int{
+			"/target": 0, "/target/moved/deep/file": 0, "/restored/file": 0, "/target/file": 10, "/shrunk": 10,
+		})
 
 		_, err := s.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"})
 		require.NoError(t, err)

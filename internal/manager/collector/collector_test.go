@@ -63,7 +63,8 @@ func startCollector(t *testing.T, extentCount int, stallDuration time.Duration) 
 	fixture, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "alice")
 	fixture.AddSites(3)
 	for retentionNanos, file := range []*pb.FileUpdate{catalogtest.NewFile("/permanent", 1), catalogtest.NewFile("/expired", extentCount)} {
-		closing := &pb.CloseUploadRequest{Token: fixture.MustOpenUpload(ctx, &pb.Policy{RetentionNanos: int64(retentionNanos)}), Completed: true}
+		token := fixture.MustOpenUpload(ctx, &pb.Policy{RetentionNanos: int64(retentionNanos)})
+		closing := &pb.CloseUploadRequest{Token: token, Completed: true}
 		fixture.SaveFiles(ctx, closing.GetToken(), file)
 		fixture.MustPropose(ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: closing}})
 	}

@@ -57,7 +57,9 @@ func (e *Engine) GetTar(ctx context.Context, remotePath string, output io.Writer
 	if !options.Follow && options.OnDryRun == nil && options.Shard.Count == 0 {
 		result, err = e.runTransfer(ctx, remotePath, "./", options, func(ctx context.Context, t *treeDownload) error {
 			maxBytes := min(max(budget.Get().Buffers.GetMaxCapacity()/2, 2*fetch.SectionBytes), maxTarQueueBytes)
-			t.archive = &tarArchive{treeDownload: t, queue: make(chan *tarItem, maxTarQueueLength), queuedBytes: semaphore.NewWeighted(maxBytes)}
+			t.archive = &tarArchive{
+				treeDownload: t, queue: make(chan *tarItem, maxTarQueueLength), queuedBytes: semaphore.NewWeighted(maxBytes),
+			}
 			var consumer sync.WaitGroup
 			consumer.Go(func() { t.archive.writeQueue(writer, buffered) })
 			defer consumer.Wait()
@@ -138,7 +140,8 @@ func (a *tarArchive) queueSection(ctx context.Context, file exnode.File, extent 
 			onFinish: func(fetched *fetch.Range) {
 				missing := missingSet{}
 				item.err = cmp.Or(collectMissing(missing, file.Path, fetched), missing.toError())
-				item.data = append(acquireBuffer(length)[:0], fetched.Buffer...)
+				item.data = acquireBuffer(length)
+				copy(item.data, fetched.Buffer)
 				close(item.done)
 			},
 		})

@@ -36,7 +36,8 @@ func TestTarKeepsBytesAttributesAndNames(t *testing.T) {
 	var archive []byte
 	expected := map[string][]byte{
 		"large": fetchtest.GenerateData(1, fetch.SectionBytes+fetch.MaxRequestBytes+7), "empty": {},
-		"latin-\xe9": fetchtest.GenerateData(2, 512), strings.Repeat("n", 200) + "/" + strings.Repeat("é", 100): fetchtest.GenerateData(3, 1000),
+		"latin-\xe9": fetchtest.GenerateData(2, 512),
+		strings.Repeat("n", 200) + "/" + strings.Repeat("é", 100): fetchtest.GenerateData(3, 1000),
 	}
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for name, data := range expected {
@@ -90,7 +91,9 @@ func TestTarProgramRejectsTheArchiveOfEveryFailure(t *testing.T) {
 		f.FreeReplicas(f.files["/corrupt/a"].extents[0].Replicas[1:]...)
 		f.saveFile("/corrupt/b", []byte("b"), 64)
 		f.saveFile("/unmatched/file", []byte("data"), 64)
-		for root, options := range map[string]Options{"/lastblock": {}, "/corrupt": {}, "/absent": {}, "/unmatched": {Include: []string{"file", "x"}}} {
+		for root, options := range map[string]Options{
+			"/lastblock": {}, "/corrupt": {}, "/absent": {}, "/unmatched": {Include: []string{"file", "x"}},
+		} {
 			archive, err := f.getTar(root, options)
 			require.Error(t, err, root)
 			archives[root] = archive
