@@ -23,6 +23,7 @@ type Pool struct {
 	penalties     map[exnode.DepotID]time.Duration
 	total         usage
 	typical       typicalRates
+	placedCount   int   // the sum of the extent counts of RecordPlaced
 	uploadBytes   int64 // the highest Request.RemainingBytes of ChooseTarget so far
 }
 

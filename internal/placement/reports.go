@@ -82,7 +82,9 @@ type typicalRates struct {
 	diskSiteCount int
 	// diskSeconds and backlogSeconds are the medians of the sites' loads.
 	diskSeconds, backlogSeconds float64
-	computedAt                  time.Time
+	// spareRelayRate is the sum of the link rates of the fast sites without a writer, less those of the sites with one.
+	spareRelayRate float64
+	computedAt     time.Time
 }
 
 func (p *Pool) getTypicalRates(now time.Time) typicalRates {
@@ -103,7 +105,13 @@ func (p *Pool) getTypicalRates(now time.Time) typicalRates {
 	p.typical.disk, p.typical.diskSiteCount = findMedianRate(siteDiskRates), len(siteDiskRates)
 	diskSeconds, backlogSeconds := []float64{0}, []float64{0}
 	for _, site := range p.sites {
-		if load := p.sumLoads(now, site); load.diskSeconds > 0 {
+		load := p.sumLoads(now, site)
+		if load.hasWriter {
+			p.typical.spareRelayRate -= site.linkRate
+		} else if !p.isSlow(site) {
+			p.typical.spareRelayRate += site.linkRate
+		}
+		if load.diskSeconds > 0 {
 			diskSeconds, backlogSeconds = append(diskSeconds, load.diskSeconds), append(backlogSeconds, load.backlogSeconds)
 		}
 	}

@@ -84,6 +84,7 @@ func (p *Pool) CountSites() int { return len(p.sites) }
 
 // RecordPlaced takes the replicas of an upload that depot is about to get or, with negative counts, has not kept.
 func (p *Pool) RecordPlaced(depot exnode.DepotID, extentCount int, byteCount int64) {
+	p.placedCount += extentCount
 	p.states[depot].placedWeight += byteCount + int64(extentCount)*minExtentWeight
 }
 
@@ -131,9 +132,10 @@ func (p *Pool) chooseDepot(now time.Time, depots []*pooledDepot, length int64) *
 		return estimateSeconds(depot) < leastSeconds+max(negligibleBytes/intakeRate, min(leastSeconds, float64(length)/intakeRate)/2)
 	})
 	// An unused depot comes after those in their first quantum, and before those that have finished one.
+	// The first depot is the exception, unless the upload has many replicas, which outweigh a handshake.
 	getRank := func(depot *pooledDepot) int {
 		quantumCount := float64(depot.placedWeight) / (float64(quantum) * depot.getShare() * float64(len(site.depots)))
-		if depot.placedWeight == 0 && depot != site.depots[0] {
+		if depot.placedWeight == 0 && (depot != site.depots[0] || p.placedCount > minQuantum/minExtentWeight) {
 			return 1
 		}
 		return 2 * int(quantumCount)

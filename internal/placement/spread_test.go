@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -159,4 +160,16 @@ func TestDiskRateFallsWhileACommitHangs(t *testing.T) {
 
 	meter.AddWaits(now, -1)
 	require.Zero(t, meter.GetLoad(now.Add(diskRateRetention+time.Second)).GetDiskRate(), "an idle disk is tried again")
+}
+
+func TestUploadsOfThousandsOfTinyExtentsDoNotShareTheFirstDepots(t *testing.T) {
+	const siteCount, depotsPerSite, uploadCount, batchCount = 40, 10, 1000, 24
+	candidates, counts := buildCandidates(1<<40, slices.Repeat([]int{depotsPerSite}, siteCount)...), map[exnode.DepotID]int{}
+	for upload := range uint64(uploadCount) {
+		for id, count := range placeReplicas(t, NewPool(candidates, rand.New(rand.NewPCG(upload, 0))), batchCount, 512, 32<<10) {
+			counts[id] += count
+		}
+	}
+	require.Len(t, counts, len(candidates))
+	require.Less(t, slices.Max(slices.Collect(maps.Values(counts))), 4*uploadCount*batchCount/len(candidates))
 }

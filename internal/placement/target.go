@@ -28,8 +28,8 @@ const (
 	// Nor may it take longer than the rest of the upload and endingSlowdown times the best, because it would be the tail.
 	endingSlowdown = 1.2
 	// A site is slow if the fastest has over slowSiteFactor times its rate. It gets no replica while it has readers, and none that feeds
-	// another while a fast site could, because followers may need its uplink. Toward the end its time counts slowSiteMargin times:
-	// its link is full at its measured rate, while the estimates of the others are too high.
+	// another while the fast sites suffice, because followers may need its uplink. Toward the end its time counts slowSiteMargin
+	// times: its link is full at its measured rate, while the estimates of the others are too high.
 	slowSiteFactor, slowSiteMargin = 4, 2
 )
 
@@ -38,7 +38,9 @@ func (p *Pool) getAssumedRate(site *sitePool) float64 {
 	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
 }
 
-func (p *Pool) isSlow(site *sitePool) bool { return slowSiteFactor*p.getAssumedRate(site) < p.maxLinkRate }
+func (p *Pool) isSlow(site *sitePool) bool {
+	return slowSiteFactor*p.getAssumedRate(site) < p.maxLinkRate
+}
 
 // TargetRequest describes the replicas that an upload still has to start for one batch of extents.
 type TargetRequest struct {
@@ -138,10 +140,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	if len(sites) > request.Count {
 		sites = keepPreferred(sites, func(site *sitePool) bool { return !request.AvoidsLocalSite || site.name != request.LocalSite })
 	}
-	hasIdleUplink := func(site *sitePool) bool { // what the site has yet to receive, it cannot send
-		return !p.isSlow(site) && !loads[site].hasWriter && loads[site].outboundBytes <= loads[site].queuedBytes
-	}
-	needsFastSite := request.Count > 1 && slices.ContainsFunc(sites, hasIdleUplink)
+	needsFastSite := request.Count > 1 && p.getTypicalRates(now).spareRelayRate > 0
 	sites = keepPreferred(sites, func(site *sitePool) bool { return !p.isSlow(site) || !needsFastSite && !loads[site].hasReader })
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
 		keepQuick(estimateLinkSeconds, maxSlowdown)

@@ -104,4 +104,10 @@ func TestSlowSiteIsNeitherARelayNorTheTail(t *testing.T) {
 	require.Zero(t, countSlow(2, 500, time.Minute))
 	require.Zero(t, countSlow(1, 2000, 0), "it would need 10 s, and the others 11")
 	require.NotZero(t, countSlow(1, 500, 0))
+
+	pool = newPoolWithRates(1000, 1000, 1000, 200)
+	for _, site := range pool.sites[:3] {
+		pool.RecordLoad(testTime, site.depots[0].candidate.ID, &pb.DepotLoad{QueuedBytes: 9000, HasWriter: true})
+	}
+	require.NotZero(t, countSlow(2, 500, time.Minute), "the uplinks of the fast sites are busy")
 }
