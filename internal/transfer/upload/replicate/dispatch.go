@@ -168,11 +168,16 @@ func (s *Scheduler) estimateRemainingTime() time.Duration {
 	if s.getLinkRate() == 0 {
 		return 0
 	}
+	return computeDuration(s.countUnplacedBytes(), s.getLinkRate())
+}
+
+// countUnplacedBytes returns the bytes of the upload that have yet to cross the writer's link.
+func (s *Scheduler) countUnplacedBytes() int64 {
 	unsentBytes := s.config.GetRemainingBytes()
 	for _, b := range s.batches {
 		unsentBytes -= b.sentBytes
 	}
-	return time.Duration(float64(max(0, unsentBytes)) / s.getLinkRate() * float64(time.Second))
+	return max(0, unsentBytes)
 }
 
 // chooseTarget uses an avoided depot only if there are too few others.

@@ -42,7 +42,7 @@ const (
 
 // chooseUnit returns the most bytes that one request of this client should carry.
 func (s *Scheduler) chooseUnit() int64 {
-	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
+	unit := min(s.flow.ChooseUnit(s.countUnplacedBytes()), MaxBatchBytes)
 	if rate := min(s.pushed.GetRate(), s.pool.GetIntakeRate(time.Now())); rate > 0 && s.flow.GetRoundTrip() > 0 {
 		unit = min(unit, units.RoundDownToPowerOfTwo(max(int64(rate*maxStoreTime.Seconds()), slowStreamUnit)))
 	}

@@ -19,7 +19,8 @@ import (
 const (
 	// maxWriteFailures is how many ranges of one hop are sent again. Each pooled connection can fail once.
 	maxWriteFailures = 64
-	// A hop has at most orderedStreams in its first orderedTime and while paths have queues, so that its blocks arrive about in order.
+	// A hop has at most orderedStreams in its first orderedTime, so that its blocks arrive about in order. So it has while
+	// paths have queues and other extents wait.
 	orderedStreams, orderedTime = 6, time.Second
 	// A write is late after lateWriteFactor times the hop's usual time, and at least minLateWriteTime. That doubles for each of a hop.
 	lateWriteFactor, minLateWriteTime = 3, time.Second
@@ -71,7 +72,8 @@ func (s *Scheduler) startWrites(b *batch, unit int64) {
 		}
 		streamLimit, length := s.flow.GetMaxStreamsPerExtent(h.target.Depot), unit
 		if streamLimit > orderedStreams {
-			if length = min(unit, wire.ChooseRangeLength(b.byteCount)); !s.flow.HasClearPaths() || time.Since(h.startedAt) < orderedTime {
+			length = min(unit, wire.ChooseRangeLength(b.byteCount))
+			if time.Since(h.startedAt) < orderedTime || len(s.queue) > 0 && !s.flow.HasClearPaths() {
 				streamLimit = orderedStreams
 			}
 		}
