@@ -154,11 +154,12 @@ func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.En
 	}
 	c.prefix, err = p.findPrefix(ctx, entry, file, remote)
 	isSame := c.prefix != nil && remote.Size == entry.Size() && entry.CheckUnchanged() == nil
-	if !isSame && p.isRemovedByOther(entry, remote) {
+	switch {
+	case !isSame && p.isRemovedByOther(entry, remote):
 		return p.options.newMatch(remote.Attributes, &remote.File), err
-	} else if c.prefix == nil || remote.Size < entry.Size() {
+	case c.prefix == nil || remote.Size < entry.Size():
 		return c, err
-	} else if !isSame {
+	case !isSame:
 		return newMismatch(&remote.File), nil // the send stage saves the new version
 	}
 	attributes, err := readAttributes(entry)
@@ -170,7 +171,8 @@ func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.En
 // isRemovedByOther reports whether entry has vanished because another Put has saved it as remote. It is then no new version.
 func (p *pipeline) isRemovedByOther(entry *localsource.Entry, remote listing.Entry) bool {
 	identity, _ := fingerprint.GetIdentity(remote.SourceFingerprint)
-	if !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) || identity != entry.GetIdentity() || p.removals.isCandidate(entry.RelativePath) {
+	isOnlyCopy := fingerprint.IsMarkedForRemoval(remote.SourceFingerprint)
+	if !isOnlyCopy || identity != entry.GetIdentity() || p.removals.isCandidate(entry.RelativePath) {
 		return false
 	}
 	_, err := os.Lstat(entry.Path)

@@ -157,6 +157,8 @@ func (o Options) validate() error {
 	return o.validateShard()
 }
 
+func (o Options) hasPatterns() bool { return len(o.Include)+len(o.Exclude) > 0 }
+
 func (o Options) getPolicy() exnode.Policy {
 	return exnode.Policy{MinReplicas: o.Replicas, PinnedSites: o.Sites, Retention: o.Retention}
 }

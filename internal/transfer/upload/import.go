@@ -313,7 +313,9 @@ func (u *treeImport) resumePendingFiles() error {
 	if err != nil {
 		return err
 	}
-	return updateEach(slices.Collect(maps.Keys(pending)), func(remotePath string) error { return u.session.DiscardPendingFile(u.ctx, remotePath) })
+	return updateEach(slices.Collect(maps.Keys(pending)), func(remotePath string) error {
+		return u.session.DiscardPendingFile(u.ctx, remotePath)
+	})
 }
 
 // listUnsentExtents returns nil unless e has every extent that is registered for content.

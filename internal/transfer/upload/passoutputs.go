@@ -155,7 +155,7 @@ func (p *pass) selectStaged(changed []*candidate) {
 
 // checkSelection fails if the patterns of a plain Put leave out a part of the published output that c would replace.
 func (p *pass) checkSelection(c *candidate) error {
-	if c.published.entryCount == 0 || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || len(p.options.Include)+len(p.options.Exclude) == 0 {
+	if c.published.entryCount == 0 || p.watch != nil || p.options.Atomic || p.options.PartCount > 1 || !p.options.hasPatterns() {
 		return nil
 	}
 	for remote, err := range p.reader.List(p.ctx, p.getPublishedPath(c.output), listing.Options{Brief: true, Recursive: true}) {

@@ -168,7 +168,7 @@ func (p *pipeline) isPublished(c *candidate) bool {
 		return false
 	case p.options.PartCount > 1: // the other parts of a new version may differ
 		return c.isInherited || p.session == nil || uint64(remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
-	case p.watch != nil || p.isPartial || len(p.options.Include)+len(p.options.Exclude) > 0 || remote.entryCount == int64(len(c.entries)):
+	case p.watch != nil || p.isPartial || p.options.hasPatterns() || remote.entryCount == int64(len(c.entries)):
 		return true
 	default: // fewer entries are a new version, unless they are what a removal of the sources has left
 		return p.options.RemoveSource &&

@@ -110,18 +110,23 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err) || transport.IsPermanentRefusal(err)) {
 			return result, errors.Join(err, state.removals.getError())
 		}
-		state.isCatalogRebuilt = state.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
-		if run := state.upload.Run; run != nil && errorkind.IsCatalogRebuilt(err) {
-			run.AttemptRevision = 0
-		} else if run != nil && p.session != nil {
-			run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
-		}
+		p.prepareNextSession(err)
 		if earlier = result; p.session != nil || !isWaiting {
 			p.reportWait(err)
 		}
 		if wait.Sleep(ctx, reopenDelay) != nil {
 			return result, context.Cause(ctx)
 		}
+	}
+}
+
+// prepareNextSession takes the error that has ended this one.
+func (p *pipeline) prepareNextSession(err error) {
+	p.isCatalogRebuilt = p.isCatalogRebuilt || errorkind.IsCatalogRebuilt(err)
+	if run := p.upload.Run; run != nil && errorkind.IsCatalogRebuilt(err) {
+		run.AttemptRevision = 0
+	} else if run != nil && p.session != nil {
+		run.AttemptRevision = p.session.GetRunStatus().GetAttemptRevision()
 	}
 }
 
@@ -174,7 +179,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 		state.remainders = state.tree.PrepareRemovals()
 	}
 	state.upload = session.Options{Source: identifySources(localPaths, options), Kind: getUploadKind(state.tree.IsDirectory())}
-	if len(options.Include)+len(options.Exclude) > 0 || len(localPaths) > 1 || !state.tree.HasRootEntry() {
+	if options.hasPatterns() || len(localPaths) > 1 || !state.tree.HasRootEntry() {
 		selection := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", options.Include, options.Exclude, state.tree.ListSourceNames()))
 		state.upload.Selection = selection[:]
 	}

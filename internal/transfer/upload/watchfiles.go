@@ -228,7 +228,8 @@ func (w *watch) sendQueued(files []queuedFile) {
 			if err == nil {
 				w.sendTask(file.task, func(version sentVersion, err error) { w.recordSent(file, version, err) })
 				continue
-			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
+			}
+			if connect.CodeOf(err) != connect.CodeResourceExhausted {
 				w.cancel(err)
 			} else {
 				w.refusedSize, w.refusedAt = file.Size(), time.Now()
