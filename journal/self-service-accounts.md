@@ -34,7 +34,8 @@ their size at the removal. Added replicas stay with the user who asked: charging
 upload is checked against its destination's group when it reserves, and again as it commits.
 
 Catalogs of earlier releases are counted by a cursor over the entry table, 8,192 rows a tick: an hour for 30 million files. An entry's key does not change
-when an ancestor moves, so the cursor alone says whether a change must be counted.
+when an ancestor moves, so the cursor alone says whether a change must be counted. Such a tick took 6-19 ms with 1,000 files in each directory,
+up to 55 ms with 10, and up to 124 ms with one (30,000 files in memory, one run).
 
 ## The audit log
 

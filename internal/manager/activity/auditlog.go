@@ -48,11 +48,11 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 	case *pb.Command_StartTask, *pb.Command_AddRule:
 		attributes, isChange = append(attributes, slog.Int64("bytes", applied.TreeBytes)), isChange && !command.GetStartTask().GetDryRun()
 	case *pb.Command_ChangeAccess:
-		var mode string
+		var mode []byte
 		for _, change := range request.ChangeAccess.GetModeChanges() {
-			mode += fmt.Sprintf("-%03o+%03o", change.GetClearBits(), change.GetSetBits()|change.GetSearchBits())
+			mode = fmt.Appendf(mode, "-%03o+%03o", change.GetClearBits(), change.GetSetBits()|change.GetSearchBits())
 		}
-		attributes = append(attributes, slog.String("mode", mode))
+		attributes = append(attributes, slog.String("mode", string(mode)))
 	case *pb.Command_RevokePrincipal:
 		attributes = append(attributes, formatText("revoked_device", request.RevokePrincipal.GetDevice()))
 	}

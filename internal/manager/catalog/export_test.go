@@ -89,9 +89,7 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			rowCounts[tableTrash]++
 			rowCounts[tableTrashPath]++
 		}
-		if expected.addEntry(child, 1); r.isCountedForGroup(child) {
-			expected.groups.add(groupShare{child.Group, child.Owner}, child.Size)
-		}
+		r.addExpectedEntry(&expected, child)
 		below := &Directory{parent: entry.Directory, name: child.name}
 		if child.IsDirectory() {
 			rowCounts[tableDirectory]++
@@ -114,6 +112,12 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
 	}
 	return directory, r.checkGuards(entry, directory)
+}
+
+func (r *reader) addExpectedEntry(expected *summary, entry Entry) {
+	if expected.addEntry(entry, 1); r.isCountedForGroup(entry) {
+		expected.groups.add(groupShare{entry.Group, entry.Owner}, entry.Size)
+	}
 }
 
 func (r *reader) countNameRows(id markID, rowCounts map[byte]int) error {
