@@ -50,6 +50,8 @@ type Task struct {
 	Error          string `json:"error,omitempty"`
 	// Version is the highest version of the files, once the task is done.
 	Version exnode.Version `json:"version,omitempty"`
+
+	lostExtents []*pb.LostExtent // set if nothing else is left
 }
 
 // HasEnded reports whether the task is done, has failed or is cancelled.
@@ -76,6 +78,7 @@ func decodeTask(record *pb.TaskRecord) Task {
 		DoneBytes: progress.GetTotalBytes() - progress.GetRemainingBytes(), RemainingBytes: progress.GetRemainingBytes(),
 		RemainingReplicas: progress.GetRemainingReplicas(), BytesPerSecond: progress.GetBytesPerSecond(),
 		WaitReason: progress.GetWaitReason(), Error: progress.GetErrorMessage(), Version: exnode.Version(progress.GetVersion()),
+		lostExtents: progress.GetLostExtents(),
 	}
 	if record.GetState() >= pb.TaskState_TASK_STATE_DONE {
 		task.EndedAt = time.Unix(0, record.GetEndTimeUnixNanos())
@@ -154,8 +157,6 @@ func getTaskError(record *pb.TaskRecord) error {
 		return classifyError(connect.NewError(connect.CodeAborted, fmt.Errorf("task %d was cancelled", record.GetId())))
 	case record.GetState() != pb.TaskState_TASK_STATE_FAILED:
 		return nil
-	case len(progress.GetLostExtents()) > 0:
-		return fmt.Errorf("%s: %w", progress.GetErrorMessage(), reportLostExtents(progress.GetLostExtents()))
 	}
 	err := errors.New(progress.GetErrorMessage())
 	if applied, total := record.GetApplied().GetFiles(), record.GetChecked().GetFiles(); applied > 0 && applied < total {
@@ -164,13 +165,16 @@ func getTaskError(record *pb.TaskRecord) error {
 	return classifyError(connect.NewError(connect.Code(progress.GetErrorCode()), err))
 }
 
-// waitWhileAdvancing is WaitForTask, but fails once the task has been stalled for the client's timeout.
+// waitWhileAdvancing is WaitForTask, but fails once the task has been stalled for the client's timeout, or has only lost extents left.
 func (c *Client) waitWhileAdvancing(ctx context.Context, id uint64, onProgress func(Task)) (Task, error) {
 	progressAt := time.Now()
 	return c.waitForTaskState(ctx, id, pb.TaskState_TASK_STATE_DONE, func(task Task) error {
-		if onProgress(task); task.WaitReason == "" || task.BytesPerSecond > 0 {
+		switch onProgress(task); {
+		case len(task.lostExtents) > 0:
+			return fmt.Errorf("%s; task %d waits for their depots: %w", task.WaitReason, id, reportLostExtents(task.lostExtents))
+		case task.WaitReason == "" || task.BytesPerSecond > 0:
 			progressAt = time.Now()
-		} else if time.Since(progressAt) >= c.config.Timeout {
+		case time.Since(progressAt) >= c.config.Timeout:
 			return fmt.Errorf(`%s: no replica changed for %v; the task continues, and "depotfs tasks wait %d" waits for it`, task.WaitReason, c.config.Timeout, id)
 		}
 		return nil

@@ -25,8 +25,9 @@ import (
 const (
 	// maxPageRows bounds the files and extents that a count reads in one turn.
 	maxPageRows = 8192
-	// A count is followed by a pause of pauseFactor times its duration, and of at least minPause.
-	pauseFactor, minPause = 4, 20 * time.Millisecond
+	// A count is followed by a pause of pauseFactor times its duration, or stalledPauseFactor while nothing moves.
+	pauseFactor, stalledPauseFactor = 4, 12
+	minPause                        = 20 * time.Millisecond
 	// updateInterval is the least time between two commands with a task's progress.
 	updateInterval = time.Second
 	// A rate is an average over one to two times rateInterval.
@@ -73,30 +74,43 @@ func (r *taskRun) trackProgress(ctx context.Context, task *pb.TaskRecord) error 
 			r.isExpedited = true
 		}
 	}
-	pause, progress := max(minPause, pauseFactor*count.readTime), &count.progress
+	progress := &count.progress
 	progress.TotalBytes = max(task.GetProgress().GetTotalBytes(), progress.GetRemainingBytes())
-	if progress.GetRemainingBytes() == 0 {
-		progress.Version = uint64(r.version)
-		update := &pb.UpdateTaskCommand{State: pb.TaskState_TASK_STATE_DONE, Progress: progress}
-		if count.lostCount > 0 {
-			update.State, progress.ErrorCode = pb.TaskState_TASK_STATE_FAILED, uint32(connect.CodeDataLoss)
-			progress.ErrorMessage = fmt.Sprintf("%d extents have no readable replica; the others are done", count.lostCount)
-		}
-		return r.updateTask(ctx, task, update)
-	}
 	r.copyRequest.Store(count.copyRequest)
-	progress.LostExtents, progress.BytesPerSecond = nil, r.measureRate(task.GetProgress(), progress.GetRemainingBytes())
-	progress.WaitReason = cmp.Or(progress.GetWaitReason(), r.explainWait(task, count.copyRequest, progress.GetBytesPerSecond()))
+	switch {
+	case progress.GetRemainingBytes() > 0:
+		progress.LostExtents, progress.BytesPerSecond = nil, r.measureRate(task.GetProgress(), progress.GetRemainingBytes())
+		progress.WaitReason = r.explainWait(task, count.copyRequest, progress.GetBytesPerSecond())
+	case count.lostCount > 0: // their depots may return
+		progress.WaitReason = fmt.Sprintf("%d extents have no reachable replica, and the others are done", count.lostCount)
+	default:
+		progress.Version = uint64(r.version)
+		return r.updateTask(ctx, task, &pb.UpdateTaskCommand{State: pb.TaskState_TASK_STATE_DONE, Progress: progress})
+	}
 	if time.Since(r.updatedAt) >= updateInterval && !proto.Equal(progress, task.GetProgress()) && time.Since(r.startedAt) > updateInterval/4 {
 		if err := r.updateTask(ctx, task, &pb.UpdateTaskCommand{Progress: progress}); err != nil {
 			return err
 		}
 		r.updatedAt = time.Now()
 	}
+	factor := time.Duration(pauseFactor)
+	if progress.GetBytesPerSecond() == 0 && time.Since(r.startedAt) > rateInterval {
+		factor = stalledPauseFactor
+	}
 	// Older tasks are counted less often, since there may be thousands, and few end at any time.
-	err := wait.Sleep(ctx, max(pause, min(updateInterval, time.Since(r.startedAt)/100)))
+	r.pauseUnlessCancelled(ctx, task.GetId(), max(minPause, factor*count.readTime, min(updateInterval, time.Since(r.startedAt)/100)))
 	waitForChange(ctx, count.view, updateInterval)
-	return err
+	return nil
+}
+
+func (r *Runner) pauseUnlessCancelled(ctx context.Context, id uint64, duration time.Duration) {
+	for end := time.Now().Add(duration); wait.Sleep(ctx, min(time.Until(end), updateInterval)) == nil && time.Now().Before(end); {
+		view := r.Catalog.OpenLocalView()
+		task, _ := view.RequireTask(id) // the next step reports an error
+		if view.Close(); task.GetState() != pb.TaskState_TASK_STATE_RUNNING {
+			return
+		}
+	}
 }
 
 // measureRate returns the bytes per second by which remainingBytes has fallen. stored is the progress in the catalog.

@@ -111,6 +111,19 @@ func TestAugmentThatCannotFitChangesNothing(t *testing.T) {
 	require.Equal(t, 3, content.Policy.TargetReplicas)
 }
 
+func TestTaskWaitsForLostExtentsUntilTheirFileIsRemoved(t *testing.T) {
+	f := startFixture(t, 1<<20)
+	f.SaveFile("/single/lost", 2, 5)
+	f.StopDepot(5)
+	f.startRunner(false)
+	id := f.startTask(t.Context(), "/single", &pb.PolicyChange{Replicas: 1})
+	task := f.waitForReason(id, "2 extents have no reachable replica, and the others are done")
+	require.EqualValues(t, "/single/lost", task.GetProgress().GetLostExtents()[0].GetPath())
+
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/single/lost")}}})
+	require.Equal(t, pb.TaskState_TASK_STATE_DONE, f.waitForTask(id, "the task has ended", catalog.HasTaskEnded).GetState())
+}
+
 func TestTaskFailsOnceItsTreeIsRemoved(t *testing.T) {
 	f := startFixture(t, 1<<20)
 	f.startRunner(true)

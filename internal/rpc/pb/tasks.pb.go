@@ -447,7 +447,7 @@ type TaskProgress struct {
 	Version           uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                      // once the task has ended, the highest of its files
 	ErrorCode         uint32                 `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a Connect code, if the task has failed
 	ErrorMessage      string                 `protobuf:"bytes,7,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	LostExtents       []*LostExtent          `protobuf:"bytes,8,rep,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`                    // the first few that have no replica to copy or re-read
+	LostExtents       []*LostExtent          `protobuf:"bytes,8,rep,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`                    // the first few that have no replica to copy or re-read, once nothing else is left
 	RemainingReplicas int64                  `protobuf:"varint,9,opt,name=remaining_replicas,json=remainingReplicas,proto3" json:"remaining_replicas,omitempty"` // of a drain
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
