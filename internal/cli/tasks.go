@@ -40,7 +40,7 @@ func (a *app) newTasksCommand() *cobra.Command {
 	return newParentCommand("tasks", "List, wait for or cancel the augments, trims, rules and drains that the managers run", list,
 		a.newTaskCommand(a.waitForTask, &cobra.Command{
 			Use:     "wait ID",
-			Short:   "Wait until a task has ended, and exit as the command that started it would have",
+			Short:   "Wait until a task has ended, and exit 0 if it is done",
 			Example: "  depotfs tasks wait 1234 && sbatch analysis.sh",
 		}),
 		a.newTaskCommand((*client.Client).CancelTask, &cobra.Command{

@@ -48,9 +48,16 @@ func (m *manager) newHandler(config Config, stopping <-chan struct{}) http.Handl
 	fileService := &fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Activity: m.activity, Stopping: stopping}
 	filesPath, files := pbconnect.NewFileServiceHandler(fileService, batched)
 	mountForUsers(filesPath, files)
-	mux.HandleFunc(filesPath+"ListChanges", func(writer http.ResponseWriter, request *http.Request) {
-		transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow; upgrade it to the managers' release")))
-	})
+	const maintenancePath = "/" + pbconnect.MaintenanceServiceName + "/"
+	for removedPath, use := range map[string]string{
+		filesPath + "ListChanges": "get --follow", maintenancePath + "ChangePolicy": "augment and trim",
+		maintenancePath + "GetDrainProgress": "waiting for a drain",
+	} {
+		mux.HandleFunc(removedPath, func(writer http.ResponseWriter, request *http.Request) {
+			err := fmt.Errorf("this client is too old for %s; upgrade it to the managers' release", use)
+			transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, err))
+		})
+	}
 	mountForUsers(pbconnect.NewUploadServiceHandler(m.uploads, batched))
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 	mountForUsers(pbconnect.NewRuleServiceHandler(m.maintenance, small))
