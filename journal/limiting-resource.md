@@ -28,11 +28,11 @@ A name is false if the resource was busy for under 70% of the named time. A reso
 | Step | What was wrong | Gain |
 |---|---|---|
 | All probes of a round at once; a flag needs two seconds in a row; the median over a site's depots | Nothing on pinned cores. A site at 1% was named for only 4 of its 10 s | |
-| Probing for 10 s after a depot's last transfer | With 40 sites and an emulator that was starved of CPU, 22 other sites were named, some at 0 B/s | None: 3 of 7 s. Removed |
+| Probing for 10 s after a depot's last transfer | With 40 sites and an emulator that was starved of CPU, about 21 other sites were named, some at 0 B/s | None: 3 of 7 s. Removed |
 | Probes 100 ms apart, only while transfers run | The client's own link was missed in 2 of 2 runs, probably because its later probes took their base under load. The site at 1% was missed in 4 of 4 | 0 other sites in one such run |
 | A first round without spacing, and the host's and the site's time added up | | The client's link in 5 of 5 runs |
-| No rule of two seconds. A bit for each second, and a vote of the depots in each | Placement gives a slow site single trials, on one depot after another, so no depot saw more than a part | The site at 1% in 3 of 3 runs, but the starved run named 29 other sites again |
-| A saturated disk's rate from its queue | The kernel counts a write when it enters the page cache, so a disk of 0.5 MB/s had 314 B/s | The right order of magnitude; 1.0 to 1.4 times the cap with equal disks |
+| No rule of two seconds. A bit for each second, and a vote of the depots in each | Placement gives a slow site single trials, on one depot after another, so no depot saw more than a part | The site at 1% in 3 of 3 runs, but the starved run named about 28 other sites again |
+| A saturated disk's rate from its queue | The kernel counts a write when it enters the page cache, so a disk of about 0.6 MB/s had 314 B/s | The right order of magnitude; 1.1 to 1.4 times the cap with equal disks |
 
 ## Result
 
