@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,23 +69,24 @@ files are pinned, and the managers then copy them. Adding a rule again sets its 
 		}
 		printRuleGaps(a.stderr, "depotfs: ", rule)
 		return cmp.Or(err, a.printResult(rule, `Rule %d keeps %s at %s, and has pinned %s, %s, so far; "depotfs tasks wait %d" waits for those`,
-			rule.ID, describeRuleScope(rule), rule.Site, terminal.FormatCount(rule.Files, "file"), terminal.FormatSize(rule.Bytes), rule.TaskID))
+			rule.ID, terminal.EscapeText(describeRuleScope(rule)), rule.Site,
+			terminal.FormatCount(rule.Files, "file"), terminal.FormatSize(rule.Bytes), rule.TaskID))
 	})
 	return command
 }
 
 func describeRuleScope(rule client.Rule) string {
-	text := rule.Path
+	words := []string{rule.Path}
 	for _, include := range rule.Include {
-		text += fmt.Sprintf(" --include %q", include)
+		words = append(words, "--include", strconv.Quote(include))
 	}
 	for _, exclude := range rule.Exclude {
-		text += fmt.Sprintf(" --exclude %q", exclude)
+		words = append(words, "--exclude", strconv.Quote(exclude))
 	}
 	if rule.OmitsFutureFiles {
-		text += " (augment, without later files)"
+		words = append(words, "(augment, without later files)")
 	}
-	return text
+	return strings.Join(words, " ")
 }
 
 func printRuleGaps(writer io.Writer, prefix string, rule client.Rule) {
@@ -104,7 +106,8 @@ func (a *app) listRules(ctx context.Context, c *client.Client, _ []string) error
 		if !rule.ExpiresAt.IsZero() {
 			remaining = terminal.FormatDuration(max(0, time.Until(rule.ExpiresAt)))
 		}
-		return rule, []any{rule.ID, rule.Owner, rule.Site, rule.State, remaining, rule.Files, terminal.FormatSize(rule.Bytes), describeRuleScope(rule)}
+		size := terminal.FormatSize(rule.Bytes)
+		return rule, []any{rule.ID, rule.Owner, rule.Site, rule.State, remaining, rule.Files, size, describeRuleScope(rule)}
 	})
 	for _, rule := range rules {
 		if !a.json {
@@ -123,5 +126,6 @@ func (a *app) removeRule(ctx context.Context, c *client.Client, arguments []stri
 	if err != nil {
 		return err
 	}
-	return a.printResult(jsonObject{"id": id, "task_id": taskID}, `Ended rule %d; "depotfs tasks wait %d" waits until its replicas are gone`, id, taskID)
+	return a.printResult(jsonObject{"id": id, "task_id": taskID},
+		`Ended rule %d; "depotfs tasks wait %d" waits until its replicas are gone`, id, taskID)
 }

@@ -65,13 +65,12 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		rowCounts[tableMarkCount]++
 	}
 	directory = new(*directory)
-	if directory.summary, err = r.readWholeSummary(entry.Directory, directory); err != nil {
-		return nil, err
+	rulePins, countErr := r.listRuleCounts(entry.Directory)
+	if directory.summary, err = r.readWholeSummary(entry.Directory, directory); cmp.Or(err, countErr) != nil {
+		return nil, cmp.Or(err, countErr)
 	}
-	if directory.summary.rulePins, err = r.listRuleCounts(entry.Directory); err != nil {
-		return nil, err
-	}
-	rowCounts[tableRuleCount] += len(directory.summary.rulePins)
+	directory.summary.rulePins = rulePins
+	rowCounts[tableRuleCount] += len(rulePins)
 	var expected summary
 	for _, upload := range directory.directMarks {
 		expected.addMarks(upload, 1)
@@ -108,7 +107,7 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 			return nil, fmt.Errorf("%q has %+v, and its parent %+v", child.Path, below, directory)
 		}
 	}
-	if !proto.Equal(expected.encode(), directory.summary.encode()) || !maps.Equal(expected.rulePins, directory.summary.rulePins) {
+	if isSame := proto.Equal(expected.encode(), directory.summary.encode()) && maps.Equal(expected.rulePins, rulePins); !isSame {
 		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
 	}
 	return directory, r.checkGuards(entry, directory)

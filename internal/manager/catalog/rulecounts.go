@@ -28,7 +28,8 @@ func (r *reader) listRuleCounts(id DirectoryID) (map[uint64]Totals, error) {
 	if r.predatesFormat(5) {
 		return counts, nil
 	}
-	_, _, err := Collect(rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodeRuleCountPrefix(id)), func(suffix, value []byte) (_ struct{}, err error) {
+	keys := rowstore.WithPrefix(encodeRuleCountPrefix(id))
+	_, _, err := Collect(rowstore.ScanRange(&r.rows, keys, func(suffix, value []byte) (_ struct{}, err error) {
 		counts[uint64(decodeInt64(suffix[directoryIDSize:]))], err = decodeRuleCount(suffix, value)
 		return struct{}{}, err
 	}), -1)

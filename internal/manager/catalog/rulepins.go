@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -277,4 +278,39 @@ func (a *ruleApplier) writePins() error {
 		}
 	}
 	return cmp.Or(a.propagateChanges(), a.flushCharges())
+}
+
+// unpinRestoredFiles withdraws the rules' pins at or below root if the restore exceeds the space or a quota, until half of the
+// command's work is done. The rules then pin what fits.
+func (t *transaction) unpinRestoredFiles(root Entry) error {
+	if t.predatesFormat(5) {
+		return nil
+	}
+	refusal := t.admitChange(t.space, t.charges.space.live)
+	for _, user := range slices.Sorted(maps.Keys(t.charges.accounts)) {
+		refusal = cmp.Or(refusal, t.checkQuota(user, t.charges.accounts[user]))
+	}
+	if connect.CodeOf(refusal) != connect.CodeResourceExhausted {
+		return refusal
+	}
+	hasPins := func(directory Entry) (bool, error) {
+		counts, err := t.listRuleCounts(directory.Directory)
+		return len(counts) > 0, err
+	}
+	for entry, err := range t.scanTree(root, Walk{Descend: hasPins}) {
+		if err != nil || t.budget.exceedsFraction(2) {
+			return cmp.Or(err, t.propagateChanges())
+		} else if !entry.IsFile() {
+			continue
+		}
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return err
+		} else if len(content.rulePins) > 0 {
+			content.FormerRuleSites = content.Policy.RuleSites
+			t.writeContent(new(content.withoutRulePins()))
+			t.setReassessOffset(ExtentID{Content: content.ID})
+		}
+	}
+	return t.propagateChanges()
 }

@@ -39,7 +39,8 @@ func encodeRuleKey(id uint64) key { return newKey(tableRule).withUint64(id) }
 func compileRule(record *pb.RuleRecord) (rule, error) {
 	scope := record.GetScope()
 	path := string(scope.GetPath())
-	filter, err := pattern.NewFilter(pbconv.ConvertStrings[string](scope.GetIncludes()), pbconv.ConvertStrings[string](scope.GetExcludes()), path)
+	includes, excludes := pbconv.ConvertStrings[string](scope.GetIncludes()), pbconv.ConvertStrings[string](scope.GetExcludes())
+	filter, err := pattern.NewFilter(includes, excludes, path)
 	return rule{record, path, exnode.Site(scope.GetSite()), filter}, err
 }
 
@@ -78,13 +79,13 @@ func (t *transaction) writeRule(updated rule) {
 		t.writeErr = cmp.Or(t.writeErr, t.startScanTask(updated, true))
 	}
 	index, found := t.findRule(updated.GetId())
-	if !found {
-		t.rules = slices.Concat(t.rules[:index], []rule{updated}, t.rules[index:])
-	} else if proto.Equal(t.rules[index].RuleRecord, updated.RuleRecord) {
+	later := t.rules[index:]
+	if found && proto.Equal(later[0].RuleRecord, updated.RuleRecord) {
 		return
-	} else {
-		t.rules = slices.Concat(t.rules[:index], []rule{updated}, t.rules[index+1:])
+	} else if found {
+		later = later[1:]
 	}
+	t.rules = slices.Concat(t.rules[:index], []rule{updated}, later)
 	t.setMessage(encodeRuleKey(updated.GetId()), updated.RuleRecord)
 }
 
@@ -150,7 +151,8 @@ func (t *transaction) checkRuleCount(owner string) error {
 		limit = minRulesPerUser
 	}
 	if ownCount >= limit {
-		return reject(connect.CodeResourceExhausted, "%s has %d rules, including any that are still ending; the limit is %d while the cluster has %d",
+		return reject(connect.CodeResourceExhausted,
+			"%s has %d rules, including any that are still ending; the limit is %d while the cluster has %d",
 			owner, ownCount, limit, len(t.rules))
 	}
 	return nil

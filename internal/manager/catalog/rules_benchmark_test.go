@@ -79,12 +79,12 @@ func BenchmarkSmallCommandWithRules(b *testing.B) {
 			for index := range ruleCount {
 				owner, path := s, fmt.Sprint("/runs/other-", index)
 				owner.ctx = catalogtest.WithUser(b.Context(), fmt.Sprint("user-", index%300))
-				s.saveWithSpace(ampleSiteBytes, path)
+				s.saveWithSpace(path)
 				owner.addRule(newRuleRequest(path, "site-04"))
 			}
 			s.finishRuleScans()
 			for index := 0; b.Loop(); index++ {
-				s.saveWithSpace(ampleSiteBytes, fmt.Sprint("/runs/42/file-", index))
+				s.saveWithSpace(fmt.Sprint("/runs/42/file-", index))
 			}
 		})
 	}

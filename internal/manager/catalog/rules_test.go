@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -43,13 +44,13 @@ func (s session) removeRule(id uint64) error {
 }
 
 // advanceRuleScans gives each scan one step, and returns their number.
-func (s session) advanceRuleScans(siteBytes int64) (stepCount int) {
+func (s session) advanceRuleScans() (stepCount int) {
 	view := s.OpenLocalView()
 	defer view.Close()
 	for _, task := range collectAll(s.t, view.ScanTasks(0, true)) {
 		if task.GetState() == pb.TaskState_TASK_STATE_APPLYING {
 			operation := &pb.Command_AdvanceTask{AdvanceTask: &pb.AdvanceTaskCommand{Id: task.GetId()}}
-			s.MustPropose(s.t.Context(), &pb.Command{Space: s.NewSpace(siteBytes), Operation: operation})
+			s.MustPropose(s.t.Context(), &pb.Command{Space: s.NewSpace(ampleSiteBytes), Operation: operation})
 			stepCount++
 		}
 	}
@@ -57,19 +58,20 @@ func (s session) advanceRuleScans(siteBytes int64) (stepCount int) {
 }
 
 func (s session) finishRuleScans() {
-	for s.advanceRuleScans(ampleSiteBytes) > 0 {
+	for stepCount := 1; stepCount > 0; {
+		stepCount = s.advanceRuleScans()
 	}
 }
 
 // saveWithSpace saves files of one extent as a manager does, with an estimate of the space.
-func (s session) saveWithSpace(siteBytes int64, paths ...string) {
+func (s session) saveWithSpace(paths ...string) {
 	s.t.Helper()
 	var updates []*pb.FileUpdate
 	for _, path := range paths {
 		updates = append(updates, catalogtest.NewFile(path, 1))
 	}
 	command := s.NewSaveCommand(s.ctx, s.token, updates...)
-	command.Space = s.NewSpace(siteBytes)
+	command.Space = s.NewSpace(ampleSiteBytes)
 	for _, result := range s.MustPropose(s.ctx, command).GetSaveFiles().GetResults() {
 		require.NotZero(s.t, result.GetVersion(), result)
 	}
@@ -102,17 +104,14 @@ func (s session) requireGap(id uint64, expectedReason pb.RuleGap_Reason, expecte
 	s.t.Helper()
 	gaps := s.getRule(id).GetGaps()
 	require.Len(s.t, gaps, 1)
-	require.Equal(s.t, []any{expectedReason, expectedPath, expectedCount}, []any{gaps[0].GetReason(), string(gaps[0].GetFirstPath()), gaps[0].GetEntries()})
-}
-
-func (s session) setMode(path string, mode uint32) {
-	require.NoError(s.t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(path), ModeChanges: newModeAssignment(mode)}))
+	require.Equal(s.t, []any{expectedReason, expectedPath, expectedCount},
+		[]any{gaps[0].GetReason(), string(gaps[0].GetFirstPath()), gaps[0].GetEntries()})
 }
 
 func TestRulePinsPresentAndFutureMatchesUntilItExpires(t *testing.T) {
 	alice := startSession(t)
 	bob := alice.switchUser("bob")
-	alice.saveWithSpace(ampleSiteBytes, "/runs/1/plt1/data", "/runs/1/chk1", "/other/plt1")
+	alice.saveWithSpace("/runs/1/plt1/data", "/runs/1/chk1", "/other/plt1")
 	request := newRuleRequest("/runs", "site-04", "plt*")
 	request.LifetimeNanos = int64(time.Minute)
 	id := bob.addRule(request)
@@ -120,7 +119,7 @@ func TestRulePinsPresentAndFutureMatchesUntilItExpires(t *testing.T) {
 	conditionVersion := alice.getContent("/runs/1/plt1/data").PolicyVersion
 	require.Less(t, uint64(conditionVersion), id, "a rule must not fail a conditional write")
 
-	alice.saveWithSpace(ampleSiteBytes, "/runs/2/plt2", "/runs/2/chk2", "/runs/1/plt1/data")
+	alice.saveWithSpace("/runs/2/plt2", "/runs/2/chk2", "/runs/1/plt1/data")
 	for _, path := range []string{"/runs/1/plt1/data", "/runs/2/plt2"} {
 		alice.requirePlacement(path, 4, "site-04")
 	}
@@ -147,7 +146,7 @@ func TestRulePinsPresentAndFutureMatchesUntilItExpires(t *testing.T) {
 func TestRulesAndPinsDoNotTrimEachOther(t *testing.T) {
 	alice := startSession(t)
 	bob, carol := alice.switchUser("bob"), alice.switchUser("carol")
-	alice.saveWithSpace(ampleSiteBytes, "/file")
+	alice.saveWithSpace("/file")
 	first, second := bob.addRule(newRuleRequest("/", "site-04")), carol.addRule(newRuleRequest("/file", "site-04"))
 	bob.finishRuleScans()
 	alice.requirePlacement("/file", 4, "site-04")
@@ -172,7 +171,7 @@ func TestRulesAndPinsDoNotTrimEachOther(t *testing.T) {
 
 func TestRuleYieldsToAnExclusion(t *testing.T) {
 	alice := startSession(t)
-	alice.saveWithSpace(ampleSiteBytes, "/file")
+	alice.saveWithSpace("/file")
 	id := alice.switchUser("bob").addRule(newRuleRequest("/", "site-04"))
 	alice.finishRuleScans()
 	require.NoError(t, alice.requestPolicy(&pb.PolicyChange{Trim: true, Sites: []string{"site-04"}}))
@@ -193,7 +192,7 @@ func TestRuleBeyondQuotaOrSpaceFailsNoUpload(t *testing.T) {
 	setQuota(2)
 	id := bob.addRule(newRuleRequest("/runs", "site-04"))
 	bob.finishRuleScans()
-	alice.saveWithSpace(ampleSiteBytes, "/runs/1", "/runs/2", "/runs/3", "/runs/4")
+	alice.saveWithSpace("/runs/1", "/runs/2", "/runs/3", "/runs/4")
 	alice.requireGap(id, pb.RuleGap_REASON_QUOTA, "/runs/3", 2)
 	require.Empty(t, alice.GetView().ListRuleHints(catalog.Upload{Root: "/runs"}))
 
@@ -219,7 +218,7 @@ func TestRuleBeyondQuotaOrSpaceFailsNoUpload(t *testing.T) {
 func TestRuleFollowsItsOwnersAccess(t *testing.T) {
 	alice := startSession(t)
 	alice.addGroup("team", "alice", "bob")
-	alice.saveWithSpace(ampleSiteBytes, "/runs/1/secret-name")
+	alice.saveWithSpace("/runs/1/secret-name")
 	id := alice.switchUser("bob").addRule(newRuleRequest("/runs", "site-04"))
 	requirePins := func(expectedTarget int, expectedPins ...exnode.Site) {
 		t.Helper()
@@ -229,11 +228,11 @@ func TestRuleFollowsItsOwnersAccess(t *testing.T) {
 		alice.requirePlacement("/runs/1/secret-name", expectedTarget, expectedPins...)
 	}
 	requirePins(4, "site-04")
-	alice.setMode("/runs/1", 0o711)
+	alice.mustSetMode("/runs/1", 0o711, "")
 	requirePins(3)
 	alice.requireGap(id, pb.RuleGap_REASON_PERMISSION, "/runs/1", 1)
 
-	require.NoError(t, alice.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/runs/1"), Group: new("team"), ModeChanges: newModeAssignment(0o750)}))
+	alice.mustSetMode("/runs/1", 0o750, "team")
 	requirePins(4, "site-04")
 	require.Empty(t, alice.getRule(id).GetGaps())
 	for _, isMember := range []bool{false, true} {
@@ -253,12 +252,12 @@ func TestRuleFollowsItsOwnersAccess(t *testing.T) {
 
 func TestRuleWithoutFutureFilesStaysWithItsFiles(t *testing.T) {
 	alice := startSession(t)
-	alice.saveWithSpace(ampleSiteBytes, "/run/old")
+	alice.saveWithSpace("/run/old")
 	request := newRuleRequest("/run", "site-04")
 	request.OmitsFutureFiles = true
 	id := alice.addRule(request)
 	alice.finishRuleScans()
-	alice.saveWithSpace(ampleSiteBytes, "/run/new")
+	alice.saveWithSpace("/run/new")
 	require.NoError(t, alice.moveTree("/run", "/renamed"))
 	alice.finishRuleScans()
 	alice.requirePlacement("/renamed/old", 4, "site-04")
@@ -292,9 +291,9 @@ func TestRuleScanTakesBoundedStepsAndSeesMoves(t *testing.T) {
 	for index := range fileCount {
 		paths = append(paths, fmt.Sprintf("/runs/%d/%d", 1+index%4, index))
 	}
-	alice.saveWithSpace(ampleSiteBytes, paths...)
+	alice.saveWithSpace(paths...)
 	id := alice.addRule(newRuleRequest("/runs", "site-04"))
-	alice.advanceRuleScans(ampleSiteBytes)
+	alice.advanceRuleScans()
 	require.Less(t, alice.getRule(id).GetPinnedFiles(), int64(fileCount/2))
 	require.NoError(t, alice.moveTree("/runs/4", "/runs/0"))
 	require.NoError(t, alice.moveTree("/runs/1", "/outside"))
@@ -304,15 +303,17 @@ func TestRuleScanTakesBoundedStepsAndSeesMoves(t *testing.T) {
 
 func TestInvalidRulesAreRejected(t *testing.T) {
 	alice := startSession(t)
-	alice.saveWithSpace(ampleSiteBytes, "/private/file")
-	alice.setMode("/private", 0o700)
+	alice.saveWithSpace("/private/file")
+	alice.mustSetMode("/private", 0o700, "")
 	bob := alice.switchUser("bob")
 	for expectedCode, requests := range map[connect.Code][]*pb.AddRuleRequest{
 		connect.CodeInvalidArgument: {
 			{}, newRuleRequest("runs", "site-01"), newRuleRequest("/", "site-01", "["), newRuleRequest("/", "site-01", strings.Repeat("{a,b}", 10)),
 			{Scope: newRuleRequest("/", "site-01").GetScope(), LifetimeNanos: -1},
 		},
-		connect.CodeNotFound:         {newRuleRequest("/", "nowhere"), {Scope: newRuleRequest("/absent", "site-01").GetScope(), OmitsFutureFiles: true}},
+		connect.CodeNotFound: {
+			newRuleRequest("/", "nowhere"), {Scope: newRuleRequest("/absent", "site-01").GetScope(), OmitsFutureFiles: true},
+		},
 		connect.CodePermissionDenied: {newRuleRequest("/private", "site-01"), newRuleRequest("/private/absent", "site-01")},
 	} {
 		for _, request := range requests {
@@ -327,18 +328,21 @@ func TestInvalidRulesAreRejected(t *testing.T) {
 	requireErrorCode(t, connect.CodeResourceExhausted, err)
 }
 
+func chooseRulePath(random *rand.Rand, maxDepth int) string {
+	names := []string{"/"}
+	for range 1 + random.IntN(maxDepth) {
+		names = append(names, []string{"a", "b", "plt"}[random.IntN(3)])
+	}
+	return path.Join(names...)
+}
+
 // TestRulePinsMatchTheirDefinition interleaves random commands with single steps of the scans.
 func TestRulePinsMatchTheirDefinition(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random, alice := rand.New(rand.NewPCG(seed, seed)), startSession(t)
 			bob := alice.switchUser("bob")
-			choosePath := func(maxDepth int) (chosen string) {
-				for range 1 + random.IntN(maxDepth) {
-					chosen += []string{"/a", "/b", "/plt"}[random.IntN(3)]
-				}
-				return chosen
-			}
+			choosePath := func(maxDepth int) string { return chooseRulePath(random, maxDepth) }
 			rules := map[uint64]*pb.RuleScope{}
 			for step := range 300 {
 				switch random.IntN(12) { // most commands may be rejected
@@ -363,7 +367,7 @@ func TestRulePinsMatchTheirDefinition(t *testing.T) {
 					mode := []uint32{0o755, 0o755, 0o711, 0o700}[random.IntN(4)]
 					_ = alice.changeAccess(&pb.ChangeAccessRequest{Path: []byte(choosePath(3)), ModeChanges: newModeAssignment(mode)})
 				case 7:
-					alice.advanceRuleScans(ampleSiteBytes)
+					alice.advanceRuleScans()
 				default:
 					command := alice.NewSaveCommand(alice.ctx, alice.token, catalogtest.NewFile(choosePath(4), 1))
 					command.Space = alice.NewSpace(ampleSiteBytes)
@@ -403,7 +407,7 @@ func requireExpectedRulePins(t *testing.T, view *catalog.View, rules map[uint64]
 			require.Contains(t, content.Policy.PinnedSites, exnode.Site(pin.GetSite()))
 		}
 		require.ElementsMatch(t, expected, actual, entry.Path)
-		require.Equal(t, exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, pbconv.DecodePolicy(pbconv.EncodePolicy(content.Policy.WithoutRules())))
+		require.Equal(t, fmt.Sprint(exnode.Policy{MinReplicas: 3, TargetReplicas: 3}), fmt.Sprint(content.Policy.WithoutRules()))
 	}
 }
 
@@ -417,15 +421,50 @@ func TestMergedScansSkipUnchangedTrees(t *testing.T) {
 	for index := range moveCount {
 		paths = append(paths, fmt.Sprintf("/incoming/%d/level/plt", index))
 	}
-	alice.saveWithSpace(ampleSiteBytes, paths...)
+	alice.saveWithSpace(paths...)
 	id := alice.addRule(newRuleRequest("/runs", "site-04", "plt"))
 	alice.finishRuleScans()
 	for index := range moveCount {
 		require.NoError(t, alice.moveTree(fmt.Sprint("/incoming/", index), fmt.Sprint("/runs/", index)))
 	}
 	for range 2 { // the first scan, and one for all the others
-		require.Equal(t, 1, alice.advanceRuleScans(ampleSiteBytes))
+		require.Equal(t, 1, alice.advanceRuleScans())
 	}
 	require.False(t, alice.getRule(id).GetIsScanning())
 	require.EqualValues(t, moveCount, alice.getRule(id).GetPinnedFiles())
+}
+
+func TestRestoreKeepsOnlyTheRulePinsThatFit(t *testing.T) {
+	for _, isQuota := range []bool{false, true} {
+		alice, bob := startWithQuota(t)
+		alice.AddSites(8)
+		space := alice.NewSpace(ampleSiteBytes)
+		id := bob.addRule(newRuleRequest("/", "site-04"))
+		alice.saveWithSpace("/run/file")
+		require.NoError(t, alice.removeTree("/run"))
+		alice.saveWithSpace("/later")
+		if !isQuota {
+			alice.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_SetQuota{SetQuota: &pb.SetQuotaRequest{Name: "bob"}}})
+			index := slices.IndexFunc(space.GetSites(), func(site *pb.ClusterSpace_Site) bool { return site.GetSite() == "site-04" })
+			space.Sites[index].CapacityBytes = catalogtest.ExtentLength
+		}
+		operation := &pb.Command_RestoreTrash{RestoreTrash: &pb.RestoreTrashRequest{Path: []byte("/run")}}
+		alice.MustPropose(alice.ctx, &pb.Command{Space: space, Operation: operation})
+		require.EqualValues(t, 1, alice.getRule(id).GetPinnedFiles())
+		require.NoError(t, alice.removeTree("/later"))
+		alice.finishRuleScans()
+		alice.requirePlacement("/run/file", 4, "site-04")
+	}
+}
+
+func TestRulesSurviveASnapshot(t *testing.T) {
+	alice := startSession(t)
+	alice.saveWithSpace("/runs/plt1")
+	alice.addRule(newRuleRequest("/runs", "site-04", "plt*"))
+	require.NoError(t, alice.Store.Restore(bytes.NewReader(encodeSnapshot(t, alice.Store))))
+	alice.finishRuleScans()
+	alice.saveWithSpace("/runs/plt2", "/runs/chk2")
+	alice.requirePlacement("/runs/plt1", 4, "site-04")
+	alice.requirePlacement("/runs/plt2", 4, "site-04")
+	alice.requirePlacement("/runs/chk2", 3)
 }

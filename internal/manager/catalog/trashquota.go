@@ -16,6 +16,9 @@ func (t *transaction) fitRestoreToOthersQuotas(path string) error {
 		return nil
 	}
 	root, err := t.RequireEntry(path)
+	if err == nil {
+		err = t.unpinRestoredFiles(root)
+	}
 	if err != nil {
 		return err
 	}
@@ -61,12 +64,14 @@ func (t *transaction) withdrawAdditionsBelow(root Entry, user string) error {
 		} else if !entry.IsFile() || entry.Owner == user {
 			continue
 		}
-		content, err := t.RequireContent(entry.Content)
+		original, err := t.RequireContent(entry.Content)
 		if err != nil {
 			return err
 		}
+		content := original.withoutRulePins()
 		if policy, trimErr := trim.withdrawAddition(content, user); trimErr == nil && content.getAddition(user).Replicas > 0 {
 			content.setSharedPolicy(policy, user, trim)
+			content = t.restoreRulePins(content, original)
 			t.writeContent(&content)
 			t.setReassessOffset(ExtentID{Content: content.ID})
 		}

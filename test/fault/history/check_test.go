@@ -76,7 +76,8 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 	}
 	for _, claim := range []Claim{
 		RulesAreKept, NothingExpiresEarly,
-		TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure,
+		TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable,
+		AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure,
 	} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
 	}

@@ -172,7 +172,8 @@ func (s *subscriber) changeRules(ctx context.Context, random *rand.Rand) {
 	rules, err := s.listLiveRules(ctx)
 	rules = slices.DeleteFunc(rules, func(rule client.Rule) bool { return rule.Include[0] != "plt-*" })
 	if err == nil && len(rules) < maxChangingRules {
-		site, lifetime := s.options.SiteConfigs[random.IntN(len(s.options.SiteConfigs))].Site, time.Duration(random.Int64N(int64(maxRuleLifetime)))
+		site := s.options.SiteConfigs[random.IntN(len(s.options.SiteConfigs))].Site
+		lifetime := time.Duration(random.Int64N(int64(maxRuleLifetime)))
 		_ = s.addRule(ctx, client.RuleOptions{Site: site, Include: []string{"plt-*"}, Lifetime: lifetime * time.Duration(random.IntN(2))})
 	} else if err == nil && random.IntN(4) == 0 {
 		id := rules[random.IntN(len(rules))].ID
@@ -250,7 +251,8 @@ func (t *ruledTree) compareFilesWithRules(ctx context.Context) (results []error,
 		var required, permitted []exnode.Site
 		for _, rule := range rules {
 			isMatch, _ := path.Match(rule.Include[0], path.Base(file.Path))
-			lacksSpace := len(t.history.Shortages) > 0 && slices.ContainsFunc(rule.Gaps, func(gap client.RuleGap) bool { return gap.Reason == "space" })
+			lacksSpace := len(t.history.Shortages) > 0 &&
+				slices.ContainsFunc(rule.Gaps, func(gap client.RuleGap) bool { return gap.Reason == "space" })
 			if isMatch && !strings.Contains(file.Path, "/skipped/") {
 				if permitted = append(permitted, rule.Site); !lacksSpace || slices.Contains(file.Policy.PinnedSites, rule.Site) {
 					required = append(required, rule.Site)

@@ -53,15 +53,19 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
 			isSlow := s.estimateHopTime(b, h, now) > min(factor*newTime, maxLateTime) && now.Sub(h.queuedAt) > wire.QueueReportTimeout &&
 				(now.Sub(h.startedAt) > factor*s.hopTime || !s.mayOtherDisksBeAsSlow(b, h, now, diskTime))
-			isSlow = isSlow || b.lateCount == 0 && s.hopTime > 0 && slices.Contains(b.extents[0].job.PreferredSites, h.target.Site) &&
-				h.upstream == nil && len(b.extents[0].Sites) > 0 && now.Sub(h.startedAt) > max(preferredLateFactor*s.hopTime, minPreferredHopTime)
-			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now)) && s.markLate(b, h, now) {
+			if h.isCounted() && (isSilent || isSlow || s.isHopStalled(b, h, now) || s.isPreferredHopLate(b, h, now)) && s.markLate(b, h, now) {
 				if unsentBytes += b.byteCount; isSilent {
 					s.probeSite(h.target.Site)
 				}
 			}
 		}
 	}
+}
+
+// isPreferredHopLate applies only once the batch has a replica, and h waits for no other hop.
+func (s *Scheduler) isPreferredHopLate(b *batch, h *hop, now time.Time) bool {
+	return b.lateCount == 0 && s.hopTime > 0 && slices.Contains(b.extents[0].job.PreferredSites, h.target.Site) &&
+		h.upstream == nil && len(b.extents[0].Sites) > 0 && now.Sub(h.startedAt) > max(preferredLateFactor*s.hopTime, minPreferredHopTime)
 }
 
 // mayOtherDisksBeAsSlow reports whether h waits for its depot's disk in a way that the typical diskTime does not allow for.
