@@ -52,6 +52,16 @@ func newRemoval(path string) *pb.Command {
 	return &pb.Command{RequestId: []byte(path), Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path), Recursive: true}}}
 }
 
+// applyForeignCommand applies a command that another manager, or this one before a restart, has proposed.
+func applyForeignCommand(t *testing.T, f *catalogtest.Fixture, command *pb.Command) *pb.CommandResult {
+	command.Format, command.ProposerId = catalog.FormatVersion, 1
+	encoded, err := proto.Marshal(command)
+	require.NoError(t, err)
+	results, err := f.Store.Apply([]consensus.Entry{{Index: f.Store.AppliedIndex() + 1, Command: encoded}})
+	require.NoError(t, err)
+	return results[0].(*pb.CommandResult)
+}
+
 func TestEachChangeIsLoggedOnce(t *testing.T) {
 	recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
 	f := openCatalog(t, recorder)
@@ -66,14 +76,9 @@ func TestEachChangeIsLoggedOnce(t *testing.T) {
 	_, err := f.Propose(ctx, newRemoval("/absent"))
 	require.Error(t, err)
 
-	// Another manager, or this one before a restart, has proposed this entry.
 	foreign := newRemoval("/old")
-	foreign.Format, foreign.Caller, foreign.ProposerId = catalog.FormatVersion, &pb.Caller{Name: "mira"}, 1
-	encoded, err := proto.Marshal(foreign)
-	require.NoError(t, err)
-	results, err := f.Store.Apply([]consensus.Entry{{Index: f.Store.AppliedIndex() + 1, Command: encoded}})
-	require.NoError(t, err)
-	require.EqualValues(t, 200, results[0].(*pb.CommandResult).GetRemove().GetBytes())
+	foreign.Caller = &pb.Caller{Name: "mira"}
+	require.EqualValues(t, 200, applyForeignCommand(t, f, foreign).GetRemove().GetBytes())
 
 	require.Equal(t, []logLine{
 		{User: "mira", Action: "save_files", Path: "/run", Files: 2, Bytes: 300},
@@ -107,16 +112,17 @@ func TestBlockedLogDropsAndCountsLines(t *testing.T) {
 	require.EqualValues(t, lineCount, lines[index].DroppedCount+int64(len(lines)-1))
 }
 
-func TestTrafficCoversAWeekInFewCommands(t *testing.T) {
+func requireTraffic(t *testing.T, f *catalogtest.Fixture, now time.Time, expectedSaved, expectedRead int64) {
+	t.Helper()
+	savedBytes, readBytes, err := f.GetView().GetTraffic("mira", now)
+	require.NoError(t, err)
+	require.Equal(t, []int64{expectedSaved, expectedRead}, []int64{savedBytes, readBytes})
+}
+
+func TestReadsTakeFewCommandsAndSurviveAStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
 		f := openCatalog(t, recorder)
-		requireTraffic := func(expectedSaved, expectedRead int64) {
-			t.Helper()
-			savedBytes, readBytes, err := f.GetView().GetTraffic("mira", time.Now())
-			require.NoError(t, err)
-			require.Equal(t, []int64{expectedSaved, expectedRead}, []int64{savedBytes, readBytes})
-		}
 		flushCtx, stop := context.WithCancel(t.Context())
 		go recorder.RunFlush(flushCtx, f.Catalog)
 		firstIndex := f.Store.AppliedIndex()
@@ -126,17 +132,22 @@ func TestTrafficCoversAWeekInFewCommands(t *testing.T) {
 		}
 		stop()
 		synctest.Wait()
-		requireTraffic(0, 120)
 		require.EqualValues(t, 4, f.Store.AppliedIndex()-firstIndex)
-
-		token := f.MustOpenUpload(ctx, nil)
-		for day := range int64(10) {
-			f.SaveFiles(ctx, token, catalogtest.NewFile("/a", 1))
-			if day == 7 {
-				requireTraffic(800, 120)
-			}
-			time.Sleep(24 * time.Hour)
-		}
-		requireTraffic(700, 0)
+		f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/a", 1))
+		requireTraffic(t, f, time.Now(), 100, 120)
 	})
+}
+
+func TestTrafficCoversEightDays(t *testing.T) {
+	f, start := catalogtest.New(t), time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	for day := range int64(10) {
+		now := start.AddDate(0, 0, int(day))
+		reads := &pb.RecordReadsCommand{BytesByUser: map[string]int64{"mira": 1}}
+		applyForeignCommand(t, f, &pb.Command{
+			RequestId: []byte{byte(day)}, ProposeTimeUnixNanos: now.UnixNano(), Operation: &pb.Command_RecordReads{RecordReads: reads},
+		})
+		requireTraffic(t, f, now, 0, min(day+1, 8))
+	}
+	requireTraffic(t, f, start.AddDate(0, 0, 16), 0, 1)
+	requireTraffic(t, f, start.AddDate(0, 0, 17), 0, 0)
 }
