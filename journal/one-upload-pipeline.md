@@ -12,8 +12,8 @@ A watch adds only its scan and its queues. What was written twice came to about 
 
 | Change | Lines |
 |---|---|
-| An import keeps one record for each entry, in place of four maps. It, the passes and the watch share the helpers for names, batched status requests and concurrent updates | −206 |
-| One removal for files and directories; one cache of process scans, progress count and set of sent notices; tasks and candidates pass the later stages without wrappers. About 40 of these lines are the headers of merged files | −148 |
+| An import keeps one record for each entry, in place of four maps. It, the passes and the watch share the helpers for names, batched status requests and concurrent updates | −200 |
+| One removal for files and directories; one cache of process scans, progress count and set of sent notices; tasks and candidates pass the later stages without wrappers. About 40 of these lines are the headers of merged files | −153 |
 | The fixes in [shards.md](shards.md#a-shard-that-has-left-no-trace) | +70 |
 
 An import of a new tree now holds about 200 bytes for each entry, where it held only names. `bench/trees -files 20000` on two cores of a loaded machine, with everything on tmpfs:
