@@ -69,7 +69,7 @@ files are pinned, and the managers then copy them. Adding a rule again sets its 
 		}
 		printRuleGaps(a.stderr, "depotfs: ", rule)
 		return cmp.Or(err, a.printResult(rule, `Rule %d keeps %s at %s, and has pinned %s, %s, so far; "depotfs tasks wait %d" waits for those`,
-			rule.ID, terminal.EscapeText(describeRuleScope(rule)), rule.Site,
+			rule.ID, describeRuleScope(rule), rule.Site,
 			terminal.FormatCount(rule.Files, "file"), terminal.FormatSize(rule.Bytes), rule.TaskID))
 	})
 	return command
