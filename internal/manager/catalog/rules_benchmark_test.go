@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
@@ -47,9 +48,14 @@ func BenchmarkSaveWithRules(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				b.StopTimer()
 				command := s.newBatchCommand(fmt.Sprint("/runs/42/plt", index))
+				command.RequestId, command.Caller, command.Format = fmt.Append(nil, index), &pb.Caller{Name: "alice"}, catalog.FormatVersion
+				encoded, err := proto.Marshal(command)
+				require.NoError(b, err)
 				b.StartTimer()
-				s.MustPropose(s.ctx, command)
+				_, err = s.Log.Propose(s.ctx, encoded) // the catalog's Propose would pace the series
+				require.NoError(b, err)
 			}
+			require.EqualValues(b, b.N*benchmarkBatchSize, s.GetView().Counters().Files)
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*benchmarkBatchSize), "µs/file")
 		})
 	}

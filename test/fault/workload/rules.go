@@ -228,7 +228,7 @@ func (w *Workload) CheckRules(ctx context.Context, timeout time.Duration) error 
 }
 
 // compareFilesWithRules returns a result for each file. It must be pinned to exactly the sites of its live rules, and each of those that
-// has a depot left must hold it. Only in a shortage may a rule say instead that it lacks space.
+// has a depot left must hold it. Only in a shortage, or if its site is gone, may a rule say instead that it lacks space.
 func (t *ruledTree) compareFilesWithRules(ctx context.Context) (results []error, _ error) {
 	var rules []client.Rule
 	for _, s := range t.subscribers {
@@ -251,7 +251,8 @@ func (t *ruledTree) compareFilesWithRules(ctx context.Context) (results []error,
 		var required, permitted []exnode.Site
 		for _, rule := range rules {
 			isMatch, _ := path.Match(rule.Include[0], path.Base(file.Path))
-			lacksSpace := len(t.history.Shortages) > 0 &&
+			hasDepot := slices.ContainsFunc(depots, func(depot client.DepotStatus) bool { return depot.Site == rule.Site })
+			lacksSpace := (len(t.history.Shortages) > 0 || !hasDepot) &&
 				slices.ContainsFunc(rule.Gaps, func(gap client.RuleGap) bool { return gap.Reason == "space" })
 			if isMatch && !strings.Contains(file.Path, "/skipped/") {
 				if permitted = append(permitted, rule.Site); !lacksSpace || slices.Contains(file.Policy.PinnedSites, rule.Site) {
