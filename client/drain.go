@@ -27,7 +27,8 @@ func (c *Client) setDraining(ctx context.Context, depotOrSite string, draining b
 	if err != nil {
 		return 0, err
 	}
-	response, err := c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{RequestId: managerclient.NewRequestID(), Depots: depots, Draining: draining})
+	request := &pb.SetDrainingRequest{RequestId: managerclient.NewRequestID(), Depots: depots, Draining: draining}
+	response, err := c.maintenance.SetDraining(ctx, request)
 	return response.GetTaskId(), classifyError(err)
 }
 

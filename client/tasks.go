@@ -175,7 +175,8 @@ func (c *Client) waitWhileAdvancing(ctx context.Context, id uint64, onProgress f
 		case task.WaitReason == "" || task.BytesPerSecond > 0:
 			progressAt = time.Now()
 		case time.Since(progressAt) >= c.config.Timeout:
-			return fmt.Errorf(`%s: no replica changed for %v; the task continues, and "depotfs tasks wait %d" waits for it`, task.WaitReason, c.config.Timeout, id)
+			return fmt.Errorf(`%s: no replica changed for %v; the task continues, and "depotfs tasks wait %d" waits for it`,
+				task.WaitReason, c.config.Timeout, id)
 		}
 		return nil
 	})

@@ -27,7 +27,8 @@ func (a *app) newTasksCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printItems(a, tasks, []any{"ID", "OWNER", "STARTED", "STATE", "DONE", "LEFT", "RATE", "TASK", "NOTE"}, func(task client.Task) (any, []any) {
+			header := []any{"ID", "OWNER", "STARTED", "STATE", "DONE", "LEFT", "RATE", "TASK", "NOTE"}
+			return printItems(a, tasks, header, func(task client.Task) (any, []any) {
 				return task, []any{
 					task.ID, task.Owner, task.StartedAt.Format(time.DateTime), task.State, terminal.FormatSize(task.DoneBytes),
 					terminal.FormatSize(task.RemainingBytes), terminal.FormatSize(task.BytesPerSecond) + "/s", describeTask(task), describeTaskNote(task),
@@ -54,7 +55,9 @@ A drain lets its depots take replicas again. A trim or a change of policy stops,
 		}))
 }
 
-func (a *app) newTaskCommand(run func(*client.Client, context.Context, uint64) (client.Task, error), command *cobra.Command) *cobra.Command {
+type taskFunc func(*client.Client, context.Context, uint64) (client.Task, error)
+
+func (a *app) newTaskCommand(run taskFunc, command *cobra.Command) *cobra.Command {
 	var id uint64
 	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
 		if id, err = strconv.ParseUint(arguments[0], 10, 64); err != nil {
@@ -72,7 +75,7 @@ func (a *app) newTaskCommand(run func(*client.Client, context.Context, uint64) (
 	return command
 }
 
-func (a *app) waitForTask(c *client.Client, ctx context.Context, id uint64) (client.Task, error) { //nolint:revive // as a method expression of Client
+func (a *app) waitForTask(c *client.Client, ctx context.Context, id uint64) (client.Task, error) { //nolint:revive // a taskFunc
 	bar := a.startProgressBar(fmt.Sprint("task ", id))
 	defer bar.Stop()
 	var waitReason string

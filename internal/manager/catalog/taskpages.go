@@ -249,7 +249,9 @@ func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 	for _, edit := range page.edits {
 		t.indexNewExpiry(edit)
 		before, after := edit.before.getAddition(task.GetOwner()), edit.after.getAddition(task.GetOwner())
-		added := ReplicaAddition{Replicas: max(0, after.Replicas-before.Replicas), PinnedSites: exnode.SubtractSites(after.PinnedSites, before.PinnedSites)}
+		added := ReplicaAddition{
+			Replicas: max(0, after.Replicas-before.Replicas), PinnedSites: exnode.SubtractSites(after.PinnedSites, before.PinnedSites),
+		}
 		t.setMessage(encodeTaskContentKey(task.GetId(), edit.after.ID), encodeAdditions([]ReplicaAddition{added})[0])
 		addedCount := edit.after.Policy.TargetReplicas - edit.before.Policy.TargetReplicas
 		progress.TotalBytes += edit.after.Size * int64(max(addedCount, -addedCount))
@@ -296,7 +298,7 @@ func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
 func (c *Content) withdrawTaskAddition(user string, added ReplicaAddition) {
 	policy, own := c.Policy, c.getAddition(user)
 	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, intersectSites(added.PinnedSites, own.PinnedSites))
-	policy.TargetReplicas = slices.Max([]int{policy.TargetReplicas - min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites)})
+	policy.TargetReplicas = max(policy.TargetReplicas-min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites))
 	c.setSharedPolicy(policy, user, PolicyChange{IsTrim: true})
 }
 

@@ -82,7 +82,9 @@ func (t *transaction) writeTask(task *pb.TaskRecord) {
 func (t *transaction) countOwnerTasks(owner string, startedCount int64, endedCount uint64) (*pb.TaskOwnerRecord, error) {
 	rowKey := newKey(tableTask).withString(taskRowOwner).withString(owner)
 	stored, _, err := rowstore.Get(&t.rows, rowKey, rowstore.DecodeMessage[pb.TaskOwnerRecord])
-	counts := &pb.TaskOwnerRecord{StartedCount: stored.GetStartedCount() + uint64(startedCount), EndedCount: stored.GetEndedCount() + endedCount}
+	counts := &pb.TaskOwnerRecord{
+		StartedCount: stored.GetStartedCount() + uint64(startedCount), EndedCount: stored.GetEndedCount() + endedCount,
+	}
 	t.setMessage(rowKey, counts)
 	return counts, err
 }
@@ -143,7 +145,8 @@ func (t *transaction) cancelTask(request *pb.CancelTaskRequest) error {
 	case err != nil:
 		return err
 	case !t.access.IsOwner(task.GetOwner()):
-		return reject(connect.CodePermissionDenied, "%s may not cancel task %d, which belongs to %s", t.caller.GetName(), task.GetId(), task.GetOwner())
+		return reject(connect.CodePermissionDenied, "%s may not cancel task %d, which belongs to %s",
+			t.caller.GetName(), task.GetId(), task.GetOwner())
 	case task.GetState() == pb.TaskState_TASK_STATE_CANCELLING || task.GetState() == pb.TaskState_TASK_STATE_CANCELLED:
 		return nil
 	case HasTaskEnded(task):

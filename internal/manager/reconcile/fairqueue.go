@@ -110,7 +110,8 @@ func (q *fairQueue) offerTasks(accept func(task) bool) {
 	}
 }
 
-// ExpediteExtents queues the work of extents before the next scan, which takes many seconds while millions of others are unsettled. It does not block.
+// ExpediteExtents queues the work of extents before the next scan, which takes many seconds while millions of others are unsettled.
+// It does not block.
 func (r *Reconciler) ExpediteExtents(ids []catalog.ExtentID) {
 	select {
 	case r.expedited <- ids:

@@ -20,6 +20,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
@@ -142,7 +143,8 @@ func (r *taskRun) explainWait(task *pb.TaskRecord, needed *placement.Request, by
 	case bytesPerSecond > 0 || time.Since(r.startedAt) < rateInterval:
 		return ""
 	case task.GetKind() == pb.TaskKind_TASK_KIND_DRAIN:
-		return `no replica has moved lately; that needs other sites with free space, and a lost file cannot move until "depotfs rm" has removed it`
+		return `no replica has moved lately; that needs other sites with free space, ` +
+			`and a lost file cannot move until "depotfs rm" has removed it`
 	case needed == nil:
 		return "the replicas that stay are being re-read, or one of their depots is offline"
 	default:
@@ -250,22 +252,21 @@ func (c *remainderCount) countExtent(content catalog.Content, extent catalog.Ext
 		c.lostPathBytes += len(path)
 		return err
 	}
-	var namedSites, missingPins []exnode.Site
-	for _, site := range c.task.GetChange().GetSites() {
-		namedSites = append(namedSites, exnode.Site(site))
-	}
+	namedSites := pbconv.ConvertStrings[exnode.Site](c.task.GetChange().GetSites())
+	var missingPins []exnode.Site
 	copyCount := max(0, policy.TargetReplicas-len(exnode.SubtractSites(health.Sites, policy.ExcludedSites)))
 	var remainingCount int
-	if c.task.GetKind() == pb.TaskKind_TASK_KIND_POLICY {
+	switch {
+	case c.task.GetKind() == pb.TaskKind_TASK_KIND_POLICY:
 		remainingCount = max(copyCount, len(replicas)-policy.TargetReplicas)
-	} else if c.task.GetChange().GetTrim() {
+	case c.task.GetChange().GetTrim():
 		remainingCount = max(0, len(replicas)-policy.TargetReplicas)
 		if slices.ContainsFunc(replicas, func(replica exnode.Replica) bool {
 			return slices.Contains(namedSites, replica.Depot.Site) && slices.Contains(policy.ExcludedSites, replica.Depot.Site)
 		}) {
 			remainingCount = max(remainingCount, 1)
 		}
-	} else {
+	default:
 		missingPins = slices.DeleteFunc(exnode.SubtractSites(namedSites, health.Sites), func(site exnode.Site) bool {
 			return !slices.Contains(policy.PinnedSites, site)
 		})

@@ -206,7 +206,8 @@ func (r *taskRun) checkPage(ctx context.Context, task *pb.TaskRecord) error {
 	})
 }
 
-// recordRejection fails the task if stepErr is a rejection, and otherwise returns stepErr. A task that has been accepted waits for space or quota.
+// recordRejection fails the task if stepErr is a rejection, and otherwise returns stepErr.
+// A task that has been accepted waits for space or quota.
 func (r *taskRun) recordRejection(ctx context.Context, task *pb.TaskRecord, stepErr error) error {
 	rejection, isRejection := errors.AsType[*connect.Error](stepErr)
 	if !isRejection || rejection.Code() == connect.CodeUnavailable || task.GetState() >= pb.TaskState_TASK_STATE_CANCELLING {

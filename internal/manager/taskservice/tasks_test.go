@@ -129,7 +129,8 @@ func TestTaskFailsOnceItsTreeIsRemoved(t *testing.T) {
 	f.startRunner(true)
 	id := f.startTask(t.Context(), "/run", &pb.PolicyChange{})
 	f.waitForReason(id, "the repair of extents below k comes first")
-	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/run"), Recursive: true}}})
+	removal := &pb.RemoveRequest{Path: []byte("/run"), Recursive: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: removal}})
 	f.requireFailure(id, connect.CodeNotFound)
 }
 
