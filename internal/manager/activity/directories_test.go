@@ -32,7 +32,7 @@ func TestEachReadDirectoryIsRecordedOnceADay(t *testing.T) {
 		flusher.Go(func() { recorder.RunFlush(t.Context(), f.Catalog) })
 		t.Cleanup(flusher.Wait)
 
-		time.Sleep(48 * time.Hour)
+		time.Sleep(24 * time.Hour)
 		for _, expectedCommandCount := range []int{2, 1} { // the traffic needs one
 			before := f.Store.AppliedIndex()
 			recorder.RecordReads(ctx, reads)

@@ -41,12 +41,12 @@ func TestLastReadDayCoversADirectoryItsAncestorsAndItsOutput(t *testing.T) {
 		seal := p.stage("/run/plt", "header=1", "level/data=2")
 		seal.EntryCount++
 		p.requireSeal(pb.OutputState_OUTPUT_STATE_PUBLISHED, "/run/plt", seal)
-		time.Sleep(7 * dayLength)
+		time.Sleep(dayLength)
 		s.recordRead("/a/b/read")
 		s.recordRead("/run/plt/header")
-		time.Sleep(3 * dayLength)
+		time.Sleep(dayLength)
 		s.requireUnreadDays(map[string]int{
-			"/a": 3, "/a/b": 3, "/a/b/sibling": 3, "/run/plt/level/data": 3, "/a/file": 10, "/a/b/c": 10, "/other": 10,
+			"/a": 1, "/a/b": 1, "/a/b/sibling": 1, "/run/plt/level/data": 1, "/a/file": 2, "/a/b/c": 2, "/other": 2,
 		})
 	})
 }
@@ -57,14 +57,14 @@ func TestMovedAndRestoredEntriesCountAsRead(t *testing.T) {
 		for _, path := range []string{"/moved/deep/file", "/target/file", "/restored/file", "/shrunk/kept", "/shrunk/removed"} {
 			s.mustSaveFile(catalogtest.NewFile(path, 1))
 		}
-		time.Sleep(10 * dayLength)
+		time.Sleep(dayLength)
 		require.NoError(t, s.moveTree("/moved", "/target/moved"))
 		require.NoError(t, s.removeTree("/restored"))
 		require.NoError(t, s.restore("/restored", ""))
 		require.NoError(t, s.removeTree("/shrunk/removed"))
 		s.mustSetMode("/shrunk/kept", 0o600, "")
 		s.requireUnreadDays(map[string]int{
-			"/target": 0, "/target/moved/deep/file": 0, "/restored/file": 0, "/target/file": 10, "/shrunk": 10,
+			"/target": 0, "/target/moved/deep/file": 0, "/restored/file": 0, "/target/file": 1, "/shrunk": 1,
 		})
 
 		_, err := s.Store.CompleteActivation(&pb.RepeatRevocationsCommand{AdminName: "admin", AdminSite: "site-01"})
