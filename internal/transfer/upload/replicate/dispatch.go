@@ -202,10 +202,10 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {
 			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool {
-				// The depots of a site may share the storage that hangs, and the timeout allows for only a few attempts.
+				// The depots of a site may share the storage that hangs. And a replacement there would end h, and with it the hops that it feeds.
 				isSiteSuspect := worstCondition == link.Healthy && h.target.Site == s.known[id].Site
 				return h.isLate && (h.target.ID == id ||
-					isSiteSuspect && (s.isHopStalled(b, h, now) || s.isWaitingAtUnpinnedWriterSite(b, h)))
+					isSiteSuspect && (!slices.Contains(s.config.Policy.PinnedSites, h.target.Site) || s.isHopStalled(b, h, now)))
 			})
 			isTooSlow := worstCondition == link.Healthy && (s.isSiteTooSlow(now, s.known[id].Site, request.Count) ||
 				s.isUnconfirmedAt(b, s.known[id].Site))
@@ -226,12 +226,6 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 		target.MaxQueuedBytes, target.MaxUnsealedBytes = nil, nil
 	}
 	return target, err
-}
-
-// isWaitingAtUnpinnedWriterSite reports whether h waits for a disk at the writer's site,
-// which its replacement would otherwise prefer again.
-func (s *Scheduler) isWaitingAtUnpinnedWriterSite(b *batch, h *hop) bool {
-	return h.isLocal && h.receivedBytes == b.byteCount && !slices.Contains(s.config.Policy.PinnedSites, h.target.Site)
 }
 
 // isUnconfirmedAt reports whether b replaces a replica that a manager could not confirm at an unpinned site. The other depots there

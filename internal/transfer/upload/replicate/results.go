@@ -118,8 +118,10 @@ func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 		if other.upstream == h {
 			other.upstream = nil
 		}
-		if other != h && other.target.Site == h.target.Site || other.hasLateUpstream() && !h.isLocal {
+		if other != h && other.target.Site == h.target.Site {
 			other.cancel()
+		} else if other.hasLateUpstream() && !h.isLocal { // it may be about to finish
+			other.isLate = true
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 	maxInitialBatches                                             = 8 // replaces a smaller maxInitialWindowBytes
 	// The client sends to pushGain times as many depots at once as would fill the link, so that its rate can rise, and to at least
 	// minPushCount.
-	pushGain, minPushCount = 2.5, 2
+	pushGain, minPushCount = 3, 2
 	// While most disks have a backlog, the open batches shrink by diskWindowDecay a second. Otherwise they may grow by
 	// diskWindowGrowth and one batch, which makes the shares of several uploads converge.
 	diskWindowDecay, diskWindowGrowth = 0.1, 0.05
