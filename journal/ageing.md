@@ -4,7 +4,7 @@ No command could give a saved run an expiry or a lower k, nothing showed what wa
 
 ## `policy set`
 
-It is a third kind of `PolicyChange` on the [task](tasks.md) runner, so the whole-tree check, admission, paging, elections and the verified removal needed no code.
+It is a third kind of `PolicyChange` on the task runner, so the whole-tree check, admission, paging, elections and the verified removal needed no code.
 
 - **Quota does not follow k.** A quota counts bytes before replication, and `put --replicas 2` is not cheaper either. Charging by k would change what every stored
   directory summary means. Pins that a lower k no longer covers are charged to the caller, and a higher k absorbs additions, which refunds their users.
