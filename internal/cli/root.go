@@ -30,11 +30,15 @@ type app struct {
 	bar atomic.Pointer[terminal.ProgressBar] // the last one started
 }
 
+func newApp(stdin io.Reader, stdout, stderr io.Writer) *app {
+	return &app{stdin: stdin, stdout: stdout, stderr: stderr, timeout: units.Duration(client.DefaultTimeout)}
+}
+
 // Run executes one command line and returns its exit code. If an ending signal
 // arrives, Run cancels the command's context, and then ends the process by that signal.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	ctx, signals := watchSignals()
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, timeout: units.Duration(client.DefaultTimeout)}
+	a := newApp(stdin, stdout, stderr)
 	root := a.newRootCommand()
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
