@@ -13,8 +13,9 @@ import (
 const (
 	// maxRuleScans bounds a rule's queue. Beyond it, the waiting scans merge into one of their common ancestor.
 	maxRuleScans = 16
-	// ruleStepRows bounds one step of a scan. Rules may add as much to any command, and then once more its own work.
-	ruleStepRows = 8192
+	// ruleStepRows bounds one step of a scan, for which other users' commands wait. Rules may add as much to any command, and
+	// then once more its own work.
+	ruleStepRows = 2048
 	// A rule with gaps is scanned again after maxRetryDelay, or after minRetryDelay if files have changed.
 	// In a large tree it waits for retryDelayPerEntry, so that retries take well under 1% of the catalog's time.
 	minRetryDelay, maxRetryDelay, retryDelayPerEntry = 2 * time.Second, time.Minute, 2 * time.Millisecond
