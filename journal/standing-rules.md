@@ -1,0 +1,59 @@
+# Standing rules
+
+Policy belongs to files, so after `augment /runs --site S` the next output had no pin, and a pin never expired. Delivery to a site needed a user's
+process. A rule had to fix that without a second reconciler, and without making a move or a publication depend on the size of its tree.
+
+## Design
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where is a rule's effect? | Pins in the content's row, as a layer above its own policy. Editors take the layer off and put it back | Matching when the reconciler reads an extent: the unsettled set, the ledger and quotas all assume a stored policy. Entries among a reader's additions: a writer's `trim` takes those away |
+| When is a new file pinned? | After its command has succeeded, from the command's list of changes, with an admission of its own | Inside the commit: the upload's admission would include the rule's growth, and each path (concatenation, restore, move) would need a hook |
+| Trees that move, arrive or change mode | A scan in the rule's queue, which runs as a task | Visiting them in the command, which is unbounded |
+| How does a withdrawal find its pins? | Each directory counts each rule's pins below it | Scanning the rule's path misses files that have moved. The counts were first in the directory's record, which every command rewrites; with thousands of rules that grows, so they have rows of their own |
+| Who pays for a shared site? | Each user, once | Only the first: the end of that rule would need another user's quota |
+| Direct delivery | S is preferred for the last of the upload's k replicas. The reconciler adds the extra one elsewhere, and at the end S's goes first | A pin in the upload, which waits for a slow S. A replica k + 1, which either is awaited or is cancelled just before it ends |
+| A conditional write | A pin raises the version, but not the policy version | Raising both fails another user's append |
+
+A queue of over 16 scans merges into one of their common ancestor. On a busy `/runs` that would have rescanned everything for ever, so a scan
+has a first revision, and skips the trees that have not changed since.
+
+## Figures
+
+Four cores of a loaded machine. Applying commands of 1,000 new files (`BenchmarkSaveWithRules`), median (worst) of three:
+
+| Rules | µs for each file |
+|---|---|
+| None | 24 (25) |
+| 4,096 on other paths | 26 (28) |
+| One that does not match | 28 (28) |
+| One that matches | 40 (40) |
+| Three that match | 53 (56) |
+| 1,024 that match; most of the work is left to scans | 46 (59) |
+
+A first version of that benchmark showed 59 µs without a match. It went through the pacer, which slowed the series because the rule's owner had just been active.
+
+`go run ./bench/catalog -managers 3 -depots 1 -seed-files N rule`, one run each. All nodes share the four cores, and the reconciler keeps
+failing to copy from the stub depots. The last two columns are another user's median stat and put, in ms:
+
+| Files | Rows in a step | Apply, with the leader killed halfway | Withdraw | Without a rule | First half; second half; withdrawal |
+|---|---|---|---|---|---|
+| 1,000,000 | 8,192 | 134 s | 176 s | 3.1, 11 | 4.2, 36; 4.9, 40; 7.5, 51 |
+| 250,000 | 2,048 | 28 s | 37 s | 2.6, 9.3 | 3.3, 22; 3.3, 21; 6.7, 24 |
+
+On eight loopback sites, all of a 310 MiB upload went to S directly, in two of two runs. With S paused, each `put` took 1.1 s longer, and the first
+to an S of 1 MB/s took 3 s longer: the usual allowances for a late transfer. A transfer to a preferred site is now replaced after three times the usual
+duration, or 250 ms. In simulation such a `put` ends within 0.75 s.
+
+## Found on the way
+
+- The fault run (seed 31003) saw a rule end 0.13 s early while the disks were starved. An expiry allowed for one tick interval of lag, but a tick adds up to three,
+  and so may the one in flight. Retention had the same defect. Both now allow six.
+- A restore from the trash was refused if a rule's pins no longer fit. It now drops them, and the rule pins what fits.
+- Seed 9311 failed the new check because the managers had forgotten a lost site's depots, and the rule reported that as a gap. The check now accepts that gap for such a site.
+
+## Open
+
+- Once admitted, a rule's replicas count in the pool like any added ones, so a pool that they fill refuses uploads.
+- A stream whose mode is known only at its end, as through the gateway, is sent to S directly only for its writer's own rules.
+- A rule's scans run one after another, so a tree that arrives during the first scan of millions of files waits for it. Saved files do not.
