@@ -26,7 +26,9 @@ func TestEachReadDirectoryIsRecordedOnceADay(t *testing.T) {
 		}
 		var reads []activity.Read
 		for index, result := range f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), files...) {
-			reads = append(reads, activity.Read{Content: exnode.ContentID(result.GetContentId()), Path: string(files[index].GetPath())})
+			content, err := f.GetView().RequireContent(exnode.ContentID(result.GetContentId()))
+			require.NoError(t, err)
+			reads = append(reads, activity.Read{Content: content.ID, Directory: content.GetDirectoryID(), Path: string(files[index].GetPath())})
 		}
 		var flusher sync.WaitGroup
 		flusher.Go(func() { recorder.RunFlush(t.Context(), f.Catalog) })
@@ -47,5 +49,30 @@ func TestEachReadDirectoryIsRecordedOnceADay(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, time.Now().UTC().Format(time.DateOnly), day.String())
 		}
+	})
+}
+
+func TestReadIsRecordedAlthoughItsFileIsRemovedBeforeTheFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
+		f := openCatalog(t, recorder)
+		results := f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/run/removed", 0), catalogtest.NewFile("/run/kept", 0))
+		time.Sleep(24 * time.Hour)
+		for _, result := range results {
+			content, err := f.GetView().RequireContent(exnode.ContentID(result.GetContentId()))
+			require.NoError(t, err)
+			recorder.RecordReads(ctx, []activity.Read{{Content: content.ID, Directory: content.GetDirectoryID(), Path: "/run/"}})
+		}
+		f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/run/removed")}}})
+		var flusher sync.WaitGroup
+		flusher.Go(func() { recorder.RunFlush(t.Context(), f.Catalog) })
+		t.Cleanup(flusher.Wait)
+		time.Sleep(time.Minute)
+
+		entry, err := f.GetView().RequireEntry("/run/kept")
+		require.NoError(t, err)
+		day, err := f.GetView().GetLastReadDay(entry)
+		require.NoError(t, err)
+		require.Equal(t, exnode.GetDay(time.Now().UnixNano()), day)
 	})
 }

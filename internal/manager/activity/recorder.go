@@ -29,6 +29,7 @@ const (
 // Read is one extent whose read keys are in a response.
 type Read struct {
 	Content   exnode.ContentID
+	Directory catalog.DirectoryID
 	Path      string
 	ByteCount int64
 }
@@ -110,11 +111,11 @@ func (r *Recorder) takeCommands(target *catalog.Catalog) (commands []*pb.Command
 	readBytes, directories := r.readBytes, r.directories
 	r.readBytes, r.directories = map[string]int64{}, readDirectories{}
 	r.mutex.Unlock()
-	for contents := directories.listUnrecorded(target); len(readBytes)+len(contents) > 0; {
-		count := min(len(contents), catalog.BatchLimit)
-		operation := &pb.Command_RecordReads{RecordReads: &pb.RecordReadsCommand{BytesByUser: readBytes, Contents: contents[:count]}}
+	for ids := directories.listUnrecorded(target); len(readBytes)+len(ids) > 0; {
+		count := min(len(ids), catalog.BatchLimit)
+		operation := &pb.Command_RecordReads{RecordReads: &pb.RecordReadsCommand{BytesByUser: readBytes, Directories: ids[:count]}}
 		commands = append(commands, &pb.Command{RequestId: []byte(rand.Text()), Operation: operation})
-		readBytes, contents = nil, contents[count:]
+		readBytes, ids = nil, ids[count:]
 	}
 	return commands
 }

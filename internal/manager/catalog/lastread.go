@@ -5,6 +5,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // Reads are recorded by directory and day. People remove data by that day, so whatever is not known makes it later:
@@ -27,25 +28,22 @@ func (r *reader) GetLastReadDay(entry Entry) (exnode.Day, error) {
 	return max(day, exnode.GetDay(entry.ArrivalTimeUnixNanos), cmp.Or(r.firstReadDay, exnode.GetDay(clock.Wall().UnixNano()))), nil
 }
 
-// FindUnrecordedDirectory returns the directory of a saved content, unless its reads on day are recorded already. It returns zero then.
-func (r *reader) FindUnrecordedDirectory(id exnode.ContentID, day exnode.Day) (DirectoryID, error) {
-	content, _, err := r.GetContent(id)
-	if content.directory == 0 || day <= r.firstReadDay {
-		return 0, err
-	}
-	if directory, err := r.getDirectory(content.directory); err != nil || directory.readDay >= day {
-		return 0, err
-	}
-	return content.directory, nil
+// GetDirectoryID returns the directory of a saved content, or zero for a pending one.
+func (c Content) GetDirectoryID() DirectoryID { return c.directory }
+
+// LacksReadDay reports whether a directory still exists, and has no record of reads on day.
+func (r *reader) LacksReadDay(id DirectoryID, day exnode.Day) (bool, error) {
+	directory, found, err := rowstore.Get(&r.rows, encodeDirectoryKey(id), decodeDirectory)
+	return found && err == nil && max(directory.readDay, r.firstReadDay) < day, err
 }
 
-func (t *transaction) recordReadDays(contents []uint64) error {
+func (t *transaction) recordReadDays(directories []uint64) error {
 	day := exnode.GetDay(t.proposeTime)
-	for _, contentID := range contents {
-		if id, err := t.FindUnrecordedDirectory(exnode.ContentID(contentID), day); err != nil {
+	for _, id := range directories {
+		if lacksDay, err := t.LacksReadDay(DirectoryID(id), day); err != nil {
 			return err
-		} else if id != 0 {
-			change := t.getTreeChange(id)
+		} else if lacksDay {
+			change := t.getTreeChange(DirectoryID(id))
 			change.readDay, change.treeReadDay = day, day
 		}
 	}

@@ -15,7 +15,7 @@ import (
 const dayLength = 24 * time.Hour
 
 func (s session) recordRead(path string) {
-	reads := &pb.RecordReadsCommand{Contents: []uint64{uint64(s.getEntry(path).Content), 1 << 60}}
+	reads := &pb.RecordReadsCommand{Directories: []uint64{uint64(s.getContent(path).GetDirectoryID()), 1 << 60}}
 	s.MustPropose(s.t.Context(), &pb.Command{Operation: &pb.Command_RecordReads{RecordReads: reads}})
 }
 

@@ -52,5 +52,5 @@ func (t *transaction) recordReads(command *pb.RecordReadsCommand) error {
 			return err
 		}
 	}
-	return t.recordReadDays(command.GetContents())
+	return t.recordReadDays(command.GetDirectories())
 }

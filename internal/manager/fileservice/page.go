@@ -36,9 +36,9 @@ type page struct {
 
 	fileCount, fileBytes int
 	extents              []catalog.Extent
-	resolved             []exnode.Extent             // of extents; nil without fetchLeases
-	fields               []extentField               // which encodeExtents fills, in the order of extents
-	paths                map[exnode.ContentID]string // of every content that extents may belong to
+	resolved             []exnode.Extent                    // of extents; nil without fetchLeases
+	fields               []extentField                      // which encodeExtents fills, in the order of extents
+	reads                map[exnode.ContentID]activity.Read // of every content that extents may belong to
 }
 
 // extentField is a field of the response, and the number of extents that belong in it.
@@ -182,10 +182,7 @@ func encodeMarks(marks []catalog.Mark) (messages []*pb.UnfinishedMark) {
 // addContent describes a saved or pending file, without its attributes or extents.
 func (p *page) addContent(content catalog.Content) *pb.File {
 	p.countFile(content.Path)
-	if p.paths == nil {
-		p.paths = map[exnode.ContentID]string{}
-	}
-	p.paths[content.ID] = content.Path
+	p.registerContent(content)
 	if content.ExpiresAt != 0 {
 		content.Policy.Retention = max(1, content.ExpiresAt.Sub(p.view.Time())) // zero would mean never
 	}
@@ -200,6 +197,14 @@ func (p *page) addContent(content catalog.Content) *pb.File {
 		ExtentCount: content.ExtentCount,
 		Pending:     content.IsPending(),
 	}
+}
+
+// registerContent must precede the addition of a content's extents.
+func (p *page) registerContent(content catalog.Content) {
+	if p.reads == nil {
+		p.reads = map[exnode.ContentID]activity.Read{}
+	}
+	p.reads[content.ID] = activity.Read{Content: content.ID, Directory: content.GetDirectoryID(), Path: content.Path}
 }
 
 func (p *page) countFile(path string) {
@@ -256,7 +261,8 @@ func (p *page) encodeExtents() []*pb.Depot {
 func (p *page) reportReads() {
 	reads := make([]activity.Read, len(p.extents))
 	for index, extent := range p.extents {
-		reads[index] = activity.Read{Content: extent.Content, Path: p.paths[extent.Content], ByteCount: extent.Length}
+		reads[index] = p.reads[extent.Content]
+		reads[index].ByteCount = extent.Length
 	}
 	p.onReads(reads)
 }

@@ -54,7 +54,7 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 	if offset, err = page.findExtentStart(content.ID, offset); err != nil {
 		return nil, err
 	}
-	page.paths = map[exnode.ContentID]string{content.ID: content.Path}
+	page.registerContent(content.Content)
 	response := &pb.ListExtentsResponse{}
 	if response.More, err = page.readExtents(&response.Extents, content.ID, offset, clampLimit(request.GetLimit(), maxPageExtents)); err != nil {
 		return nil, err

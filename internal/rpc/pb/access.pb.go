@@ -1389,7 +1389,7 @@ func (x *TrafficRecord) GetDays() []*TrafficRecord_Day {
 type RecordReadsCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BytesByUser   map[string]int64       `protobuf:"bytes,1,rep,name=bytes_by_user,json=bytesByUser,proto3" json:"bytes_by_user,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Contents      []uint64               `protobuf:"varint,320,rep,packed,name=contents,proto3" json:"contents,omitempty"` // one in each directory whose read on this day is not recorded yet
+	Directories   []uint64               `protobuf:"varint,321,rep,packed,name=directories,proto3" json:"directories,omitempty"` // whose reads on this day are not recorded yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,9 +1431,9 @@ func (x *RecordReadsCommand) GetBytesByUser() map[string]int64 {
 	return nil
 }
 
-func (x *RecordReadsCommand) GetContents() []uint64 {
+func (x *RecordReadsCommand) GetDirectories() []uint64 {
 	if x != nil {
-		return x.Contents
+		return x.Directories
 	}
 	return nil
 }
@@ -2051,10 +2051,10 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\vsaved_bytes\x18\x02 \x01(\x03R\n" +
 	"savedBytes\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x03 \x01(\x03R\treadBytes\"\xc6\x01\n" +
+	"read_bytes\x18\x03 \x01(\x03R\treadBytes\"\xcc\x01\n" +
 	"\x12RecordReadsCommand\x12S\n" +
-	"\rbytes_by_user\x18\x01 \x03(\v2/.depotfs.v1.RecordReadsCommand.BytesByUserEntryR\vbytesByUser\x12\x1b\n" +
-	"\bcontents\x18\xc0\x02 \x03(\x04R\bcontents\x1a>\n" +
+	"\rbytes_by_user\x18\x01 \x03(\v2/.depotfs.v1.RecordReadsCommand.BytesByUserEntryR\vbytesByUser\x12!\n" +
+	"\vdirectories\x18\xc1\x02 \x03(\x04R\vdirectories\x1a>\n" +
 	"\x10BytesByUserEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x17\n" +
