@@ -130,6 +130,12 @@ func (r *reader) planTaskPage(task *pb.TaskRecord, root Entry, cursor []byte, on
 		}
 		return sortKey, nextKey == ""
 	}}
+	if since := Revision(task.GetPreviousWalkRevision()); since != 0 { // what the previous walk has missed was moved since its start
+		walk.Descend = func(directory Entry) (bool, error) {
+			tree, err := r.GetTree(directory)
+			return err == nil && max(tree.directory.version, directory.LinkRevision) >= since, err
+		}
+	}
 	editor := r.NewPolicyEditor(GetTaskOwner(task), task.GetChange())
 	page, err := editor.planPage(func(yield func(File, error) bool) {
 		for file, err := range editor.scanFilesToChange(root, walk) {
@@ -238,6 +244,7 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 		case task.GetWalkCount() == maxTaskWalks:
 			return reject(connect.CodeAborted, "entries of %q were moved during each of %d walks over it", task.GetPath(), maxTaskWalks)
 		}
+		task.PreviousWalkRevision = task.GetWalkRevision()
 	}
 	t.writeTask(task)
 	return t.writePolicies(page.listChanged())

@@ -84,6 +84,21 @@ func TestTaskChangesEachFileOnceWhileEntriesMove(t *testing.T) {
 	require.EqualValues(t, multiPageFileCount, s.getTask(id).GetApplied().GetFiles())
 }
 
+func TestTaskEndsWhileDirectoriesOfItsTreeKeepBeingMovedAndRemoved(t *testing.T) {
+	s := startSession(t)
+	s.saveEmptyFiles("/run/m/%04d", multiPageFileCount)
+	s.saveEmptyFiles("/run/z/%02d/deep/file", 64)
+	s.saveEmptyFiles("/run/removed/%02d/file", 64)
+	s.completeUpload()
+	id := s.startAugment("/run", &pb.PolicyChange{})
+	for index := 0; s.getTask(id).GetState() != pb.TaskState_TASK_STATE_RUNNING; index++ {
+		require.NoError(t, s.moveTree(fmt.Sprintf("/run/z/%02d", index), fmt.Sprintf("/run/a/%02d", index)))
+		require.NoError(t, s.removeTree(fmt.Sprintf("/run/removed/%02d", index)))
+		require.NoError(t, s.advanceTask(id))
+	}
+	require.Equal(t, map[string]int{"4 []": s.countPlacements("/run")["4 []"]}, s.countPlacements("/run"))
+}
+
 func TestTaskIsRejectedOnceItsTreeIsGoneOrKeepsMoving(t *testing.T) {
 	s := startSession(t)
 	s.saveEmptyFiles("/run/m/%04d", 2*multiPageFileCount)

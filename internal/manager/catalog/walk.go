@@ -168,9 +168,17 @@ func (a *Access) ScanReadableFiles(root Entry, firstPath string, hasSkipped *boo
 	})
 }
 
-// scanSelectedFiles is ScanFiles for the files and directories that isSelected accepts.
+// scanSelectedFiles is ScanFiles for the files and directories that isSelected accepts. walk.Descend, if set, can skip more.
 func (r *reader) scanSelectedFiles(root Entry, walk Walk, isSelected func(Entry) (bool, error)) Scan[File] {
-	walk.Descend = isSelected
+	mayDescend := walk.Descend
+	walk.Descend = func(directory Entry) (bool, error) {
+		if mayDescend != nil {
+			if shouldDescend, err := mayDescend(directory); !shouldDescend || err != nil {
+				return false, err
+			}
+		}
+		return isSelected(directory)
+	}
 	return func(yield func(File, error) bool) {
 		contents := r.NewExtentReader()
 		defer contents.Close()

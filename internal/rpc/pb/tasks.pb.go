@@ -163,19 +163,20 @@ type TaskRecord struct {
 	DryRun             bool                   `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // the task ends after the check
 	Depots             *DepotSelection        `protobuf:"bytes,12,opt,name=depots,proto3" json:"depots,omitempty"`                // of a drain
 	// One of these identifies the entry at path, so that the task follows its rename.
-	DirectoryId   uint64        `protobuf:"varint,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	ContentId     uint64        `protobuf:"varint,14,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	Cursor        []byte        `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`                                  // the sort key of the next page, without that of the root
-	WalkRevision  uint64        `protobuf:"varint,16,opt,name=walk_revision,json=walkRevision,proto3" json:"walk_revision,omitempty"` // at which the last walk over the tree began
-	WalkCount     uint32        `protobuf:"varint,17,opt,name=walk_count,json=walkCount,proto3" json:"walk_count,omitempty"`
-	NextContentId uint64        `protobuf:"varint,21,opt,name=next_content_id,json=nextContentId,proto3" json:"next_content_id,omitempty"` // of the first file that the task has yet to forget
-	RuleId        uint64        `protobuf:"varint,300,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
-	IsRescan      bool          `protobuf:"varint,301,opt,name=is_rescan,json=isRescan,proto3" json:"is_rescan,omitempty"` // it only brings a rule's pins up to date, and leaves no history
-	Checked       *TaskTotals   `protobuf:"bytes,18,opt,name=checked,proto3" json:"checked,omitempty"`
-	Applied       *TaskTotals   `protobuf:"bytes,19,opt,name=applied,proto3" json:"applied,omitempty"`
-	Progress      *TaskProgress `protobuf:"bytes,20,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DirectoryId          uint64        `protobuf:"varint,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	ContentId            uint64        `protobuf:"varint,14,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Cursor               []byte        `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                            // the sort key of the next page, without that of the root
+	WalkRevision         uint64        `protobuf:"varint,16,opt,name=walk_revision,json=walkRevision,proto3" json:"walk_revision,omitempty"`                           // at which the last walk over the tree began
+	PreviousWalkRevision uint64        `protobuf:"varint,22,opt,name=previous_walk_revision,json=previousWalkRevision,proto3" json:"previous_walk_revision,omitempty"` // the same for the walk before; the last one skips what has not changed since
+	WalkCount            uint32        `protobuf:"varint,17,opt,name=walk_count,json=walkCount,proto3" json:"walk_count,omitempty"`
+	NextContentId        uint64        `protobuf:"varint,21,opt,name=next_content_id,json=nextContentId,proto3" json:"next_content_id,omitempty"` // of the first file that the task has yet to forget
+	RuleId               uint64        `protobuf:"varint,300,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	IsRescan             bool          `protobuf:"varint,301,opt,name=is_rescan,json=isRescan,proto3" json:"is_rescan,omitempty"` // it only brings a rule's pins up to date, and leaves no history
+	Checked              *TaskTotals   `protobuf:"bytes,18,opt,name=checked,proto3" json:"checked,omitempty"`
+	Applied              *TaskTotals   `protobuf:"bytes,19,opt,name=applied,proto3" json:"applied,omitempty"`
+	Progress             *TaskProgress `protobuf:"bytes,20,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -316,6 +317,13 @@ func (x *TaskRecord) GetCursor() []byte {
 func (x *TaskRecord) GetWalkRevision() uint64 {
 	if x != nil {
 		return x.WalkRevision
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetPreviousWalkRevision() uint64 {
+	if x != nil {
+		return x.PreviousWalkRevision
 	}
 	return 0
 }
@@ -1176,7 +1184,7 @@ var File_depotfs_v1_tasks_proto protoreflect.FileDescriptor
 const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/tasks.proto\x12\n" +
-	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\xd8\x06\n" +
+	"depotfs.v1\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x16depotfs/v1/space.proto\"\x8e\a\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1196,7 +1204,8 @@ const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18\x0e \x01(\x04R\tcontentId\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12#\n" +
-	"\rwalk_revision\x18\x10 \x01(\x04R\fwalkRevision\x12\x1d\n" +
+	"\rwalk_revision\x18\x10 \x01(\x04R\fwalkRevision\x124\n" +
+	"\x16previous_walk_revision\x18\x16 \x01(\x04R\x14previousWalkRevision\x12\x1d\n" +
 	"\n" +
 	"walk_count\x18\x11 \x01(\rR\twalkCount\x12&\n" +
 	"\x0fnext_content_id\x18\x15 \x01(\x04R\rnextContentId\x12\x18\n" +
