@@ -41,6 +41,8 @@ type Pool struct {
 	DefaultReplicas int
 	Stored          Demand // saved and pending files
 	Reserved        Demand // what open uploads have yet to register
+	// RefusesAnyShortage is the rule of catalog formats before 5: while any added replica does not fit, nothing may grow.
+	RefusesAnyShortage bool
 }
 
 // CheckUpload returns an error that says why, unless an upload can send byteCount more bytes under policy.
@@ -91,7 +93,8 @@ func (p Pool) CheckChange(change Demand) error {
 	}
 	if change.countReplicatedBytes(getTargetReplicas) > 0 {
 		// Replicas that the reconciler adds later need slack, as a repair does.
-		if err := p.checkTargets(total, change.CountBytes() <= 0); err != nil {
+		needsSlack := change.CountBytes() <= 0
+		if err := p.checkTargets(total, needsSlack); err != nil && (p.RefusesAnyShortage || p.worsensShortage(total, needsSlack)) {
 			return err
 		}
 	}
@@ -174,15 +177,25 @@ func (p Pool) checkPin(name exnode.Site, pinnedBytes int64) error {
 
 // checkTargets requires room for all data at its target count, with no site lost.
 func (p Pool) checkTargets(total Demand, needsSlack bool) error {
-	getBytes := getCapacityBytes
-	if needsSlack {
-		getBytes = getRepairBytes
-	}
-	if capacities := listBytes(p.Sites, getBytes); !canPlace(capacities, total.listLoads(getTargetReplicas)) {
+	if capacities := p.listCapacities(needsSlack); !canPlace(capacities, total.listLoads(getTargetReplicas)) {
 		return fmt.Errorf("too little space: %s of files would have %s of replicas at distinct sites, which do not fit on %s",
 			formatSize(total.CountBytes()), formatSize(total.countReplicatedBytes(getTargetReplicas)), formatCapacities(capacities))
 	}
 	return nil
+}
+
+// worsensShortage reports whether total lacks more room at its target counts than the data that is already admitted. After the
+// loss of a site, files with many replicas may not fit on the others, which can still have room for files with fewer.
+func (p Pool) worsensShortage(total Demand, needsSlack bool) bool {
+	capacities, admitted := p.listCapacities(needsSlack), SumDemands(p.Stored, p.Reserved)
+	return countMissingBytes(capacities, total.listLoads(getTargetReplicas)) > countMissingBytes(capacities, admitted.listLoads(getTargetReplicas))
+}
+
+func (p Pool) listCapacities(needsSlack bool) []float64 {
+	if needsSlack {
+		return listBytes(p.Sites, getRepairBytes)
+	}
+	return listBytes(p.Sites, getCapacityBytes)
 }
 
 // checkRepair requires room for all data at k, with up to the required number

@@ -80,6 +80,17 @@ func TestOvercommittedPoolRefusesOnlyGrowth(t *testing.T) {
 	require.Equal(t, []int{0, 1}, []int{repairable, required})
 }
 
+func TestAddedReplicasThatNoLongerFitRefuseOnlyWhatNeedsTheirRoom(t *testing.T) {
+	pool := newPool(100, 100, 100, 100, 100, 5).withStored(newPolicy(3, 6), 20)
+	require.Error(t, pool.CheckAddedReplicas())
+	require.NoError(t, pool.CheckUpload(newPolicy(3, 3), 50))
+	require.NoError(t, pool.CheckChange(NewDemand(newPolicy(3, 4), 10)))
+	require.Error(t, pool.CheckUpload(newPolicy(3, 6), 1))
+	require.Error(t, pool.CheckUpload(newPolicy(5, 5), 81))
+	pool.RefusesAnyShortage = true
+	require.Error(t, pool.CheckUpload(newPolicy(3, 3), 50))
+}
+
 func TestStaleChangeIsNotRefusedForSpace(t *testing.T) {
 	pool := newPool(100, 100, 100, 100, 100, 100).withStored(newPolicy(3, 3), 1)
 	require.NoError(t, pool.CheckChange(SumDemands(NewDemand(newPolicy(3, 4), -1), NewDemand(newPolicy(3, 5), 1))))

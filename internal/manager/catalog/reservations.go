@@ -50,6 +50,7 @@ func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, erro
 
 func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) admission.Pool {
 	pool, listedBytes := admission.Pool{DefaultReplicas: r.settings.DefaultReplicas, Stored: r.ledger.live}, r.SumBytesBySite()
+	pool.RefusesAnyShortage = r.predatesFormat(5)
 	depotCounts := r.depots.CountUndrainedBySite() // a concurrent drain may have taken depots since the estimate
 	for _, estimate := range space.GetSites() {
 		site := exnode.Site(estimate.GetSite())
