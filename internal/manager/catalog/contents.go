@@ -33,6 +33,7 @@ type Content struct {
 	directory   DirectoryID // of a saved content's entry
 	name        string
 	tailOrigin  tailOrigin
+	raise       minReplicasRaise
 	rulePins    []*pb.RulePin // see rulepins.go; they are never modified
 	pendingMode uint32        // the mode that a pending content's file will have
 	piece       *pb.Piece     // set if a pending content is a shard's whole share of its file
@@ -62,6 +63,7 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		pendingMode:   record.GetPendingMode(),
 		piece:         record.GetPiece(),
 		rulePins:      record.GetRulePins(),
+		raise:         minReplicasRaise{record.GetRaisingTaskId(), int(record.GetFormerMinReplicas())},
 		tailOrigin:    tailOrigin{record.GetTailOffset(), exnode.ContentID(record.GetTailContentId())},
 	}
 	content.FormerRuleSites = pbconv.ConvertStrings[exnode.Site](record.GetFormerRuleSites())
@@ -124,6 +126,7 @@ func (t *transaction) writeContent(content *Content) {
 		TailOffset:    content.tailOrigin.offset,
 		TailContentId: uint64(content.tailOrigin.content),
 
+		RaisingTaskId: content.raise.taskID, FormerMinReplicas: uint32(content.raise.formerCount),
 		RulePins: content.rulePins, FormerRuleSites: pbconv.ConvertStrings[string](content.FormerRuleSites),
 	}
 	if content.IsPending() {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,6 +55,38 @@ func (e PolicyEditor) setFilePolicy(file File, onlineSites []exnode.Site) (Conte
 		}
 	}
 	return content, nil
+}
+
+// minReplicasRaise marks a content whose k an open task has raised from formerCount. It is zero otherwise.
+type minReplicasRaise struct {
+	taskID      uint64
+	formerCount int
+}
+
+// markRaise records that a task raises k, if it does. The k that was reached before an earlier open raise stays the former one.
+func (e *policyEdit) markRaise(taskID uint64) {
+	if formerCount := e.before.Policy.MinReplicas; e.after.Policy.MinReplicas > formerCount {
+		e.after.raise = minReplicasRaise{taskID, min(formerCount, cmp.Or(e.before.raise.formerCount, formerCount))}
+	}
+}
+
+// unmarkRaise ends a task's raise of a content's k. The version stays, because the policy does.
+func (t *transaction) unmarkRaise(taskID uint64, id exnode.ContentID) error {
+	content, _, err := t.GetContent(id)
+	if err == nil && content.raise.taskID == taskID {
+		content.raise = minReplicasRaise{}
+		t.writeContent(&content)
+	}
+	return err
+}
+
+// GetRepairThreshold returns the count of sites below which an extent of the content is damaged. That is k, except that the
+// replicas which an open task has yet to add for a higher k are no loss: they are copied like those of an augment.
+func (c Content) GetRepairThreshold(extent Extent) int {
+	if c.raise.taskID == 0 {
+		return c.Policy.MinReplicas
+	}
+	return min(c.Policy.MinReplicas, max(c.raise.formerCount, len(extent.Replicas)))
 }
 
 // indexNewExpiry must precede the write of an edited content.

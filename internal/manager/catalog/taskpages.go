@@ -253,8 +253,9 @@ func (t *transaction) applyTaskPage(task *pb.TaskRecord, onlineSites []string) e
 // recordTaskPage adds the files of a page to those that a task follows.
 func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 	progress := task.GetProgress()
-	for _, edit := range page.edits {
+	for index, edit := range page.edits {
 		t.indexNewExpiry(edit)
+		page.edits[index].markRaise(task.GetId())
 		before, after := edit.before.getAddition(task.GetOwner()), edit.after.getAddition(task.GetOwner())
 		added := ReplicaAddition{
 			Replicas: max(0, after.Replicas-before.Replicas), PinnedSites: exnode.SubtractSites(after.PinnedSites, before.PinnedSites),
@@ -276,6 +277,11 @@ func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
 	var changed []Content
 	for _, row := range rows {
 		t.deleteRow(encodeTaskContentKey(task.GetId(), row.id))
+		if task.GetChange().GetMinReplicas() > 0 {
+			if err := t.unmarkRaise(task.GetId(), row.id); err != nil {
+				return err
+			}
+		}
 		if added := decodeAdditions([]*pb.ReplicaAddition{row.added})[0]; !HasTaskEnded(task) && added.Replicas+len(added.PinnedSites) > 0 {
 			content, found, err := t.GetContent(row.id)
 			if err != nil {

@@ -73,6 +73,7 @@ func (s *snapshot) readUnresolvedExtent(id catalog.ExtentID) (*extentState, erro
 		_, isLive, _ := s.view.GetContentPath(content) // it only orders the work
 		s.locatedContent, s.isLocatedRemoved = content, !isLive
 	}
+	content.Policy.MinReplicas = content.GetRepairThreshold(extent)
 	return &extentState{Extent: extent, content: content, isRemoved: s.isLocatedRemoved, conditions: s.conditions}, nil
 }
 

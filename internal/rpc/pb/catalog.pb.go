@@ -3752,13 +3752,15 @@ type ContentRecord struct {
 	Checksums     *Checksums             `protobuf:"bytes,13,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
 	// No content with an ID below tail_content_id had an extent from tail_offset on. Zero stands for the content's own ID.
-	TailOffset      int64      `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
-	TailContentId   uint64     `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
-	Piece           *Piece     `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
-	RulePins        []*RulePin `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
-	FormerRuleSites []string   `protobuf:"bytes,301,rep,name=former_rule_sites,json=formerRuleSites,proto3" json:"former_rule_sites,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	TailOffset        int64      `protobuf:"varint,170,opt,name=tail_offset,json=tailOffset,proto3" json:"tail_offset,omitempty"`
+	TailContentId     uint64     `protobuf:"varint,171,opt,name=tail_content_id,json=tailContentId,proto3" json:"tail_content_id,omitempty"`
+	Piece             *Piece     `protobuf:"bytes,260,opt,name=piece,proto3" json:"piece,omitempty"` // of a pending content
+	RulePins          []*RulePin `protobuf:"bytes,300,rep,name=rule_pins,json=rulePins,proto3" json:"rule_pins,omitempty"`
+	FormerRuleSites   []string   `protobuf:"bytes,301,rep,name=former_rule_sites,json=formerRuleSites,proto3" json:"former_rule_sites,omitempty"`
+	RaisingTaskId     uint64     `protobuf:"varint,380,opt,name=raising_task_id,json=raisingTaskId,proto3" json:"raising_task_id,omitempty"`             // the open task that has raised k
+	FormerMinReplicas uint32     `protobuf:"varint,381,opt,name=former_min_replicas,json=formerMinReplicas,proto3" json:"former_min_replicas,omitempty"` // set with raising_task_id
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ContentRecord) Reset() {
@@ -3922,6 +3924,20 @@ func (x *ContentRecord) GetFormerRuleSites() []string {
 		return x.FormerRuleSites
 	}
 	return nil
+}
+
+func (x *ContentRecord) GetRaisingTaskId() uint64 {
+	if x != nil {
+		return x.RaisingTaskId
+	}
+	return 0
+}
+
+func (x *ContentRecord) GetFormerMinReplicas() uint32 {
+	if x != nil {
+		return x.FormerMinReplicas
+	}
+	return 0
 }
 
 type UploadRecord struct {
@@ -5244,7 +5260,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12!\n" +
-	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\xba\x05\n" +
+	"\fdirectory_id\x18\x04 \x01(\x04R\vdirectoryId\"\x94\x06\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -5267,7 +5283,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ftail_content_id\x18\xab\x01 \x01(\x04R\rtailContentId\x12(\n" +
 	"\x05piece\x18\x84\x02 \x01(\v2\x11.depotfs.v1.PieceR\x05piece\x121\n" +
 	"\trule_pins\x18\xac\x02 \x03(\v2\x13.depotfs.v1.RulePinR\brulePins\x12+\n" +
-	"\x11former_rule_sites\x18\xad\x02 \x03(\tR\x0fformerRuleSites\"\xab\x06\n" +
+	"\x11former_rule_sites\x18\xad\x02 \x03(\tR\x0fformerRuleSites\x12'\n" +
+	"\x0fraising_task_id\x18\xfc\x02 \x01(\x04R\rraisingTaskId\x12/\n" +
+	"\x13former_min_replicas\x18\xfd\x02 \x01(\rR\x11formerMinReplicas\"\xab\x06\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
