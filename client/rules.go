@@ -115,12 +115,13 @@ func (c *Client) addRule(ctx context.Context, remotePath string, options RuleOpt
 	if options.NoWait {
 		return rule, nil
 	}
-	if _, err := c.waitForTaskState(ctx, rule.TaskID, pb.TaskState_TASK_STATE_RUNNING, func(Task) error { return nil }); err != nil {
-		return rule, fmt.Errorf("rule %d was added: %w", rule.ID, err)
-	}
+	_, taskErr := c.waitForTaskState(ctx, rule.TaskID, pb.TaskState_TASK_STATE_RUNNING, func(Task) error { return nil })
 	rules, err := c.ListRules(ctx)
 	if index := slices.IndexFunc(rules, func(listed Rule) bool { return listed.ID == rule.ID }); index >= 0 {
 		rule = rules[index]
+	}
+	if err = cmp.Or(taskErr, err); err != nil {
+		err = fmt.Errorf("rule %d was added: %w", rule.ID, err)
 	}
 	return rule, err
 }
@@ -144,6 +145,8 @@ func (c *Client) RemoveRule(ctx context.Context, id uint64) (taskID uint64, _ er
 func (c *Client) augmentForLifetime(ctx context.Context, remotePath string, options PolicyOptions) (result PolicyResult, err error) {
 	if len(options.Sites) == 0 || options.Replicas != 0 || options.IfVersion != nil {
 		return result, fmt.Errorf("%w: an augment with a lifetime needs a site, and takes no replica count or version", ErrInvalid)
+	} else if options.NoWait && len(options.Sites) > 1 {
+		return result, fmt.Errorf("%w: each site of an augment with a lifetime has its own task, so give one site or wait", ErrInvalid)
 	}
 	var rules []Rule
 	for _, site := range options.Sites {
@@ -151,7 +154,7 @@ func (c *Client) augmentForLifetime(ctx context.Context, remotePath string, opti
 		if rule.ID != 0 {
 			rules = append(rules, rule)
 		}
-		if err == nil && len(rule.Gaps) > 0 {
+		if len(rule.Gaps) > 0 {
 			kind := cmp.Or(map[string]error{"permission": ErrPermission, "excluded": ErrConflict}[rule.Gaps[0].Reason], ErrRefused)
 			err = fmt.Errorf("%w: %q: %s", kind, rule.Gaps[0].FirstPath, rule.Gaps[0].Message)
 		}

@@ -84,6 +84,7 @@ type ruleApplier struct {
 	hasPinInLastParent bool
 
 	pinned, unpinned []pinChange
+	kept             []policyEdit // the files that have the pin already
 	gaps             []*pb.RuleGap
 }
 
@@ -193,6 +194,7 @@ func (a *ruleApplier) visitEntry(entry Entry) error {
 	case isSelected && isExcluded:
 		a.addGap(pb.RuleGap_REASON_EXCLUDED, entry, fmt.Errorf("a trim has excluded site %s", a.rule.site))
 	case isSelected && pinIndex >= 0:
+		a.kept = append(a.kept, policyEdit{before: file.Content, after: file.Content})
 		return nil
 	case isSelected && len(file.rulePins) >= maxRulePinsPerFile:
 		a.addGap(pb.RuleGap_REASON_LIMIT, entry, fmt.Errorf("%d other rules pin the file, which is the limit", len(file.rulePins)))

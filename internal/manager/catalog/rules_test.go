@@ -468,3 +468,22 @@ func TestRulesSurviveASnapshot(t *testing.T) {
 	alice.requirePlacement("/runs/plt2", 4, "site-04")
 	alice.requirePlacement("/runs/chk2", 3)
 }
+
+func TestRuleTaskIsNotDoneWithoutAllOfItsFiles(t *testing.T) {
+	alice, bob := startWithQuota(t)
+	alice.saveWithSpace("/runs/1")
+	runTask := func() *pb.TaskRecord {
+		id := bob.addRule(newRuleRequest("/runs", "site-04"))
+		bob.finishRuleScans()
+		task, err := bob.GetView().RequireTask(bob.getRule(id).GetTaskId())
+		require.NoError(t, err)
+		return task
+	}
+	for range 2 { // the repeated rule finds its pin in place
+		task := runTask()
+		require.Equal(t, pb.TaskState_TASK_STATE_RUNNING, task.GetState())
+		require.Len(t, collectAll(t, bob.GetView().ScanTaskContents(task, 0)), 1)
+	}
+	alice.saveWithSpace("/runs/2")
+	require.Equal(t, pb.TaskState_TASK_STATE_FAILED, runTask().GetState())
+}

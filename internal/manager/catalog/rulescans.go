@@ -2,9 +2,12 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -142,6 +145,12 @@ func (t *transaction) advanceRule(task *pb.TaskRecord) error {
 	if task.GetIsRescan() && len(scan.GetCursor()) == 0 {
 		return t.endTask(task, pb.TaskState_TASK_STATE_DONE)
 	}
+	// Only a standing rule may pass over what its owner cannot read, or what excludes its site.
+	if len(scan.GetCursor()) == 0 && (current.lacksSpaceOrQuota() || current.LastContentId != nil && len(current.GetGaps()) > 0) {
+		task.Progress.ErrorCode = uint32(connect.CodeUnknown)
+		task.Progress.ErrorMessage = fmt.Sprintf(`rule %d does not cover all of its files; "depotfs rule ls" says why`, current.GetId())
+		return t.endTask(task, pb.TaskState_TASK_STATE_FAILED)
+	}
 	t.writeTask(task)
 	return nil
 }
@@ -177,7 +186,7 @@ func (t *transaction) advanceScan(current rule, scan *pb.RuleRecord_Scan, task *
 	}
 	err = applier.writePins()
 	if !task.GetIsRescan() {
-		var page policyPage
+		page := policyPage{edits: applier.kept}
 		for _, change := range slices.Concat(applier.pinned, applier.unpinned) {
 			page.edits = append(page.edits, policyEdit{before: change.before, after: change.Content, isChanged: true})
 		}
