@@ -42,7 +42,7 @@ Reads are recorded by day and directory. Saving, moving and restoring count as r
 	flags.Var((*units.Duration)(&options.OlderThan), "older-than", "last modified longer ago than this")
 	flags.Var((*units.Duration)(&options.NewerThan), "newer-than", "last modified more recently than this")
 	flags.Var((*units.Duration)(&options.UnreadFor), "unread-for", "not read for at least this long")
-	endsWithNUL := flags.BoolP("null", "0", false, "end each path with a NUL byte, and do not escape it")
+	endsWithNUL := flags.BoolP("null", "0", false, "end each path with a NUL byte, do not escape it, and print only once the search has ended")
 	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 		// An unset variable in a script must not select everything.
 		for _, name := range []string{"type", "older-than", "newer-than", "unread-for"} {
@@ -60,9 +60,36 @@ Reads are recorded by day and directory. Saving, moving and restoring count as r
 			options.SmallerThan = new(int64(smallerThan))
 		}
 		options.Type = cmp.Or(fileTypesByLetter[*fileType], exnode.FileType(*fileType))
-		return a.printMatches(c.Find(ctx, arguments[0], options), *endsWithNUL)
+		matches := c.Find(ctx, arguments[0], options)
+		if *endsWithNUL {
+			matches = collectPathsFirst(matches)
+		}
+		return a.printMatches(matches, *endsWithNUL)
 	})
 	return command
+}
+
+// collectPathsFirst yields the paths of matches once that has ended. A search fails if a directory is moved or removed while
+// it runs, which the program that reads its results may well do.
+func collectPathsFirst(matches iter.Seq2[client.Entry, error]) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		var paths []string
+		var searchErr error
+		for entry, err := range matches {
+			if searchErr = err; err != nil {
+				break
+			}
+			paths = append(paths, entry.Path)
+		}
+		for _, path := range paths {
+			if !yield(client.Entry{File: exnode.File{Path: path}}, nil) {
+				return
+			}
+		}
+		if searchErr != nil {
+			yield(client.Entry{}, searchErr)
+		}
+	}
 }
 
 func (a *app) printMatches(matches iter.Seq2[client.Entry, error], endsWithNUL bool) (err error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
@@ -81,6 +82,6 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	report := policySetReport{
 		newPathReport(entry.Path), policyReport{task.ID, task.Files, task.Bytes, task.Version}, task.ChangedFiles, task.ChangedBytes,
 	}
-	return a.printResult(report, "%s: %s %d of %s (%s)%s",
-		entry.Path, verb, task.ChangedFiles, terminal.FormatCount(task.Files, "file"), terminal.FormatSize(task.ChangedBytes), suffix)
+	return a.printResult(report, "%s: %s %s of %s (%s)%s",
+		entry.Path, verb, humanize.Comma(task.ChangedFiles), terminal.FormatCount(task.Files, "file"), terminal.FormatSize(task.ChangedBytes), suffix)
 }
