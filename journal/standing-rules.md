@@ -40,6 +40,7 @@ failing to copy from the stub depots. The last two columns are another user's me
 |---|---|---|---|---|---|
 | 1,000,000 | 8,192 | 134 s | 176 s | 3.1, 11 | 4.2, 36; 4.9, 40; 7.5, 51 |
 | 250,000 | 2,048 | 28 s | 37 s | 2.6, 9.3 | 3.3, 22; 3.3, 21; 6.7, 24 |
+| 1,000,000 | 2,048 | 137 s | Over 140 s; the run was stopped | 2.7, 12 | 4.0, 24; 5.7, 28 |
 
 On eight loopback sites, all of a 310 MiB upload went to S directly, in two of two runs. With S paused, each `put` took 1.1 s longer, and the first
 to an S of 1 MB/s took 3 s longer: the usual allowances for a late transfer. A transfer to a preferred site is now replaced after three times the usual
