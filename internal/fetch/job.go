@@ -110,7 +110,12 @@ func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time
 	j.queue.mutex.Lock()
 	defer j.queue.mutex.Unlock()
 	for len(choices) > 0 && j.hasRoomForAttempt() {
-		choices = j.startAttempt(ctx, choices, now)
+		// The new stream changes the ranks: a trial of a direct read is one request.
+		if choices = j.startAttempt(ctx, choices, now); len(choices) > 0 {
+			if sources := j.listUntriedSources(choices[0].task, now); len(sources) > 0 {
+				choices[0].best = j.listBestSources(choices[0].task, sources)
+			}
+		}
 	}
 	j.queue.setWaiting(j, len(choices) > 0 && !j.isSharingSources())
 	if j.hasIdleStream() {

@@ -31,9 +31,10 @@ const (
 // Flow measures the streams of one direction, and decides their number and size. It is safe for concurrent use.
 type Flow struct {
 	pacer
-	ctx    context.Context
-	config Config
-	paths  *pathTable
+	ctx         context.Context
+	config      Config
+	paths       *pathTable
+	isReceiving bool
 
 	mutex   sync.Mutex
 	limit   *Limit
@@ -51,7 +52,7 @@ type Flow struct {
 	queuedAt  time.Time // of the last such report
 	// hasClearPaths means that the probes of the last interval met no queue.
 	hasClearPaths bool
-	// hasRemoteRoom means that a quarter of the last probes of other sites have met none.
+	// hasRemoteRoom means that most of the last probes of other sites have met none.
 	hasRemoteRoom bool
 
 	intervalStart  meter // f.all at the start of the interval
@@ -63,9 +64,13 @@ type Flow struct {
 	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
 
-func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
+func newFlow(ctx context.Context, config Config, paths *pathTable, isReceiving bool) *Flow {
+	baseStreams := baseSendStreams
+	if isReceiving {
+		baseStreams = baseReceiveStreams
+	}
 	return &Flow{
-		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
+		ctx: ctx, config: config, paths: paths, isReceiving: isReceiving, limit: NewLimit(baseStreams, config.MaxStreams),
 		pacer: newPacer(config.MaxRate), raised: make(chan struct{}),
 		sites: map[exnode.Site]*siteMeter{}, siteBytes: map[exnode.Site]int64{},
 	}
@@ -126,7 +131,11 @@ func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
 	if roundTrip == 0 && !f.isLocal {
 		return f.limitUnit(slowStartBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip {
-		streamBytes := int64(f.unitRate * unitRoundTrips * roundTrip.Seconds())
+		rate := f.unitRate
+		if f.isReceiving { // unitRate lags while streams are added, and units of that size would make a long tail
+			rate = min(rate, f.all.getGoodput()/float64(f.all.streamCount+1))
+		}
+		streamBytes := int64(rate * unitRoundTrips * roundTrip.Seconds())
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
 	}
 	return units.RoundDownToPowerOfTwo(f.limitUnit(max(unstartedBytes/streamCount, smallest)))
@@ -148,7 +157,7 @@ func (f *Flow) updateLimit(change func()) {
 		}
 		f.hasClearPaths = len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 75) <= queueThreshold
 		if len(f.remoteDelays) >= minRemoteProbes {
-			f.hasRemoteRoom, f.remoteDelays = statistics.Percentile(f.remoteDelays, 25) <= queueThreshold, f.remoteDelays[:0]
+			f.hasRemoteRoom, f.remoteDelays = statistics.Percentile(f.remoteDelays, 60) <= queueThreshold, f.remoteDelays[:0]
 		}
 		// At first, goodput shows mostly handshakes.
 		if f.remote.completedRate+f.local.completedRate > 0 || f.all.totalActiveSeconds > coldIntervals*seconds {

@@ -52,7 +52,7 @@ func NewNetwork(ctx context.Context, config Config) *Network {
 	paths := &pathTable{bySite: map[exnode.Site]*path{}}
 	return &Network{
 		Health: newHealth(ctx, config, paths), paths: paths,
-		Send: newFlow(ctx, config, paths, baseSendStreams), Receive: newFlow(ctx, config, paths, baseReceiveStreams),
+		Send: newFlow(ctx, config, paths, false), Receive: newFlow(ctx, config, paths, true),
 	}
 }
 

@@ -55,6 +55,12 @@ func (f *Flow) isMeasured(measured meter) bool {
 	return measured.totalActiveSeconds >= f.limit.GetInterval().Seconds() && time.Since(measured.updatedAt) < rateRetention
 }
 
+// isStarting reports whether a cache may still be waiting for its tracker and its connections. Its readers have not
+// filled the link by then, so a direct stream would look much faster. It requires f.mutex.
+func (f *Flow) isStarting(local meter) bool {
+	return local.totalActiveSeconds < coldIntervals*f.limit.GetInterval().Seconds()
+}
+
 // EstimateCost orders the depots from which byteCount bytes could come. It is the seconds that a stream takes there, so
 // streams run at similar rates everywhere: a slow site or depot gets a share that fits it, and is no long tail.
 // It grows weakly with a site's streams, which spreads them over the sites that are equally fast. The streams of a depot
@@ -98,7 +104,7 @@ func (f *Flow) IsLocalDepotSlow(depot exnode.Depot, mayWaitForPeers bool) bool {
 	_, host := f.getMeters(depot)
 	f.remote.advanceTime(time.Now())
 	switch sinceDirect := time.Since(f.remote.updatedAt); {
-	case host.streamCount < minStreams || !f.isMeasured(host): // these keep its rate current
+	case host.streamCount < minStreams || !f.isMeasured(host) || f.isStarting(host): // these keep its rate current
 		return false
 	case time.Since(f.queuedAt) < rateRetention && host.totalActiveSeconds < f.getMaxQueueTime().Seconds(): // its disk may be reading
 		return false
