@@ -60,11 +60,18 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		}
 	}
 	load.reader.Requester = load.transfer.newDiskRequester()
+	readsAhead := request.URL.Query().Has(wire.ReadAheadParameter)
 	if request.Header.Get(wire.QueueHeader) != "" {
-		load.reader.Requester.OnWait = func(time.Duration) { writer.WriteHeader(http.StatusProcessing) }
+		load.reader.Requester.OnWait = func(time.Duration) {
+			if readsAhead {
+				readTime := s.diskQueue.EstimateReadTime(min(items[0].AllocationLength, wire.SectionBytes))
+				writer.Header().Set(wire.ReadTimeHeader, readTime.String())
+			}
+			writer.WriteHeader(http.StatusProcessing)
+		}
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
-	_ = load.writeItems(items, request.URL.Query().Has(wire.ReadAheadParameter)) // the caller is gone, or a read failed
+	_ = load.writeItems(items, readsAhead) // the caller is gone, or a read failed
 	declareBufferedLength(writer, load.output)
 	return nil
 }

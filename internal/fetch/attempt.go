@@ -70,6 +70,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	}
 	a.startedAt, a.lastBlockAt = now, now
 	a.job.flow.Charge(a.expectedBytes)
+	ctx = depotclient.WithReadTimeHandler(ctx, a.stream.RecordReadTime)
 	ctx, a.cancel = context.WithCancelCause(depotclient.WithQueueHandler(ctx, a.recordQueued))
 	go func() {
 		if a.source.kind == kindReplica {
@@ -158,7 +159,7 @@ func (a *attempt) applyResults(ctx context.Context) {
 			health.RecordLate(a.source.Depot.ID)
 		}
 		if a.source.kind == kindReplica && a.receivedBytes == 0 && !a.queuedAt.IsZero() { // what it serves from memory is on time
-			health.Avoid(a.source.Depot.ID, queueAvoidanceFactor*a.stream.GetQueueTime())
+			health.Avoid(a.source.Depot.ID, a.stream.GetAvoidanceTime())
 		}
 	}
 	for index, request := range a.requests {

@@ -8,9 +8,6 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 )
 
-// A depot in whose queue a request was late is avoided for queueAvoidanceFactor times that wait.
-const queueAvoidanceFactor = 4
-
 // recordQueued takes a depot's report that the attempt waits for its turn, which counts as progress.
 func (a *attempt) recordQueued() {
 	a.recordReply()

@@ -155,3 +155,46 @@ func TestStreamsPerExtentAreLimitedOnlyOnAKnownLAN(t *testing.T) {
 	require.Equal(t, math.MaxInt, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "metropolitan"}))
 	require.Equal(t, math.MaxInt, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "unmeasured"}))
 }
+
+func TestStartingCacheIsNotComparedWithADirectStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow, cache, origin := newWideAreaFlow(t), exnode.Depot{}, exnode.Depot{Site: "far"}
+		relayed, direct := flow.StartRelayedStream(cache, origin, 1<<20), flow.StartStream(origin, 1<<30)
+		defer flow.StartRelayedStream(cache, origin, 1<<20).Finish(false)
+		for step, expected := range []bool{false, true} {
+			time.Sleep(coldIntervals * intervalRoundTrips * testRoundTrip * 3 / 4)
+			direct.Advance(int64(step+1) << 24)
+			require.Equal(t, expected, relayed.IsRelaySlow())
+			require.Equal(t, expected, flow.IsLocalDepotSlow(cache, false))
+		}
+		relayed.Finish(false)
+		direct.Finish(false)
+	})
+}
+
+func TestUnitsOfAReaderShrinkAsStreamsAreAdded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow, depot := newWideAreaFlow(t), exnode.Depot{Site: "far"}
+		flow.isReceiving = true
+		first := flow.StartStream(depot, 16<<20)
+		time.Sleep(time.Second)
+		first.Finish(true)
+		require.EqualValues(t, maxMinUnitBytes, flow.ChooseUnit(0))
+		for range 100 {
+			defer flow.StartStream(depot, 1<<20).Finish(false)
+		}
+		require.EqualValues(t, minUnitBytes, flow.ChooseUnit(0))
+	})
+}
+
+func TestStreamIsLateAtOnceIfItsDiskIsFarSlowerThanTheUsualWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newWideAreaFlow(t).StartStream(exnode.Depot{Site: "far"}, 1<<20)
+		defer stream.Finish(false)
+		stream.RecordReadTime(time.Second)
+		require.Less(t, stream.AssessQueueTime().Lateness, 1.0)
+		stream.RecordReadTime(40 * time.Second)
+		require.Greater(t, stream.AssessQueueTime().Lateness, 1.0)
+		require.Equal(t, 40*time.Second, stream.GetAvoidanceTime())
+	})
+}

@@ -24,6 +24,8 @@ const (
 	busyLateFactor, idleLateFactor = 8, 2
 	// The waits in the queues of equally busy disks differ by up to queueLateFactor.
 	queueLateFactor = 3
+	// A depot in whose queue a stream was late is avoided for queueAvoidanceFactor times that wait.
+	queueAvoidanceFactor = 4
 )
 
 // baseline describes the recent streams of one kind. A stream is judged against it, so a slow link
@@ -61,7 +63,7 @@ type Stream struct {
 	size, deliveredBytes int64
 
 	startedAt, progressedAt time.Time
-	queueTime               time.Duration
+	queueTime, readTime     time.Duration
 	longestSilence          time.Duration
 }
 
@@ -122,18 +124,25 @@ func (s *Stream) RecordQueued() {
 	s.startedAt, s.progressedAt = time.Now(), time.Now()
 }
 
-// GetQueueTime returns how long the stream has waited in queues.
-func (s *Stream) GetQueueTime() time.Duration {
+// RecordReadTime takes the depot's estimate of the time that its disk needs, which is the least that the stream waits.
+func (s *Stream) RecordReadTime(readTime time.Duration) {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	return s.queueTime
+	s.readTime = readTime
+}
+
+// GetAvoidanceTime returns how long other depots are preferable after the stream was late in a queue.
+func (s *Stream) GetAvoidanceTime() time.Duration {
+	s.flow.mutex.Lock()
+	defer s.flow.mutex.Unlock()
+	return max(queueAvoidanceFactor*s.queueTime, min(s.readTime, maxAvoidance))
 }
 
 // AssessQueueTime compares the wait of a stream that is in a depot's queue with that of the others.
 func (s *Stream) AssessQueueTime() Delay {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	return Delay{Lateness: s.queueTime.Seconds() / s.flow.getMaxQueueTime().Seconds()}
+	return Delay{Lateness: max(s.queueTime, s.readTime).Seconds() / s.flow.getMaxQueueTime().Seconds()}
 }
 
 // getMaxQueueTime requires f.mutex.
@@ -232,6 +241,6 @@ func (s *Stream) IsRelaySlow() bool {
 		rate, factor = min(f.unitRate, f.local.getStreamRate()), busyLateFactor
 	}
 	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip()+f.paths.scheduling.getDelay())
-	return now.Sub(s.startedAt) > startupTime &&
+	return now.Sub(s.startedAt) > startupTime && !f.isStarting(*s.depotMeter) &&
 		remainingBytes/s.depotMeter.predictStreamRate() > factor*s.estimateReplacementSeconds(startupTime, rate)
 }

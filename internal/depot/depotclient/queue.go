@@ -5,12 +5,21 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
-type queueHandlerKey struct{}
+type (
+	queueHandlerKey    struct{}
+	readTimeHandlerKey struct{}
+)
+
+// WithReadTimeHandler returns a context under which onReadTime receives each [wire.ReadTimeHeader] of a load that waits.
+func WithReadTimeHandler(ctx context.Context, onReadTime func(time.Duration)) context.Context {
+	return context.WithValue(ctx, readTimeHandlerKey{}, onReadTime)
+}
 
 // WithQueueHandler returns a context under which a load may wait in a depot's queue. While a request waits for a link or a disk,
 // onQueued is called, on any goroutine, about once a second or more often. The depot is then busy, and not at fault.
@@ -32,7 +41,11 @@ func (c addressedClient) doQueued(request *http.Request) (*http.Response, error)
 		return c.Do(request)
 	}
 	request.Header.Set(wire.QueueHeader, "true")
-	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+	onReadTime, _ := ctx.Value(readTimeHandlerKey{}).(func(time.Duration))
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		if readTime, err := time.ParseDuration(header.Get(wire.ReadTimeHeader)); err == nil && onReadTime != nil {
+			onReadTime(readTime)
+		}
 		ReportQueued(ctx)
 		return nil
 	}}
