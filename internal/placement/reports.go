@@ -16,6 +16,7 @@ const (
 	// typicalRatesInterval is the period after which the typical rates are computed again.
 	typicalRatesInterval = 100 * time.Millisecond
 	maxEstimate          = 24 * time.Hour
+	slowDiskFactor       = 4
 	// defaultDepotRate, in bytes per second, stands in for the rates of depots until one has reported its own.
 	defaultDepotRate = 125e6
 )
@@ -201,13 +202,15 @@ func (p *Pool) EstimateDiskTime(now time.Time, byteCount int64) time.Duration {
 	return convertSeconds(typical.backlogSeconds + float64(byteCount)/typical.disk)
 }
 
-// EstimateBacklogTime returns how long depot needs to store the fills that it has received, or zero if that is unknown.
-func (p *Pool) EstimateBacklogTime(now time.Time, depot exnode.DepotID) time.Duration {
+// EstimateSlowBacklogTime returns how long depot needs to store the fills that it has received, if its disk has under 1/slowDiskFactor
+// of the typical rate. Otherwise it is zero: a long queue at an ordinary disk is load, which a duplicate would add to.
+func (p *Pool) EstimateSlowBacklogTime(now time.Time, depot exnode.DepotID) time.Duration {
 	load := p.states[depot].getLoad(now, reportRetention)
-	if load.GetDiskRate() <= 0 {
+	rate, typical := float64(load.GetDiskRate()), p.getTypicalRates(now)
+	if rate <= 0 || typical.diskSiteCount >= 2 && slowDiskFactor*rate > typical.disk { // a single site may be the slow one
 		return 0
 	}
-	return convertSeconds(float64(load.GetUnsealedBytes()-load.GetMissingBytes()) / float64(load.GetDiskRate()))
+	return convertSeconds(float64(load.GetUnsealedBytes()-load.GetMissingBytes()) / rate)
 }
 
 // AreDisksBehind reports whether the disks of most sites in use have enough work, which is twice QueueTime and five replicas of

@@ -173,3 +173,12 @@ func TestUploadsOfThousandsOfTinyExtentsDoNotShareTheFirstDepots(t *testing.T) {
 	require.Len(t, counts, len(candidates))
 	require.Less(t, slices.Max(slices.Collect(maps.Values(counts))), 4*uploadCount*batchCount/len(candidates))
 }
+
+func TestOnlyTheBacklogOfASlowDiskIsWorthADuplicate(t *testing.T) {
+	pool := newPoolWithRates(0, 0, 0)
+	for index, rate := range []int64{200e6, 150e6, 4e6} {
+		pool.RecordLoad(testTime, pool.sites[index].depots[0].candidate.ID, &pb.DepotLoad{UnsealedBytes: 1e9, DiskRate: rate})
+	}
+	require.Zero(t, pool.EstimateSlowBacklogTime(testTime, pool.sites[1].depots[0].candidate.ID))
+	require.Equal(t, 250*time.Second, pool.EstimateSlowBacklogTime(testTime, pool.sites[2].depots[0].candidate.ID))
+}

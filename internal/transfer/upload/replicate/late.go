@@ -110,7 +110,7 @@ func (s *Scheduler) estimateHopTime(b *batch, h *hop, now time.Time) time.Durati
 	switch {
 	case h.receivedBytes == byteCount:
 		waitedTime := now.Sub(h.completedAt)
-		return max(waitedTime, min(s.pool.EstimateBacklogTime(now, h.target.ID), maxWaitExtrapolation*waitedTime))
+		return max(waitedTime, min(s.pool.EstimateSlowBacklogTime(now, h.target.ID), maxWaitExtrapolation*waitedTime))
 	case h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
 		return 0
 	case recentBytes == 0 || len(h.unsent) > 0 && !s.hasIdleStream() || h.samples[0].takenAt.IsZero():
