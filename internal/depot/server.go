@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/cache"
 	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
@@ -89,6 +90,9 @@ func Open(config Config) (*Server, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if config.FileSystem == nil {
+		s.diskQueue.WatchDevice(func() int64 { return platform.CountDeviceBytes(config.Directory) })
 	}
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()

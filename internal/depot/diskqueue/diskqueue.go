@@ -86,6 +86,7 @@ type Queue struct {
 	prefetches                sync.Map // of *sharedPrefetch, by prefetchKey
 	express                   expressSet
 	meter                     meter
+	device                    deviceMeter
 	utilization               utilization
 	backlogBytes              atomic.Int64
 }
@@ -106,7 +107,7 @@ func New(fileSystem disk.FileSystem) *Queue {
 
 func (q *Queue) updateLimits() {
 	turnCount, requestCount := int64(fastRequestCount), int64(fastRequestCount)
-	if q.isSlow.Store(q.meter.getCostRate() < minFastRate); q.IsSlow() {
+	if q.isSlow.Store(!q.device.isFast() && q.meter.getCostRate() < minFastRate); q.IsSlow() {
 		turnCount, requestCount = 1, slowRequestCount
 	}
 	q.expressLimit.SetLimit(rate.Limit(expressShare * q.meter.getCostRate() / seekCost))
