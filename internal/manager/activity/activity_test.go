@@ -26,6 +26,7 @@ type logLine struct {
 	User, Action, Path, Destination string
 	Files, Bytes                    int64
 	TrashedBytes                    int64 `json:"trashed_bytes"`
+	IsRetry                         bool  `json:"is_retry"`
 	DroppedCount                    int64 `json:"line_count"`
 }
 
@@ -62,7 +63,7 @@ func applyForeignCommand(t *testing.T, f *catalogtest.Fixture, command *pb.Comma
 	return results[0].(*pb.CommandResult)
 }
 
-func TestEachChangeIsLoggedOnce(t *testing.T) {
+func TestEachChangeIsLoggedOnceAndItsRetryIsMarked(t *testing.T) {
 	recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
 	f := openCatalog(t, recorder)
 	token := f.MustOpenUpload(ctx, nil)
@@ -86,6 +87,44 @@ func TestEachChangeIsLoggedOnce(t *testing.T) {
 		{User: "mira", Action: "move", Path: "/run", Destination: "/old", Bytes: 500},
 		{User: "mira", Action: "start_task", Path: "/old/ab", Bytes: 200},
 		{User: "mira", Action: "remove", Path: "/old/a", Bytes: 300, TrashedBytes: 300},
+		{User: "mira", Action: "remove", Path: "/old/a", Bytes: 300, IsRetry: true},
+	}, takeLines(t, recorder))
+}
+
+func TestRetryLogsTheChangeOfAManagerThatCrashed(t *testing.T) {
+	recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
+	f := openCatalog(t, recorder)
+	f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/run/a", 1))
+	takeLines(t, recorder)
+	move := &pb.Command_Move{Move: &pb.MoveRequest{Source: []byte("/run"), Destination: []byte("/old")}}
+	for _, command := range []*pb.Command{{RequestId: []byte("move"), Operation: move}, newRemoval("/old"), newRemoval("/absent")} {
+		command.Caller = &pb.Caller{Name: "mira"}
+		firstResult := applyForeignCommand(t, f, command)
+		_, err := f.Propose(ctx, command)
+		require.Equal(t, firstResult.GetErrorCode() == 0, err == nil, err)
+	}
+	require.Equal(t, []logLine{
+		{User: "mira", Action: "move", Path: "/run", Destination: "/old", IsRetry: true},
+		{User: "mira", Action: "remove", Path: "/old", Bytes: 100, IsRetry: true},
+	}, takeLines(t, recorder))
+}
+
+func TestExpiryIsLoggedForEachDirectory(t *testing.T) {
+	recorder, ctx := activity.NewRecorder(), catalogtest.WithUser(t.Context(), "mira")
+	f := openCatalog(t, recorder)
+	token := f.MustOpenUpload(ctx, &pb.Policy{RetentionNanos: int64(time.Second)})
+	f.SaveFiles(ctx, token, catalogtest.NewFile("/run/a", 1), catalogtest.NewFile("/run/b", 2), catalogtest.NewFile("/other/c", 4))
+	takeLines(t, recorder)
+	f.AdvanceTime(time.Minute)
+	expiry := &pb.ExpireFilesCommand{}
+	for id, err := range f.GetView().ScanExpired() {
+		require.NoError(t, err)
+		expiry.Contents = append(expiry.Contents, uint64(id))
+	}
+	f.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: expiry}})
+	require.Equal(t, []logLine{
+		{Action: "expire_files", Path: "/other/c", Bytes: 400, TrashedBytes: 400},
+		{Action: "expire_files", Path: "/run", Bytes: 300, TrashedBytes: 300},
 	}, takeLines(t, recorder))
 }
 

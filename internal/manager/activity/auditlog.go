@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -40,6 +41,9 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 	switch request := command.GetOperation().(type) {
 	case *pb.Command_SaveFiles:
 		attributes, isChange = describeSave(request.SaveFiles, applied)
+	case *pb.Command_ExpireFiles:
+		r.recordExpiries(applied)
+		return
 	case *pb.Command_OpenUpload, *pb.Command_UpdateUpload, *pb.Command_CloseUpload, *pb.Command_FinishRun,
 		*pb.Command_Revalidate, *pb.Command_SetChecksums:
 		isChange = false
@@ -58,6 +62,9 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 	}
 	if !isChange && applied.TrashedBytes <= 0 {
 		return
+	} else if applied.Result.GetReplayed() {
+		attributes = slices.DeleteFunc(attributes, func(attribute slog.Attr) bool { return attribute.Key == "bytes" })
+		attributes = append(attributes, slog.Bool("is_retry", true))
 	}
 	attributes = appendFields(attributes, command.ProtoReflect().Get(operation).Message())
 	if result := applied.Result.ProtoReflect(); result.WhichOneof(resultOneof) != nil {
@@ -67,6 +74,19 @@ func (r *Recorder) RecordCommand(applied catalog.AppliedCommand) {
 		attributes = append(attributes, slog.Int64("trashed_bytes", applied.TrashedBytes))
 	}
 	r.queueLine(command.GetCaller(), string(operation.Name()), append(attributes, slog.Uint64("revision", applied.Result.GetRevision()))...)
+}
+
+// recordExpiries writes one line for each directory. The common ancestor of a whole batch, which spans users, would name none of them.
+func (r *Recorder) recordExpiries(applied catalog.AppliedCommand) {
+	roots, byteCounts := map[string]string{}, map[string]int64{} // by directory
+	for expiredPath, byteCount := range applied.ExpiredBytes {
+		directory := path.Dir(expiredPath)
+		roots[directory], byteCounts[directory] = findCommonAncestor(roots[directory], expiredPath), byteCounts[directory]+byteCount
+	}
+	for _, directory := range slices.Sorted(maps.Keys(roots)) {
+		r.queueLine(nil, "expire_files", formatText("path", roots[directory]), slog.Int64("bytes", byteCounts[directory]),
+			slog.Int64("trashed_bytes", byteCounts[directory]), slog.Uint64("revision", applied.Result.GetRevision()))
+	}
 }
 
 // describeSave sums the updates that succeeded. Declarations alone are no change.

@@ -179,6 +179,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	}
 	if found {
 		result.Replayed = true
+		s.reportOwnCommand(t, command, result)
 		return result, s.commitTransaction(t)
 	}
 
@@ -215,9 +216,8 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		result = &pb.CommandResult{}
 		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
 	}
-	if result.Revision = entry.Index; err == nil {
-		s.reportOwnCommand(t, command, result)
-	}
+	result.Revision = entry.Index
+	s.reportOwnCommand(t, command, result)
 	if !errors.Is(err, errWorkDebt) {
 		t.addWorkDebt(budget)
 		t.setMessage(encodeResultKey(t.time, command), result)

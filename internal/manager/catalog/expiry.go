@@ -157,5 +157,6 @@ func (t *transaction) expireContent(content Content, outputs []*pb.ExpireFilesCo
 		return err
 	}
 	t.writeTombstone(unit, "")
+	t.expired = append(t.expired, unit)
 	return t.moveToTrash(unit, false, fileMarks...)
 }

@@ -48,6 +48,7 @@ type transaction struct {
 	insertedBytes int64            // the total length of the new extents
 	confirmation  *pb.Confirmation // the command's, if it has one
 	addedReplicas []Replica
+	expired       []Entry // the files and outputs that have moved to the trash for their retention
 	changes       []Change
 	leaseRequest  *pb.RevalidateRequest
 }
