@@ -98,3 +98,19 @@ func testOpenRunIsExportedListedAndAborted(t *testing.T, user harness.User) {
 	run.requireWhole(".plt2.~incomplete~", map[string]string{"a": "plt2.temp/a"})
 	run.runGet("").RequireExitCode(0)
 }
+
+func TestImportThatOnlyAddsReplicasLeavesAnOutputPublished(t *testing.T) {
+	t.Parallel()
+	user := harness.StartCluster(t, localcluster.Options{Sites: 2, DepotsPerSite: 1, Managers: 2, Replicas: 1}).User
+	run := newWatchedRun(t, user, "/run")
+	files := run.writeVersion("plt1", "a sub/b", "plot")
+	user.MustRun("put", run.source+"/", "/run", "--output", "rename:plt#")
+	exportPath := exportTree(t, user, "/run")
+	user.MustRun("import", exportPath, "/copy")
+	user.MustRun("import", exportPath, "/copy", "--replicas", "2")
+	copied := newWatchedRun(t, user, "/copy")
+	copied.requireWhole("plt1", files)
+	copied.runGet("").RequireExitCode(0)
+	require.Equal(t, []string{"/copy/plt1"}, listExportedOutputs(user, "/copy"))
+	require.Contains(t, user.MustRun("ls", "/copy/plt1/a", "--json").Stdout, `"min_replicas":2`)
+}

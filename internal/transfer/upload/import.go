@@ -180,7 +180,7 @@ func (u *treeImport) reserveAndCollectDeclarations() (_ *declarations, err error
 		case hasMarks: // the copy of a lone file could have no mark
 			return nil, listing.WrapUnfinished(exnode.UnfinishedError{Path: e.node.Path, Marks: e.node.Tree.Unfinished})
 		default:
-			d.addFile(relativePath, source.saved != nil)
+			d.addFile(relativePath, source.hasContent())
 			// A program would read the files of a directory that lacks unknown names in place, and take those names for absent.
 			parentPath := localsource.GetParent(relativePath)
 			d.addName(parentPath, "./"+path.Base(relativePath)+"/", !isUnfinished[parentPath])
