@@ -60,7 +60,8 @@ func authenticateRequests(handler http.Handler, revocations *identity.Revocation
 			if err == nil && revocations.Contains(peer.Name) {
 				err = fmt.Errorf("the certificate of %s is revoked", peer)
 			} else if err == nil && revocations.Contains(peer.QualifyDevice()) {
-				err = fmt.Errorf("device %q of %s is revoked; ask an admin for a new token", peer.GetDeviceName(), peer.Name)
+				err = fmt.Errorf(`device %q of %s is revoked; get a token from "depotfs user add-device" on another device, or from an admin`,
+					peer.GetDeviceName(), peer.Name)
 			}
 			if err != nil {
 				WriteError(writer, request, connect.NewError(connect.CodeUnauthenticated, err))
