@@ -171,8 +171,9 @@ func (p *pipeline) compareContent(ctx context.Context, t task, remote listing.En
 // isRemovedByOther reports whether entry has vanished because another Put has saved it as remote. It is then no new version.
 func (p *pipeline) isRemovedByOther(entry *localsource.Entry, remote listing.Entry) bool {
 	identity, _ := fingerprint.GetIdentity(remote.SourceFingerprint)
-	isOnlyCopy := fingerprint.IsMarkedForRemoval(remote.SourceFingerprint)
-	if !isOnlyCopy || identity != entry.GetIdentity() || p.removals.isCandidate(entry.RelativePath) {
+	// remote may have been read just before another shard had it marked.
+	mayBeOnlyCopy := fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) || p.isSharded() && p.options.RemoveSource
+	if !mayBeOnlyCopy || identity != entry.GetIdentity() || p.removals.isCandidate(entry.RelativePath) {
 		return false
 	}
 	_, err := os.Lstat(entry.Path)

@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -62,7 +63,7 @@ type operation struct {
 // newOperation returns an operation without a root or a session. The caller must call its cancel function.
 func (e *Engine) newOperation(ctx context.Context, options Options) *operation {
 	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader, md5s: e.md5s}
-	o.ctx, o.cancel = context.WithCancelCause(ctx)
+	o.ctx, o.cancel = context.WithCancelCause(transport.WithPurpose(ctx, transport.PurposeInspect)) // a comparison is no download
 	return o
 }
 

@@ -383,7 +383,10 @@ func (p *pass) recordSent(version sentVersion, o *output, err error) {
 		p.needsRepeat.Store(true)
 		return
 	}
-	if source.joinPiece != nil && isSourceConflict(err) { // a snapshot would have each shard send the whole file
+	// A piece that this shard has resumed stays open to a join by a late shard, which takes its extents and commits the file.
+	isTakenOver := p.isSharded() && p.mayRepeat && source.isResumed &&
+		(connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodeFailedPrecondition)
+	if isTakenOver || source.joinPiece != nil && isSourceConflict(err) { // a snapshot would have each shard send the whole file
 		p.session.ReleaseReservation(source.getUnqueuedBytes())
 		if p.needsRepeat.Store(true); !p.mayRepeat {
 			p.sendNotice(fmt.Sprintf("%v; left to the last shard", err))

@@ -92,6 +92,7 @@ func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, require
 	entry := remainder.entry
 	var inlineHash *inlineMD5
 	source.data, source.skippedBytes = entry, entry.Size()-remainder.getUnsentBytes()
+	source.isResumed = remainder.content != 0
 	source.sent = &sentExtents{} // the first read may find a writer, and the times are then unreliable too
 	if entry.Size() > maxSmallFileSize {
 		source.reader = newSourceReader(entry, source.skippedBytes == 0, p.md5s)

@@ -159,7 +159,7 @@ func (p *pass) recordLateChange(version sentVersion) {
 	case !p.mayRepeat:
 		p.recordError(fmt.Errorf("%s stays unfinished: %s: %w", p.root, version.entry.Path, localsource.ErrChanged))
 	case !p.needsRepeat.Swap(true):
-		p.sendNotice("the source has changed since the shards read it, so this one sends the changes, such as " + version.entry.Path)
+		p.sendNotice("the source has changed or another shard is late, so this one sends the rest, such as " + version.entry.Path)
 	}
 }
 

@@ -28,6 +28,7 @@ type sourceFile struct {
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
 	extents      iter.Seq2[*replicate.Extent, error]
 	skippedBytes int64
+	isResumed    bool // a pending file has the skippedBytes
 	data         io.ReaderAt
 	// checkSource is called when the extents are stored, and may set checksums.
 	checkSource func() error
