@@ -49,6 +49,31 @@ func TestAnnouncedReadKeysGoOnlyToThoseWhoMayRead(t *testing.T) {
 	require.Equal(t, map[string]bool{"/open": true}, alice.switchToBob().collectExtentPaths(contents, revision))
 }
 
+func TestResumedUploadWithdrawsEarlierAnnouncements(t *testing.T) {
+	alice := newFixture(t)
+	openUpload := func() {
+		response, err := alice.OpenUpload(alice.ctx, &pb.OpenUploadRequest{Root: []byte("/"), Source: []byte("source")}, 1<<30)
+		require.NoError(t, err)
+		alice.token = response.GetToken()
+	}
+	openUpload()
+	revision := alice.pollChanges("/", 0, 0).GetRevision()
+	content := alice.saveFile(newAnnouncement("/file", 0o600)).GetContentId()
+
+	// The source has other bytes and an open mode by now. No registered extent contradicts them, so the pending file is kept.
+	openUpload()
+	public := newAnnouncement("/file", 0o644)
+	public.AnnouncedExtents[0].Digest[0]++
+	require.Equal(t, content, alice.saveFile(public).GetContentId())
+	var digests [][]byte
+	for _, file := range alice.switchToBob().pollChanges("/", revision, 0).GetFiles() {
+		for _, extent := range file.GetExtents() {
+			digests = append(digests, extent.GetDigest())
+		}
+	}
+	require.Equal(t, [][]byte{public.GetAnnouncedExtents()[0].GetDigest()}, digests)
+}
+
 func TestAnnouncementOfAnUnknownDepotIsRejected(t *testing.T) {
 	f, announcement := newFixture(t), newAnnouncement("/file", 0o644)
 	announcement.AnnouncedExtents[0].Replicas[0].DepotNumber = 9999

@@ -196,7 +196,21 @@ func (f *changeFeed) addPendingExtent(change catalog.Change) error {
 	extent, found, err := f.view.GetExtent(id)
 	if found && change.Announced == nil {
 		f.addExtents(&file.Extents, extent)
-	} else if !found && change.Announced != nil {
+	} else if !found && change.Announced != nil && err == nil {
+		return f.addAnnouncedExtent(file, change)
+	}
+	return err
+}
+
+// addAnnouncedExtent omits the announcements of an earlier client. One that resumes the upload compares only registered extents
+// with its source, so those may be of other bytes, which had a stricter mode than the pending file has now.
+func (f *changeFeed) addAnnouncedExtent(file *pb.File, change catalog.Change) error {
+	content, _, err := f.view.GetContent(change.Extent.Content)
+	if err != nil {
+		return err
+	}
+	upload, found, err := f.view.GetUpload(content.Upload)
+	if found && uint64(change.Revision) > upload.Epoch {
 		f.addExtents(&file.Extents, *change.Announced)
 	}
 	return err
