@@ -23,6 +23,8 @@ type Pool struct {
 	penalties     map[exnode.DepotID]time.Duration
 	total         usage
 	typical       typicalRates
+	probes        map[exnode.Site]rateProbe // outlives Update
+	probedAt      time.Time
 	placedCount   int   // the sum of the extent counts of RecordPlaced
 	uploadBytes   int64 // the highest Request.RemainingBytes of ChooseTarget so far
 }
@@ -69,6 +71,7 @@ func (u *usage) getFreeShare() float64 {
 // NewPool returns a pool of the given candidates, which draws from random.
 func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
 	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, states: map[exnode.DepotID]*depotState{}}
+	pool.probes = map[exnode.Site]rateProbe{}
 	pool.Update(candidates)
 	return pool
 }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,11 +31,6 @@ const (
 	// times: its link is full at its measured rate, while the estimates of the others are too high.
 	slowSiteFactor, slowSiteMargin = 4, 2
 )
-
-// getAssumedRate takes a site without a rate for just fast enough to be tried.
-func (p *Pool) getAssumedRate(site *sitePool) float64 {
-	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
-}
 
 func (p *Pool) isSlow(site *sitePool) bool {
 	return slowSiteFactor*p.getAssumedRate(site) < p.maxLinkRate
@@ -79,13 +73,17 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 		return Target{}, err
 	}
 	p.uploadBytes = max(p.uploadBytes, request.RemainingBytes)
+	p.advanceProbes(now, request.RemainingTime)
 	var site *sitePool
 	var target Target
 	if len(required) > 0 {
 		site = required[0]
 	} else if site = p.drawSite(now, others, request); len(others) > request.Count {
 		// A site without a rate may have one batch queued.
-		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
+		rate := float64(request.Length) / maxQueueSeconds
+		if site.linkRate > 0 {
+			rate = p.getAssumedRate(site)
+		}
 		// No other site would have a queue shorter than its share of the transfers of this upload, or of all at its site.
 		ownBytes := request.Length * int64(p.transferCount)
 		if local := p.sitesByName[request.LocalSite]; local != nil {
@@ -152,7 +150,11 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		sites = keepPreferred(sites, func(site *sitePool) bool { return slices.Contains(request.PreferredSites, site.name) })
 	}
 	getWeight := func(site *sitePool) float64 {
-		weight := p.getAssumedRate(site) * site.getFreeShare()
+		weight := p.getAssumedRate(site)
+		if estimateSeconds(site, request.Length) <= QueueTime.Seconds()/2 { // its rate then shows only how much it has been used
+			weight = max(weight, p.maxLinkRate/maxSlowdown)
+		}
+		weight *= site.getFreeShare()
 		if isLast := request.Count == 1; loads[site].hasWriter == isLast {
 			weight *= relayPreference
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/placement"
 )
 
 // hostPool is sites whose depots have their own links and disks, and writing hosts at site-0. Rates are bytes per second.
@@ -27,6 +29,8 @@ type hostPool struct {
 	maxExtraRoundTrip time.Duration
 	// startFault, if set, is called after a third of the bound.
 	startFault func(*fakeDepots)
+	// prepare, if set, is called before the run.
+	prepare func(*fakeDepots)
 }
 
 // hostPoolResult has shares: of the bound, of the run that the writers sent and that their site holds,
@@ -70,6 +74,9 @@ func (p hostPool) computeMaxRate(depots *fakeDepots) float64 {
 func (p hostPool) saveRun(t *testing.T, seed uint64, boundTime time.Duration) (result hostPoolResult) {
 	depots := p.newDepots(rand.New(rand.NewPCG(seed, 1)))
 	totalBytes, startedAt := p.computeMaxRate(depots)*boundTime.Seconds(), time.Now()
+	if p.prepare != nil {
+		p.prepare(depots)
+	}
 	if p.startFault != nil {
 		time.AfterFunc(boundTime/3, func() { p.startFault(depots) })
 	}
@@ -216,5 +223,28 @@ func TestSlowingOfTheWritersOwnLinkRepeatsLittle(t *testing.T) {
 		result := pool.saveRun(t, 1, 30*time.Second)
 		t.Logf("%+v", result)
 		require.Less(t, result.sentShare, 1.3)
+	})
+}
+
+func TestSitesThatSeemSlowAtFirstGetTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := listHostPools()["hard disks"]
+		pool.siteRates, pool.depotCount, pool.writerCount, pool.writerRate = slices.Repeat([]float64{1000 * megabit}, 6), 8, 1, 1000*megabit
+		pool.diskRate = 8e6
+		pool.prepare = func(depots *fakeDepots) {
+			for _, index := range []int{1, 2} {
+				site := host{site: formatSite(index)}
+				depots.network.setRate(site, 40*megabit)
+				time.AfterFunc(6*time.Second, func() { depots.network.setRate(site, 1000*megabit) })
+			}
+			t.Cleanup(wait.RunPeriodically(time.Second, func() {
+				for _, candidate := range depots.candidates[pool.depotCount : 2*pool.depotCount] {
+					depots.updateMeter(candidate.Depot, func(meter *placement.LoadMeter) { meter.RecordReader(time.Now()) })
+				}
+			}))
+		}
+		result := pool.saveRun(t, 1, 2*time.Minute)
+		t.Logf("%+v", result)
+		require.Greater(t, result.boundShare, 0.84, "five of the six sites can take 0.83")
 	})
 }
