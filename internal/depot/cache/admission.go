@@ -25,6 +25,14 @@ func (c *Cache) isDiskBusy() bool {
 	return load.IsSlow && load.Utilization > maxDiskUtilization
 }
 
+// isDiskBehind reports whether a hard disk could not keep more blocks, even if it has no other work.
+func (c *Cache) isDiskBehind() bool {
+	isSlow := c.config.DiskQueue.GetLoad().IsSlow
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return isSlow && c.backlogBytes > maxBacklogBytes/2
+}
+
 // sharing decides until when bulk ranges are presumed to be shared. It is safe for concurrent use.
 type sharing struct {
 	mutex                      sync.Mutex
@@ -51,7 +59,7 @@ func (s *sharing) recordRequest() (isPresumed bool) {
 // shouldDecline reports whether the reader should load a bulk item itself. Bytes that nobody shares and that the disk
 // cannot keep would only take this depot's link from its replicas. A second request for a declined range shows sharing.
 func (c *Cache) shouldDecline(ctx context.Context, item wire.CachedLoadItem, depot exnode.Depot) bool {
-	if !item.UsesPeers || c.sharing.recordRequest() || !c.isDiskBusy() {
+	if !item.UsesPeers || c.sharing.recordRequest() || !c.isDiskBusy() && !c.isDiskBehind() {
 		return false
 	}
 	first := blockKey{extentKey{item.Key, item.Digest, item.AllocationLength}, int(item.Offset / exnode.BlockSize)}

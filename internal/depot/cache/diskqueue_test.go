@@ -17,6 +17,7 @@ import (
 type fakeDiskQueue struct {
 	isBusy, isFast                atomic.Bool
 	prefetchCount, writeBackCount atomic.Int64
+	writeBackTime                 atomic.Int64
 }
 
 func (q *fakeDiskQueue) GetLoad() diskqueue.Load {
@@ -30,6 +31,7 @@ func (q *fakeDiskQueue) Prefetch(diskqueue.Requester, ...diskqueue.Range) error 
 
 func (q *fakeDiskQueue) WriteBack(diskqueue.Requester, disk.File, int64, int64) error {
 	q.writeBackCount.Add(1)
+	time.Sleep(time.Duration(q.writeBackTime.Load()))
 	return nil
 }
 
@@ -50,6 +52,26 @@ func TestBusyDiskIsNotWrittenAndReadersStillShareAFill(t *testing.T) {
 	})
 }
 
+func TestCacheWhoseIdleDiskFallsBehindDeclinesBulkRanges(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		f.diskQueue.writeBackTime.Store(int64(sharingRetention / 2))
+		servedCount := 0
+		for servedCount < 20 && f.isBulkItemServed(servedCount) {
+			servedCount++
+		}
+		require.InDelta(t, maxBacklogBytes/2/extentLength, servedCount, 2)
+		f.diskQueue.writeBackTime.Store(0)
+		time.Sleep(sharingRetention / 2)
+		require.True(t, f.isBulkItemServed(servedCount+1))
+	})
+}
+
+func (f *fixture) isBulkItemServed(number int) bool {
+	item := newNumberedItem(number)
+	item.UsesPeers = true
+	return !bytes.Equal([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_NO_SPACE)}, f.serveItems(item).Bytes())
+}
+
 func TestWriteBackToAFastDiskIsLeftToTheKernel(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		f.diskQueue.isFast.Store(true)
@@ -63,11 +85,7 @@ func TestWriteBackToAFastDiskIsLeftToTheKernel(t *testing.T) {
 
 func TestCacheWithABusyDiskLoadsBulkRangesOnlyWhileTheyAreShared(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		isServed := func(number int) bool {
-			item := newNumberedItem(number)
-			item.UsesPeers = true
-			return !bytes.Equal([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_NO_SPACE)}, f.serveItems(item).Bytes())
-		}
+		isServed := f.isBulkItemServed
 		f.diskQueue.isBusy.Store(true)
 		require.True(t, isServed(7), "other readers may be starting")
 		time.Sleep(trialTime + maxBacklogAge)
