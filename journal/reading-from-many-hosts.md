@@ -80,6 +80,8 @@ check took 1.27 link times and 1.14 copies. The extra copies may grow with the w
 
 ## Open
 
+[Following a delivery](following-a-delivery.md) has the later changes, which include reading unlisted extents.
+
 - A follower beside depots that are slow but have idle disks may stay with them, by the condition above.
 - Local reads raise the goodput from which the window and the stream limit follow. Eight readers on a slow link had most of a run in flight, and a request of 1 MiB took 15 s.
 - On a long path each section starts on a cold connection. About 30 round trips pass until a `get` has its full rate, and the last request takes 12 more.
