@@ -31,6 +31,9 @@ func (r *reader) GetLastReadDay(entry Entry) (exnode.Day, error) {
 // GetDirectoryID returns the directory of a saved content, or zero for a pending one.
 func (c Content) GetDirectoryID() DirectoryID { return c.directory }
 
+// GetParentID returns the directory that has the entry.
+func (e Entry) GetParentID() DirectoryID { return e.parent }
+
 // LacksReadDay reports whether a directory still exists, and has no record of reads on day.
 func (r *reader) LacksReadDay(id DirectoryID, day exnode.Day) (bool, error) {
 	directory, found, err := rowstore.Get(&r.rows, encodeDirectoryKey(id), decodeDirectory)

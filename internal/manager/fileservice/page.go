@@ -39,6 +39,7 @@ type page struct {
 	resolved             []exnode.Extent                    // of extents; nil without fetchLeases
 	fields               []extentField                      // which encodeExtents fills, in the order of extents
 	reads                map[exnode.ContentID]activity.Read // of every content that extents may belong to
+	emptyReads           []activity.Read                    // of the empty files and symlinks, which have no extent to show a read
 }
 
 // extentField is a field of the response, and the number of extents that belong in it.
@@ -105,6 +106,8 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	}
 	if entry.IsDirectory() {
 		file.Tree, err = p.describeTree(entry, isReadable)
+	} else if includeExtents && isReadable && (entry.Size == 0 || !entry.IsFile()) {
+		p.emptyReads = append(p.emptyReads, activity.Read{Content: entry.Content, Directory: entry.GetParentID(), Path: entry.Path})
 	}
 	return file, err
 }
@@ -264,7 +267,7 @@ func (p *page) reportReads() {
 		reads[index] = p.reads[extent.Content]
 		reads[index].ByteCount = extent.Length
 	}
-	p.onReads(reads)
+	p.onReads(append(reads, p.emptyReads...))
 }
 
 func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {
