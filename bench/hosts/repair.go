@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/bench/internal/maxflow"
+	"github.com/suvela/depotfs/bench/internal/wan"
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
@@ -124,6 +125,12 @@ func measureRepair(t *trial) error {
 	}
 	t.addTime("repair after the wait of W/8", elapsed-getRepairWindow()/8, t.network.computeRepairBound(p.extents, writerSite))
 	t.addFigure("disks moved, times the run", float64(step.sumDisks().Bytes)/float64(r.size))
+	// What the uplinks carry beyond the run is ACKs, retransmissions, handshakes and heartbeats, which the bound leaves out.
+	var sentBytes int64
+	for index := range t.network {
+		sentBytes += step.usage[wan.FormatSiteResource(index, wan.Uplink)].Bytes
+	}
+	t.addFigure("useful share of the uplinks, %", 100*float64(r.size)/(float64(sentBytes)*payloadPerMegabit/(1e6/8)))
 	return t.checkRepairedRun(r)
 }
 

@@ -138,7 +138,10 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		Resolver: m.resolver, Depots: m.renewalDepots, Logger: logger, Registerer: registry,
 		SweepsPath: filepath.Join(config.DataDirectory, "sweeps.json"),
 	})
-	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
+	m.auditor = audit.New(audit.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry,
+		IsRepairing: func() bool { return m.reconciler.IsRepairing() },
+	})
 	m.recoverer = inventory.Recoverer{Catalog: m.catalog, Depots: m.depots, Logger: logger, Adoptions: &reconcile.AdoptionTable{}}
 	m.prober = reachability.Service{
 		Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status, SilentSites: &reachability.SilentSites{},

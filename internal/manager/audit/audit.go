@@ -33,13 +33,15 @@ const (
 	maxTimeout     = 16 * time.Second
 )
 
-// Config holds the parameters of an Auditor. All but Registerer are required.
+// Config holds the parameters of an Auditor. All but Registerer and IsRepairing are required.
 type Config struct {
 	Catalog    *catalog.Catalog
 	Resolver   *renewal.Resolver
 	Depots     *depotclient.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// IsRepairing pauses the audit cycle; see getPauseLimit.
+	IsRepairing func() bool
 }
 
 // Auditor checks replicas. It is safe for concurrent use.
@@ -84,8 +86,11 @@ func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable,
 
 // VerifyUnlessStalled is like VerifyExtents in the background, but does not wait
 // for a stalled disk: a depot that neither reads nor queues for stallTimeout is reported as unreachable.
-func (a *Auditor) VerifyUnlessStalled(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, stallTimeout time.Duration) []exnode.Extent {
-	return a.checkExtents(ctx, depots, extents, a.newBoundedVerifyQuery(stallTimeout))
+// With isIdle it has the priority of the audit cycle.
+func (a *Auditor) VerifyUnlessStalled(
+	ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, stallTimeout time.Duration, isIdle bool,
+) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.newBoundedVerifyQuery(stallTimeout, isIdle))
 }
 
 // RefreshExtents is like VerifyExtents, but renews each lease and reads nothing.

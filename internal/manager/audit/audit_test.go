@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,6 +97,25 @@ func TestCycleFindsUnreportedCorruption(t *testing.T) {
 		c.Catalog.AdvanceTime(catalog.DefaultSettings.RepairWindow/2 + time.Second)
 		return listStoredStates(c)[0] == exnode.StateCorrupt
 	})
+}
+
+func TestCycleWaitsForARepair(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 1, 1<<20)
+	c.SaveFile("/file", 1, 1)
+	c.Depots[1].Corrupt(c.ListExtents("/file")[0].Replicas[0].Key.ReadKey())
+	var pollCount atomic.Int32
+	var hasRepairEnded atomic.Bool
+	c.RunInBackground(audit.New(audit.Config{
+		Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: c.Logger,
+		IsRepairing: func() bool { return pollCount.Add(1) > 0 && !hasRepairEnded.Load() },
+	}).Run)
+
+	c.WaitUntil("the cycle has polled twice", func() bool { return pollCount.Load() >= 2 })
+	require.Equal(t, exnode.StateVerified, listStoredStates(c)[0])
+
+	hasRepairEnded.Store(true)
+	c.WaitUntil("the replica is marked", func() bool { return listStoredStates(c)[0] == exnode.StateCorrupt })
 }
 
 // startAuditedCluster returns once the first shard is audited. The catalog time then stands still, so the cycle finds nothing more.

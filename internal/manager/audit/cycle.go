@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
@@ -37,6 +38,7 @@ func (s shard) contains(key exnode.ManageKey) bool {
 
 // cycle is the audit schedule of one depot at one instant.
 type cycle struct {
+	period       time.Duration
 	periodNumber uint64
 	shardCount   uint64
 	// The rates at which to read: of this depot, and of all depots together.
@@ -51,6 +53,7 @@ func planCycle(now catalog.Time, repairWindow time.Duration, depot exnode.DepotI
 	exponent := min(bits.Len64(uint64(cycleSeconds/period.Seconds())), bits.Len64(uint64(maxCycleTime/period))-1)
 	shardCount := uint64(1) << exponent
 	return cycle{
+		period: period,
 		// The depot's ID gives its periods a phase of their own.
 		periodNumber: (uint64(now) + binary.BigEndian.Uint64(depot[:])%uint64(period)) / uint64(period),
 		shardCount:   shardCount,
@@ -80,10 +83,19 @@ func (c cycle) getBacklog(firstPeriod uint64) uint64 {
 	return firstPeriod
 }
 
-// auditShard has a depot re-read one shard, and samples one block of each batch itself.
-func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard, plan cycle) error {
+// getPauseLimit returns how long the shard of periodNumber may wait for a repair. The depot falls behind by at most W,
+// and by no more than the week leaves, so that repairs without end do not stop the audit.
+func (c cycle) getPauseLimit(periodNumber uint64) time.Duration {
+	return min(2*c.period, maxPeriod-c.period) - time.Duration(c.periodNumber-periodNumber)*c.period
+}
+
+// auditShard has a depot re-read one shard, and samples one block of each batch itself. Until pauseEnd it waits for a repair.
+func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard, plan cycle, pauseEnd time.Time) error {
 	pace := rate.NewLimiter(rate.Limit(plan.bytesPerSecond), 2*exnode.MaxExtentSize)
 	return a.scanReplicas(ctx, depot, due, readBatchLimits, func(batch replicaBatch) error {
+		for a.config.IsRepairing != nil && a.config.IsRepairing() && time.Now().Before(pauseEnd) && ctx.Err() == nil {
+			_ = wait.Sleep(ctx, scheduleTick) // the loop checks ctx
+		}
 		clusterMicroseconds := int(1e6 * float64(len(batch.extents)) / plan.replicasPerSecond)
 		if err := cmp.Or(pace.WaitN(ctx, int(batch.byteCount)), a.clusterPace.WaitN(ctx, clusterMicroseconds)); err != nil {
 			return err

@@ -26,13 +26,14 @@ func TestEveryReplicaIsReadWithinAWeek(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, repairWindow := range []time.Duration{20 * time.Minute, 4 * time.Hour, 9 * time.Hour, 24 * time.Hour} {
 		for _, finalBytes := range []int64{1e9, 3e12, 20e12, 200e12} {
-			simulateCycles(t, random, repairWindow, finalBytes)
+			simulateCycles(t, random, repairWindow, finalBytes, false)
+			simulateCycles(t, random, repairWindow, finalBytes, true)
 		}
 	}
 }
 
 // simulateCycles has a depot read each shard at the planned rate, grow, and go offline for up to half a day each week.
-func simulateCycles(t *testing.T, random *rand.Rand, repairWindow time.Duration, finalBytes int64) {
+func simulateCycles(t *testing.T, random *rand.Rand, repairWindow time.Duration, finalBytes int64, isAlwaysRepairing bool) {
 	const start, duration = 1000 * week, 6 * week
 	readAt := map[exnode.ManageKey]time.Duration{}
 	for range 50 {
@@ -48,6 +49,9 @@ func simulateCycles(t *testing.T, random *rand.Rand, repairWindow time.Duration,
 		due, periodNumber, isDue := plan.findDueShard(firstPeriod)
 		if !isDue {
 			continue
+		}
+		if isAlwaysRepairing {
+			now += max(0, plan.getPauseLimit(periodNumber))
 		}
 		now += time.Duration(float64(depotBytes) / float64(due.count) / plan.bytesPerSecond * float64(time.Second))
 		firstPeriod = periodNumber + 1

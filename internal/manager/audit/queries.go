@@ -79,12 +79,12 @@ var errNoReadProgress = errors.New("the depot's re-read made no progress")
 
 // newBoundedVerifyQuery returns a background verify query that fails, and is not
 // repeated, once the depot has read nothing for stallTimeout, unless it reports that its disk is busy with other requests.
-func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
+func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration, isIdle bool) query {
 	return func(ctx context.Context, depot exnode.Depot, checks []*check, _ time.Duration) error {
 		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, stallTimeout, errNoReadProgress)
 		defer stop()
 		var readBytes int64
-		options := depotclient.CallOptions{Background: true, OnProgress: func(processedBytes int64) {
+		options := depotclient.CallOptions{Background: true, Idle: isIdle, OnProgress: func(processedBytes int64) {
 			if processedBytes != readBytes {
 				readBytes = processedBytes
 				reportProgress()

@@ -43,7 +43,7 @@ func TestDepotThatIsBusySendingStaysOnline(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	c.RunInBackground(func(ctx context.Context) {
 		defer cancel()
-		c.Auditor.VerifyUnlessStalled(ctx, c.Catalog.GetView().Depots(), c.ListExtents("/file"), time.Second)
+		c.Auditor.VerifyUnlessStalled(ctx, c.Catalog.GetView().Depots(), c.ListExtents("/file"), time.Second, false)
 		c.Auditor.RunRequestedReadCheck(ctx, depot, time.Hour)
 	})
 

@@ -148,7 +148,7 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 	due, periodNumber, isDue := plan.findDueShard(tasks.firstPeriod.Load())
 	tasks.cycle.isRequested.Store(isDue && mayRunCycle)
 	start("cycle", &tasks.cycle, 0, func() error {
-		err := a.auditShard(ctx, depot, due, plan)
+		err := a.auditShard(ctx, depot, due, plan, time.Now().Add(plan.getPauseLimit(periodNumber)))
 		if err == nil {
 			tasks.firstPeriod.Store(periodNumber + 1)
 		}

@@ -139,7 +139,8 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	d.peers.dropExpired(time.Now())
 	current.reviewBatches()
 	current.controlUsers()
-	d.queue.offerTasks(current.acceptTask)
+	d.queue.offerTasks(current.offerTask)
+	current.offerSkippedTasks()
 	d.queue.addTasks(current.requeued)
 	if slices.ContainsFunc(d.batches, (*copyBatch).isAdvancingRepair) {
 		d.repairedAt.Store(time.Now().UnixNano())

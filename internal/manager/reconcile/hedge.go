@@ -88,7 +88,7 @@ func (b *copyBatch) estimateRemainingTime(maxSilence time.Duration) time.Duratio
 func (r *round) reviewBatches() {
 	repairWindow := r.snapshot.view.Settings().RepairWindow
 	longestPeriod := getLongestObservation(repairWindow) / reviewsPerObservation
-	stragglerTime := max(averagingTime, r.pacer.estimateRepairTime(func(inbound *meter) float64 { return inbound.peakRate }))
+	stragglerTime := max(averagingTime, r.pacer.leastRepairTime)
 	for _, batch := range r.batches {
 		batch.load.overdueLength = 0
 	}

@@ -36,11 +36,12 @@ type pacer struct {
 	bytesPerSite int64       // the repair backlog, if it were spread evenly
 	backlog      siteBacklog // as of the last complete scans
 	// remainingBytes is the repair backlog without what the running batches have received.
-	remainingBytes float64
-	repairTime     time.Duration // for remainingBytes, at the present rates
-	bestBatchRate  float64       // of all meters
-	windowTime     time.Duration // see windowTimeDivisor
-	sites          map[exnode.Site]*siteLink
+	remainingBytes  float64
+	repairTime      time.Duration // for remainingBytes, at the present rates
+	leastRepairTime time.Duration // the same at the peak rates
+	bestBatchRate   float64       // of all meters
+	windowTime      time.Duration // see windowTimeShare
+	sites           map[exnode.Site]*siteLink
 	// samples is replaced by each update. Any goroutine may read it, with getSamples.
 	samples atomic.Pointer[map[exnode.Site]linkSample]
 }
@@ -106,7 +107,8 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 		}
 	}
 	p.repairTime = p.estimateRepairTime((*meter).getRate)
-	p.windowTime = min(max(p.repairTime/windowTimeDivisor, averagingTime), maxWindowTime)
+	p.leastRepairTime = p.estimateRepairTime(func(inbound *meter) float64 { return inbound.peakRate })
+	p.windowTime = min(max(scaleDuration(p.repairTime, windowTimeShare), averagingTime), maxWindowTime)
 	p.bestBatchRate = 0
 	samples := map[exnode.Site]linkSample{}
 	for site, link := range p.sites {

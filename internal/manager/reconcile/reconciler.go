@@ -4,7 +4,7 @@
 // Two scanners find extents that need work (scanner.go) and feed a priority
 // queue, in which users take turns (fairqueue.go). The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
-// removals as the links and depots allow (window.go, pacer.go). A copy that would delay the end of the repair is
+// removals as the links and depots allow (window.go, pacer.go, balance.go). A copy that would delay the end of the repair is
 // hedged (hedge.go), and users give way to a late repair (laterepair.go). For a copy that no depot has space
 // for, trash is purged (trash.go), other replicas are moved or evicted (displacer.go, displacementplan.go),
 // and allocations that the catalog can never list are freed (reclaim.go).

@@ -29,6 +29,7 @@ const (
 	removalNormal removalClass = iota
 	removalUrgent              // it makes room for a repair
 	removalSlow                // a survivor has a penalty and no substitute, so the batch waits for it
+	removalIdle                // it only delists replicas on offline depots, so it takes the audit's share of the disks
 	removalClassCount
 )
 
@@ -57,12 +58,16 @@ func (b *removalBatch) isFull() bool {
 	return len(b.items) >= maxRemovalExtents || b.byteCount >= maxRemovalBytes
 }
 
-// postponesRemoval reports whether work only delists replicas on failed depots while repairs make progress. That
-// frees no space, and its re-reads of the survivors would more than double the repair's work on the disks.
+// isOnlyDelisting reports whether work removes only replicas on offline depots, which frees no space.
+func (e *extentState) isOnlyDelisting(work plan) bool {
+	return !e.isDisplaced() && !slices.ContainsFunc(work.surplus, func(index int) bool {
+		return e.conditions[e.Replicas[index].Depot] != conditionFailed && e.conditions[e.Replicas[index].Depot] != conditionAwaited
+	})
+}
+
+// postponesRemoval reports whether work waits for the end of a repair, whose work on the disks its re-reads would more than double.
 func (d *dispatcher) postponesRemoval(extent *extentState, work plan) bool {
-	isReachable := func(index int) bool { return extent.conditions[extent.Replicas[index].Depot] != conditionFailed }
-	return d.IsRepairing() && d.backlogBytes.Load() > 0 && !extent.isDisplaced() &&
-		!slices.ContainsFunc(work.surplus, isReachable)
+	return d.IsRepairing() && d.backlogBytes.Load() > 0 && extent.isOnlyDelisting(work)
 }
 
 // rereadSurvivors returns, for each item, the survivors as their depots report them.
@@ -74,7 +79,7 @@ func (r *Reconciler) rereadSurvivors(ctx context.Context, batch *removalBatch, d
 	if batch.class == removalSlow {
 		return r.config.Auditor.VerifyExtents(ctx, depots, extents, true)
 	}
-	return r.config.Auditor.VerifyUnlessStalled(ctx, depots, extents, rereadStallTimeout)
+	return r.config.Auditor.VerifyUnlessStalled(ctx, depots, extents, rereadStallTimeout, batch.class == removalIdle)
 }
 
 // confirmSurvivors updates the re-read survivors with a probe and the directory, because a

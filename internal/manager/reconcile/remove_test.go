@@ -39,3 +39,17 @@ func TestTrimKeepsItsSurplusIfASurvivorFailsAfterItsReread(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRemovalsThatFreeNoSpaceTakeTheIdleShareOfTheDisks(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
+	f.runRoundsUntilReplicaCount(newDispatcher(f.reconciler), 4)
+	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
+	require.Equal(t, removalNormal, f.planRound(newDispatcher(f.reconciler)).removals[0].class)
+
+	f.StopDepot(1)
+
+	require.Equal(t, removalIdle, f.planRound(newDispatcher(f.reconciler)).removals[0].class)
+	f.runRoundsUntilReplicaCount(newDispatcher(f.reconciler), 3)
+}

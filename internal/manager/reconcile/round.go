@@ -27,6 +27,9 @@ type round struct {
 	subtractAdoptions func(*extentState, plan) plan
 	unlistedCount     int // see maxUnlistedCopies
 	isFull            map[depotClass]bool
+	// skipped are the tasks of one priority that only balanceSources has deferred, which sets hasSkippedSource.
+	skipped                         []task
+	hasSkippedSource, isSecondOffer bool
 
 	copies       []*copyBatch
 	removals     []*removalBatch
@@ -48,6 +51,28 @@ func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]in
 		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
 		isFull: map[depotClass]bool{},
 	}
+}
+
+// offerTask is acceptTask for the queue, which offers tasks in the order of their priority.
+func (r *round) offerTask(next task) bool {
+	if len(r.skipped) > 0 && r.skipped[0].priority != next.priority {
+		r.offerSkippedTasks()
+	}
+	r.hasSkippedSource = false
+	isAccepted := r.acceptTask(next)
+	if !isAccepted && r.hasSkippedSource {
+		r.skipped = append(r.skipped, next)
+	}
+	return isAccepted
+}
+
+// offerSkippedTasks gives the room that is left at the targets to any source. The next round drops a task that starts here.
+func (r *round) offerSkippedTasks() {
+	r.isSecondOffer = true
+	for _, next := range r.skipped {
+		r.acceptTask(next)
+	}
+	r.skipped, r.isSecondOffer = nil, false
 }
 
 // acceptTask plans a task again and adds its work to the round. It returns false if the task must wait.
@@ -148,6 +173,8 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 	class := removalNormal
 	if extent.isUrgent {
 		class, work.survivors = removalUrgent, r.chooseRereadSurvivors(extent, work.survivors)
+	} else if extent.isOnlyDelisting(work) {
+		class = removalIdle
 	}
 	if slices.ContainsFunc(work.survivors, func(index int) bool { return extent.getSurvivorPenalty(index) > 0 }) {
 		class = removalSlow

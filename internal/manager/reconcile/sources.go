@@ -37,6 +37,9 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 			!pace.isOverdue && !r.pacer.hasSourceRoom(depot, pace)
 	})
 	rivals := r.batchesByExtent[extent.ExtentID]
+	if pace.priority.isRepair() && !hasFailure && !pace.isHedge && len(indexes) > 1 {
+		ready = r.balanceSources(extent, indexes, ready)
+	}
 	if hasFailure || len(ready) == 0 || slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.hedgePause > 0 }) {
 		return sourceChoice{indexes: ready[:min(len(ready), wire.MaxChainLength)]} // a depot refuses more sources
 	}

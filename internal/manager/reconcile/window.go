@@ -14,11 +14,13 @@ import (
 const (
 	// A site starts with initialWindowCost, which its depots divide. A measured window of repairs can fall to minWindowCost.
 	initialWindowCost, minWindowCost = 4 << 20, 1 << 20
+	// A large repair starts with this part of each site's share, up to maxInitialFactor times initialWindowCost.
+	initialBacklogDivisor, maxInitialFactor = 12, 4
 	// A window covers this part of the rest of the repair, but from averagingTime to maxWindowTime.
 	// A long one fills paths whose copies take seconds to start, and a short one lets all sites finish together.
-	windowTimeDivisor = 3
-	maxWindowTime     = 3 * averagingTime
-	probeInterval     = 3 * maxWindowTime // see needsProbe
+	windowTimeShare = 2.0 / 3
+	maxWindowTime   = 3 * averagingTime
+	probeInterval   = 3 * maxWindowTime // see needsProbe
 	// The window of a target depot is this many times longer, because its copies wait in the other queues too.
 	depotWindowFactor = 2
 	// A batch is opened only while less than openingShare of the windows is in use, so that it can be large.
@@ -35,8 +37,11 @@ const (
 
 // computeWindow returns the window of measured, which starts from leastCost and belongs to site.
 func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Site, work urgency) float64 {
-	if work.priority.isRepair() && work.isBackground() && measured.recentSeconds > 1 {
-		leastCost = minWindowCost
+	if work.priority.isRepair() && work.isBackground() {
+		leastCost *= min(max(1, float64(p.bytesPerSite)/initialBacklogDivisor/initialWindowCost), maxInitialFactor)
+		if measured.recentSeconds > 1 {
+			leastCost = minWindowCost
+		}
 	}
 	window := max(measured.getRate()*p.windowTime.Seconds(), leastCost)
 	switch {
