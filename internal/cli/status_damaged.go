@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sort"
 
 	"github.com/suvela/depotfs/client"
@@ -14,6 +15,9 @@ func (a *app) printDamagedFiles(ctx context.Context, c *client.Client, root stri
 	files, isPartial, err := c.ListDamagedTree(ctx, root)
 	if err != nil {
 		return err
+	}
+	if entry, _ := c.Stat(ctx, root); entry.Path != "/" && (entry.Unreadable || entry.Tree.HasUncountedEntries) {
+		fmt.Fprintf(a.stderr, "depotfs: the list may omit files in the directories at or below %q that you may not list\n", root)
 	}
 	if writesCSV {
 		err = terminal.WriteDamagedFilesCSV(a.stdout, files)

@@ -36,6 +36,9 @@ func TestDamagedListIsFilteredAndShowsOnlyWhatTheUserMaySee(t *testing.T) {
 	require.Equal(t, header+`"/runs/42/a",1,1`+"\r\n", viewer.MustRun("status", "--files", "/runs/42", "--csv").Stdout)
 	require.NotContains(t, viewer.MustRun("status", "--files", "--csv").Stdout, "secret")
 	require.Len(t, harness.DecodeLines[map[string]any](cluster.MustRun("status", "--files", "/runs/42", "--json")), 2)
+	for root, isOmitted := range map[string]bool{"/runs/42": true, "/runs/42/private": true, "/runs/4": false, "/": false} {
+		require.Equal(t, isOmitted, strings.Contains(viewer.MustRun("status", "--files", root).Stderr, "may omit"), root)
+	}
 	viewer.Run("status", "--files", "/runs/43").RequireExitCode(3)
 	viewer.Run("status", "--csv").RequireExitCode(2)
 }

@@ -19,6 +19,8 @@ type damagedModel struct {
 	// Root, if set, limits the files to those at or below it.
 	Root      string
 	LostCount int64
+	// HasPrivateFiles means that the list of Root may omit some.
+	HasPrivateFiles bool
 	// First and Last are the ranks of the page's files, from 1.
 	First, Last int64
 	// NextAfter is empty on the last page, and while the damage is counted: the files that are found later would be skipped.
@@ -42,6 +44,10 @@ func (h *pageHandler) loadDamagedFiles(request *http.Request) (page, error) {
 	model := damagedModel{
 		DamagedFilePage: files, Root: root, LostCount: lostCount, SkippedCount: files.PrecedingFiles - rank,
 		First: files.PrecedingFiles + 1, Last: files.PrecedingFiles + int64(len(files.Files)),
+	}
+	if root != "" && err == nil {
+		entry, _ := h.cluster.Stat(request.Context(), root) // the listing has found it
+		model.HasPrivateFiles = entry.Path != "/" && (entry.Unreadable || entry.Tree.HasUncountedEntries)
 	}
 	if files.HasNext() && !files.IsPartial {
 		last := files.Files[len(files.Files)-1]
