@@ -26,7 +26,7 @@ import (
 
 const (
 	ingestClientCount = 4
-	// userPause keeps the users of a fault scenario from being its main load.
+	// userPause keeps the users of a scenario from being its main load.
 	userPause = 10 * time.Millisecond
 )
 

@@ -6,21 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/bench/internal/measure"
-	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
-	"github.com/suvela/depotfs/internal/base/wait"
 )
-
-// otherUserPause makes the other user's requests arrive at any moment. Without it, they would crowd into the idle ones.
-const otherUserPause = 50 * time.Millisecond
-
-const stepHeader = "| Command | Seconds | µs per extent | Other user's median stat and put, ms | p99, ms | Worst, ms | Peak manager MiB |\n" +
-	"|---|---|---|---|---|---|---|"
 
 func (b *benchmark) runLargeFile(ctx context.Context) error {
 	return b.timeCommands(ctx, 1, b.count*exnode.MinExtentSize)
@@ -48,10 +38,7 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		return err
 	}
 	destination := filepath.Join(b.scratch, "destination")
-	fmt.Println(stepHeader)
-	if err := b.timeStep(ctx, "idle", func() error { return wait.Sleep(ctx, 3*time.Second) }); err != nil {
-		return err
-	}
+	steps := []step{newIdleStep(ctx)}
 	for _, arguments := range [][]string{
 		{"put", "--extent-size", fmt.Sprint(exnode.MinExtentSize), source, "/large"},
 		{"ls", "-l", "/large"},
@@ -70,35 +57,13 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		{"trash", "restore", "/moved"},
 		{"rm", "-r", "--purge", "/moved"},
 	} {
-		if err := b.timeStep(ctx, arguments[0], b.newCommand(ctx, arguments...).Run); err != nil {
-			return err
-		}
+		steps = append(steps, step{arguments[0], b.newCommand(ctx, arguments...).Run})
 	}
-	if err := b.timeStep(ctx, "space returned", func() error { return b.waitUntilFreed(ctx) }); err != nil {
-		return err
-	}
-	if err := b.timeStep(ctx, "ls of the parent", b.newCommand(ctx, "ls", "/").Run); err != nil {
+	steps = append(steps, step{"space returned", func() error { return b.waitUntilFreed(ctx) }})
+	if err := b.timeSteps(ctx, append(steps, step{"ls of the parent", b.newCommand(ctx, "ls", "/").Run})...); err != nil {
 		return err
 	}
 	return sampledata.Compare(source, destination)
-}
-
-func (b *benchmark) timeStep(ctx context.Context, name string, step func() error) error {
-	var elapsed time.Duration
-	other, err := measureUsers(ctx, []*client.Client{b.client}, otherUserPause, func() error {
-		defer func(start time.Time) { elapsed = time.Since(start) }(time.Now())
-		return step()
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	peakBytes, err := measure.ReadProcesses(b.cluster.Managers(), measure.ReadPeakMemory)
-	if err != nil {
-		return err
-	}
-	fmt.Printf("| %s | %.3f | %.1f | %.2f, %.1f | %.0f | %.0f | %d |\n", name, elapsed.Seconds(), float64(elapsed.Microseconds())/float64(b.count),
-		other.GetPercentile(50, "stat"), other.GetPercentile(50, "put"), other.GetPercentile(99, operations...), other.GetPercentile(100, operations...), slices.Max(peakBytes)>>20)
-	return nil
 }
 
 // waitUntilFreed waits until the depots hold only what the other user has recently saved.

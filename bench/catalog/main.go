@@ -91,9 +91,7 @@ func main() {
 	duration := flag.Duration("duration", 2*time.Minute, "how long to run with -config")
 	flag.Parse()
 	isUnknown := func(name string) bool { return scenarios[name].run == nil }
-	needsSeed := slices.ContainsFunc(flag.Args(), func(name string) bool {
-		return slices.Contains([]string{"purge", "election", "rule", "ageing"}, name)
-	})
+	needsSeed := slices.ContainsFunc(flag.Args(), func(name string) bool { return name == "purge" || name == "election" })
 	if slices.ContainsFunc(flag.Args(), isUnknown) || b.seedFileCount == 0 && (needsSeed || flag.NArg() == 0) ||
 		*configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
