@@ -18,7 +18,7 @@ func (b *benchmark) runAgeing(ctx context.Context) error {
 	}
 	defer admin.Close()
 	root, err := b.selectTree(ctx)
-	err = cmp.Or(err, b.timeManagers(ctx, "policy set, alone", b.count, b.newCommand(ctx, "policy", "set", root, "--retention", "60d").Run))
+	err = cmp.Or(err, b.timeManagers(ctx, "policy set, alone", b.count, b.newCommand(ctx, "policy", "set", "-q", root, "--retention", "60d").Run))
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (b *benchmark) runAgeing(ctx context.Context) error {
 			return err
 		}},
 		step{"policy set and expiry", func() error {
-			if err := b.newCommand(ctx, "policy", "set", root, "--retention", "1s").Run(); err != nil {
+			if err := b.newCommand(ctx, "policy", "set", "-q", root, "--retention", "1s").Run(); err != nil {
 				return err
 			}
 			return waitUntil(ctx, func() (bool, error) {

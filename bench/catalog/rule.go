@@ -42,11 +42,11 @@ func (b *benchmark) runRule(ctx context.Context) error {
 			if err == nil && rule.Files != int64(b.count) {
 				err = fmt.Errorf("the rule has pinned %d of %d files: %+v", rule.Files, b.count, rule.Gaps)
 			}
-			return err
+			return cmp.Or(err, b.waitForReplicas(ctx, owner, rule.TaskID))
 		}},
 		step{"withdrawal", func() error {
-			_, err := owner.RemoveRule(ctx, rule.ID)
-			return cmp.Or(err, waitForRules(func(rules []client.Rule) bool { return len(rules) == 0 }))
+			taskID, err := owner.RemoveRule(ctx, rule.ID)
+			return cmp.Or(err, waitForRules(func(rules []client.Rule) bool { return len(rules) == 0 }), b.waitForReplicas(ctx, owner, taskID))
 		}},
 	)
 }

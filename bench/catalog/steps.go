@@ -72,6 +72,14 @@ func waitForTaskFiles(ctx context.Context, owner *client.Client, taskID uint64, 
 	return err
 }
 
+// waitForReplicas waits until a task has copied or removed its replicas, unless those are on stub depots.
+func (b *benchmark) waitForReplicas(ctx context.Context, owner *client.Client, taskID uint64) (err error) {
+	if b.seedFileCount == 0 {
+		_, err = owner.WaitForTask(ctx, taskID, nil)
+	}
+	return err
+}
+
 // selectTree returns the seeded tree, which stub depots cannot copy, or else that of the scenario ingest. It sets b.count to its files.
 func (b *benchmark) selectTree(ctx context.Context) (root string, _ error) {
 	if root = "/ingest"; b.seedFileCount > 0 {

@@ -32,11 +32,7 @@ func (b *benchmark) runTask(ctx context.Context) error {
 		return err
 	}}
 	augmentRest := step{"augment, second half", func() error {
-		if b.seedFileCount > 0 {
-			return waitForTaskFiles(ctx, admin, taskID, b.count)
-		}
-		_, err := admin.WaitForTask(ctx, taskID, nil)
-		return err
+		return cmp.Or(waitForTaskFiles(ctx, admin, taskID, b.count), b.waitForReplicas(ctx, admin, taskID))
 	}}
 	if err := b.timeSteps(ctx, newIdleStep(ctx), augmentHalf, cancelAugment, augmentHalf, b.newElectionStep(ctx), augmentRest); err != nil {
 		return err

@@ -227,6 +227,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.runDepotRegistration,
 		m.newAnnouncer(config).Run,
 		m.catalog.RunClock,
+		m.catalog.RunPacer,
 		collector.New(m.catalog, m.depots, logger).Run,
 		m.auditor.Run,
 		m.maintenance.Run,

@@ -168,11 +168,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return &pb.CommandResult{Revision: entry.Index}, s.commitTransaction(t)
 	}
 
-	start := time.Now()
-	s.pacer.recordRequest(command.GetCaller().GetName(), start)
-	if isBulkCommand(command, len(entry.Command)) {
-		defer func() { s.pacer.recordBulkCommand(command, len(entry.Command), time.Since(start)) }()
-	}
+	defer func(start time.Time) { s.pacer.recordCommand(command, len(entry.Command), start, time.Now()) }(time.Now())
 	result, found, err := t.getResult(command)
 	if err != nil {
 		return nil, err
@@ -227,7 +223,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 
 // beginCommand selects the rules of a command's format.
 func (t *transaction) beginCommand(command *pb.Command) error {
-	t.proposeTime = command.GetProposeTimeUnixNanos()
+	t.proposeTime, t.batchDivisor = command.GetProposeTimeUnixNanos(), int(command.GetBatchDivisor())
 	t.space, t.isFormat1Command = command.GetSpace(), command.GetFormat() == 0
 	switch {
 	case command.GetFormat() > FormatVersion:

@@ -16,6 +16,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -82,6 +83,9 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	}
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
+	}
+	if isBackgroundCommand(command) && isPaced(ctx) {
+		command.BatchDivisor = uint32(c.store.pacer.getBatchDivisor(getQueueUser(command), time.Now()))
 	}
 	command.Format, command.ProposeTimeUnixNanos, command.ProposerId = FormatVersion, clock.Wall().UnixNano(), c.store.proposerID
 	encoded, err := proto.Marshal(command)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"reflect"
-	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/fairqueue"
@@ -29,12 +27,6 @@ const (
 	maxWaitersPerFlow              = 8192
 
 	minBulkCommandBytes = 32 << 10
-	// bulkTimeFactor gives a lone series of bulk commands a third of the time, so that most requests find none ahead of them.
-	bulkTimeFactor = 3
-	// loneUserDivisor lets a user who is alone have a longer backlog, which keeps a distant log busy.
-	loneUserDivisor = 3
-	// activityWindow is how long a user counts as active after a request.
-	activityWindow = 2 * time.Second
 )
 
 // isBulkCommand reports whether a command is one batch of a long operation.
@@ -54,11 +46,6 @@ func isBulkCommand(command *pb.Command, encodedSize int) bool {
 // getQueueUser returns the user whose turn a command takes, or "" for the managers' own work.
 func getQueueUser(command *pb.Command) string {
 	return cmp.Or(command.GetCaller().GetName(), command.GetAdvanceTask().GetOwner())
-}
-
-type userActivity struct {
-	user string
-	time time.Time
 }
 
 // commandFlow has a user's bulk commands or their small ones, so that an upload's heartbeats pass its batches.
@@ -83,9 +70,9 @@ func computeMinCost(encodedSize int) time.Duration {
 func (c *Catalog) proposeInTurn(ctx context.Context, command *pb.Command, encoded []byte) (consensus.Result, error) {
 	flow := commandFlow{user: getQueueUser(command), isBulk: isBulkCommand(command, len(encoded))}
 	cost := computeMinCost(len(encoded))
-	if flow.isBulk {
+	if isBackground := command.GetBatchDivisor() > 0; flow.isBulk || isBackground {
 		var delay time.Duration
-		delay, cost = c.store.pacer.scheduleCommand(command, len(encoded), time.Now())
+		delay, cost = c.store.pacer.scheduleCommand(command, len(encoded), isBackground, time.Now())
 		if err := wait.Sleep(ctx, delay); err != nil {
 			return consensus.Result{}, err
 		}
@@ -119,8 +106,8 @@ func proposeWhileValid(ctx context.Context, propose func() (consensus.Result, er
 // waitForReadBarrier waits for the turn of the authenticated peer of ctx, and then for a read barrier.
 func (c *Catalog) waitForReadBarrier(ctx context.Context) error {
 	peer := transport.GetPeer(ctx)
-	if !peer.Role.IsNode() {
-		c.store.pacer.recordRequest(peer.Name, time.Now())
+	if !peer.Role.IsNode() && isPaced(ctx) {
+		c.store.pacer.recordRead(peer.Name, time.Now())
 	}
 	release, err := c.reads.Acquire(ctx, peer.Name, 1)
 	if err != nil {
@@ -128,67 +115,4 @@ func (c *Catalog) waitForReadBarrier(ctx context.Context) error {
 	}
 	defer release()
 	return c.log.ReadBarrier(ctx)
-}
-
-// applyRate has sums over the recent bulk commands with one operation, in which older ones count less.
-type applyRate struct{ nanoseconds, byteCount float64 }
-
-// bulkPacer estimates the cost of bulk commands, and spaces out one user's series of them while other users are active.
-// A user who is alone gets the whole catalog, and so do several with bulk commands. It does no I/O, and is safe for concurrent use.
-type bulkPacer struct {
-	mutex sync.Mutex
-	// recent has the last activity of the two users who were active last, the latest first.
-	recent    [2]userActivity
-	rates     map[reflect.Type]applyRate // by operation
-	bulkUser  string                     // of the last command that was scheduled
-	nextStart time.Time                  // of that user's next one
-}
-
-// recordRequest notes a read at this manager, or a command from any.
-func (p *bulkPacer) recordRequest(user string, now time.Time) {
-	if user == "" {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.recent[0].user != user {
-		p.recent[1] = p.recent[0]
-	}
-	p.recent[0] = userActivity{user, now}
-}
-
-func (p *bulkPacer) recordBulkCommand(command *pb.Command, encodedSize int, applyTime time.Duration) {
-	const decay = 0.75
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.rates == nil {
-		p.rates = map[reflect.Type]applyRate{}
-	}
-	operation := reflect.TypeOf(command.GetOperation())
-	p.rates[operation] = applyRate{decay*p.rates[operation].nanoseconds + float64(applyTime), decay*p.rates[operation].byteCount + float64(encodedSize)}
-}
-
-// scheduleCommand returns how long a bulk command must wait before it queues, and its cost.
-func (p *bulkPacer) scheduleCommand(command *pb.Command, encodedSize int, now time.Time) (delay, cost time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	user, rate := getQueueUser(command), p.rates[reflect.TypeOf(command.GetOperation())]
-	cost = max(computeMinCost(encodedSize), time.Duration(rate.nanoseconds*float64(encodedSize)/max(1, rate.byteCount)))
-	other := p.recent[0]
-	if other.user == user {
-		other = p.recent[1]
-	}
-	if now.Sub(other.time) > activityWindow {
-		if cost < maxFlowBacklog { // a longer command outlasts a round of consensus by itself
-			cost /= loneUserDivisor
-		}
-		return 0, cost
-	}
-	// The pages of tasks and the copies that they cause are one series. As two, they would get the whole catalog.
-	if user = command.GetCaller().GetName(); user == p.bulkUser {
-		delay = min(max(0, p.nextStart.Sub(now)), activityWindow)
-	}
-	// The limit keeps one slow command, as during a disk stall, from delaying its successors for long.
-	p.bulkUser, p.nextStart = user, now.Add(delay+min(maxBacklog, bulkTimeFactor*cost))
-	return delay, cost
 }

@@ -16,7 +16,7 @@ func (r *reader) ScanGarbage() Scan[exnode.ContentID] {
 }
 
 func (t *transaction) collectGarbage(command *pb.CollectGarbageCommand) (*pb.CollectGarbageResult, error) {
-	result, extentBudget := &pb.CollectGarbageResult{}, BatchLimit
+	result, extentBudget := &pb.CollectGarbageResult{}, t.shrinkBatch(BatchLimit)
 	for _, id := range command.GetContents() {
 		extentCount, more, err := t.collectContent(exnode.ContentID(id), extentBudget)
 		if more || err != nil {

@@ -128,7 +128,7 @@ func (e PolicyEditor) planPage(files Scan[File], onlineSiteNames []string) (page
 		if err != nil {
 			return page, err
 		}
-		if rowCount >= policyBatchSize {
+		if rowCount >= int64(e.reader.shrinkBatch(policyBatchSize)) {
 			page.nextCursor = file.Path
 			break
 		}

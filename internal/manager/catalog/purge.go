@@ -189,7 +189,7 @@ func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashR
 			return result, err
 		}
 		itemCount++
-		if itemCount > BatchLimit {
+		if itemCount > t.shrinkBatch(BatchLimit) {
 			result.More = true
 			break
 		}
@@ -235,7 +235,7 @@ func (r *reader) IsAwaitingCollection(id exnode.ContentID) (bool, error) {
 
 // collectEntries deletes one batch of the entries of purged trees.
 func (t *transaction) collectEntries() error {
-	budget := BatchLimit
+	budget := t.shrinkBatch(BatchLimit)
 	_, err := t.deleteChildren(newRootEntry(purgedDirectory), &budget)
 	return err
 }

@@ -18,6 +18,7 @@ type reader struct {
 	// Only a transaction has these.
 	changedDirectories map[DirectoryID]*Directory // nil for one that has been deleted
 	storedDirectories  map[DirectoryID]*Directory // those that have been read; changedDirectories takes precedence
+	batchDivisor       int                        // as in [pb.Command]
 	// editedMarks is used only by a transaction, until settleMarks writes or clears them.
 	editedMarks map[markID]*pb.MarkRecord
 }

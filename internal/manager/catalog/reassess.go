@@ -39,7 +39,7 @@ func (t *transaction) reassessExtents(command *pb.ReassessExtentsCommand) error 
 			t.deleteRow(newKey(tableUnsettled).withExtent(id))
 		}
 	}
-	return t.reassessBatch(policyBatchSize)
+	return t.reassessBatch(t.shrinkBatch(policyBatchSize))
 }
 
 // reassessChanged queues saved contents for reassessment, and runs one batch. The
@@ -52,7 +52,7 @@ func (t *transaction) reassessChanged(contents []Content) error {
 	extents := t.NewExtentReader()
 	defer extents.Close()
 	slices.SortFunc(contents, func(a, b Content) int { return cmp.Compare(a.ID, b.ID) })
-	budget := policyBatchSize
+	budget := t.shrinkBatch(policyBatchSize)
 	for _, content := range contents {
 		if len(content.rulePins) > 0 && len(content.Policy.ExcludedSites) > 0 && content.Path != "" {
 			t.recheckedPaths = append(t.recheckedPaths, content.Path)

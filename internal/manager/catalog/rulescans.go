@@ -174,7 +174,7 @@ func (t *transaction) advanceScan(current rule, scan *pb.RuleRecord_Scan, task *
 	}
 	firstCount := scan.GetEntryCount()
 	for entry, err := range t.scanTree(root, walk) {
-		if err == nil && t.budget.rowCount > ruleStepRows && scan.GetEntryCount() > firstCount {
+		if err == nil && t.budget.rowCount > t.shrinkBatch(ruleStepRows) && scan.GetEntryCount() > firstCount {
 			scan.Cursor = []byte(entry.SortKey())
 			break
 		} else if err == nil {

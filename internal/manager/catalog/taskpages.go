@@ -125,7 +125,7 @@ func (r *reader) planTaskPage(task *pb.TaskRecord, root Entry, cursor []byte, on
 		if sortKey >= start { // the cursor's ancestors do not count, but other directories and skipped files do
 			entryCount++
 		}
-		if entryCount > taskPageEntries {
+		if entryCount > r.shrinkBatch(taskPageEntries) {
 			nextKey = sortKey
 		}
 		return sortKey, nextKey == ""
@@ -270,7 +270,7 @@ func (t *transaction) recordTaskPage(task *pb.TaskRecord, page policyPage) {
 
 // forgetTaskContents deletes one page of a task's rows, and stores the task. If that is being cancelled, it withdraws their additions.
 func (t *transaction) forgetTaskContents(task *pb.TaskRecord) error {
-	rows, hasMore, err := Collect(t.scanTaskContents(task.GetId(), exnode.ContentID(task.GetNextContentId())), taskPageEntries)
+	rows, hasMore, err := Collect(t.scanTaskContents(task.GetId(), exnode.ContentID(task.GetNextContentId())), t.shrinkBatch(taskPageEntries))
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,8 @@ import (
 // passInterval is the pause between passes. It batches the removals of a busy cluster.
 const passInterval = 200 * time.Millisecond
 
-// expiryBatchSize keeps a command, which other requests wait for, to a few milliseconds.
-const expiryBatchSize = 128
+// expiryBatchSize is below [catalog.BatchLimit], because a move to the trash costs several deletions.
+const expiryBatchSize = 256
 
 // DepotClient is the part of [depotclient.Client] that a Collector uses.
 type DepotClient interface {
@@ -78,7 +78,7 @@ func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(co
 }
 
 func (c *Collector) expireFiles(ctx context.Context, view *catalog.View) error {
-	return forEachBatch(view.ScanExpired(), expiryBatchSize, func(contents []uint64) error {
+	return c.forEachBatch(ctx, view.ScanExpired(), expiryBatchSize, func(contents []uint64) error {
 		command, err := c.expiry.PlanCommand(view, contents)
 		if err == nil {
 			_, err = c.catalog.Propose(ctx, command)
@@ -114,7 +114,7 @@ func (c *Collector) deleteEntries(ctx context.Context, _ *catalog.View) error {
 }
 
 func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error {
-	return forEachBatch(view.ScanGarbage(), catalog.BatchLimit, func(contents []uint64) error {
+	return c.forEachBatch(ctx, view.ScanGarbage(), catalog.BatchLimit, func(contents []uint64) error {
 		for len(contents) > 0 {
 			command := &pb.CollectGarbageCommand{Contents: contents}
 			result, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
@@ -127,13 +127,13 @@ func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error
 	})
 }
 
-func forEachBatch(scan catalog.Scan[exnode.ContentID], batchSize int, process func(contents []uint64) error) error {
+func (c *Collector) forEachBatch(ctx context.Context, scan catalog.Scan[exnode.ContentID], fullSize int, process func([]uint64) error) error {
 	var batch []uint64
 	for id, err := range scan {
 		if err != nil {
 			return err
 		}
-		if batch = append(batch, uint64(id)); len(batch) == batchSize {
+		if batch = append(batch, uint64(id)); len(batch) >= c.catalog.ShrinkBatch(ctx, fullSize) {
 			if err := process(batch); err != nil {
 				return err
 			}

@@ -161,18 +161,19 @@ func (r *Reconciler) listCopies(ctx, confirmCtx context.Context, batch *copyBatc
 		_, _ = r.config.Depots.Refresh(requestCtx, batch.target.Depot, listTargetKeys(items), lease) // the next tick retries
 	})()
 	defer cancel()
+	unlisted := items
 	for range maxCommitAttempts {
 		view := r.config.Catalog.OpenLocalView()
 		confirmedAt := view.Time()
 		view.Close()
-		deadline, err := r.confirmCopies(confirmCtx, batch, items)
+		deadline, err := r.confirmCopies(confirmCtx, batch, unlisted)
 		if err != nil && confirmCtx.Err() != nil { // the target is not at fault
 			return nil, commitErr
 		} else if err != nil {
 			return err, commitErr
 		}
 		batch.isConfirmed.Store(true)
-		if commitErr = r.commitCopies(ctx, batch, items, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
+		if unlisted, commitErr = r.commitCopies(ctx, batch, unlisted, confirmedAt, deadline); connect.CodeOf(commitErr) != connect.CodeAborted {
 			break
 		}
 	}
@@ -202,25 +203,31 @@ func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items 
 	return refreshed.Deadline, err
 }
 
+// commitCopies returns the items that it may not have committed.
 func (r *Reconciler) commitCopies(
 	ctx context.Context, batch *copyBatch, items []copyItem, confirmedAt catalog.Time, deadline time.Time,
-) error {
+) ([]copyItem, error) {
 	// At least half of the lease is left for the first sweep.
-	command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(min(batch.lease, time.Until(deadline)) / 2)}
-	for _, item := range items {
-		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
-			Replica:        item.extent.EncodeReplicaReference(catalog.DepotNumber(batch.target.Number), item.targetKey),
-			Digest:         item.extent.Digest[:],
-			UnlessExcluded: item.isDroppedByTrim,
-		})
-	}
-	command.Confirmation = r.config.Resolver.EncodeLease(catalog.DepotNumber(batch.target.Number), deadline)
+	validity, target := min(batch.lease, time.Until(deadline))/2, catalog.DepotNumber(batch.target.Number)
+	confirmation := r.config.Resolver.EncodeLease(target, deadline)
 	if err := r.commitSlots.Acquire(ctx, int64(len(items))); err != nil {
-		return err
+		return items, err
 	}
 	defer r.commitSlots.Release(int64(len(items)))
-	_, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
-	return err
+	if slices.ContainsFunc(items, func(item copyItem) bool { return item.task.priority.isRepair() }) {
+		ctx = catalog.WithoutPacing(ctx)
+	}
+	return catalog.ProposeInBatches(ctx, r.config.Catalog, items, maxBatchItems, func(part []copyItem) *pb.Command {
+		command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(validity), Confirmation: confirmation}
+		for _, item := range part {
+			command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
+				Replica:        item.extent.EncodeReplicaReference(target, item.targetKey),
+				Digest:         item.extent.Digest[:],
+				UnlessExcluded: item.isDroppedByTrim,
+			})
+		}
+		return &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}}
+	})
 }
 
 func listTargetKeys(items []copyItem) []exnode.ManageKey {

@@ -123,7 +123,11 @@ func findUnreachableDepots(extents []exnode.Extent) map[exnode.DepotID]bool {
 func (r *Reconciler) removeSurplus(ctx context.Context, batch *removalBatch, survivors []exnode.Extent) error {
 	ctx, cancel := context.WithTimeout(ctx, removalValidity) // catalog time stands still without a quorum
 	defer cancel()
-	removal, marks := &pb.RemoveReplicasCommand{ExpiryTime: int64(r.confirmSurvivors(ctx, batch, survivors))}, &pb.MarkReplicasCommand{}
+	if batch.class == removalUrgent {
+		ctx = catalog.WithoutPacing(ctx)
+	}
+	expiryTime, marks := int64(r.confirmSurvivors(ctx, batch, survivors)), &pb.MarkReplicasCommand{}
+	var removals []*pb.RemoveReplicasCommand_Removal
 	for index, observed := range survivors {
 		item := batch.items[index]
 		if !item.hasAllSurvivors(observed) {
@@ -131,7 +135,7 @@ func (r *Reconciler) removeSurplus(ctx context.Context, batch *removalBatch, sur
 		}
 		r.removedReplicas.Add(float64(len(item.surplus)))
 		if !item.isBelowK {
-			removal.Removals = append(removal.Removals, &pb.RemoveReplicasCommand_Removal{
+			removals = append(removals, &pb.RemoveReplicasCommand_Removal{
 				Extent:        item.survivors.EncodeReference(),
 				PolicyVersion: uint64(item.policyVersion),
 				RemovedKeys:   encodeKeys(item.surplus),
@@ -144,10 +148,12 @@ func (r *Reconciler) removeSurplus(ctx context.Context, batch *removalBatch, sur
 				&pb.MarkReplicasCommand_Mark{Replica: item.survivors.EncodeReplicaReference(replica.Depot, replica.Key), State: pb.ReplicaState_REPLICA_STATE_ABSENT})
 		}
 	}
-	var removalErr, markErr error
-	if len(removal.Removals) > 0 {
-		_, removalErr = r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RemoveReplicas{RemoveReplicas: removal}})
+	newCommand := func(part []*pb.RemoveReplicasCommand_Removal) *pb.Command {
+		command := &pb.RemoveReplicasCommand{ExpiryTime: expiryTime, Removals: part}
+		return &pb.Command{Operation: &pb.Command_RemoveReplicas{RemoveReplicas: command}}
 	}
+	_, removalErr := catalog.ProposeInBatches(ctx, r.config.Catalog, removals, maxRemovalExtents, newCommand)
+	var markErr error
 	if len(marks.Marks) > 0 {
 		_, markErr = r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: marks}})
 	}

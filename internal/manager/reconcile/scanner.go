@@ -124,7 +124,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	result.shortages, result.overloadedSites = shortages.listShortages(current.space), budget.overloadedSites
 	if err == nil && len(settled) > 0 {
 		result.foundWork = true
-		err = d.reassessExtents(ctx, settled)
+		_, err = catalog.ProposeInBatches(ctx, d.config.Catalog, settled, scanBatchSize, newReassessCommand)
 	}
 	return result, err
 }
@@ -191,7 +191,7 @@ func (r *Reconciler) runReassessment(ctx context.Context) {
 		isNeeded, err := view.NeedsReassessment()
 		view.Close()
 		if isNeeded {
-			err = r.reassessExtents(ctx, nil)
+			_, err = r.config.Catalog.Propose(ctx, newReassessCommand(nil))
 		}
 		if (!isNeeded || err != nil) && wait.Sleep(ctx, pollInterval) == nil && err != nil {
 			r.config.Logger.Warn("cannot apply a policy change to its extents", "error", err)
@@ -199,8 +199,6 @@ func (r *Reconciler) runReassessment(ctx context.Context) {
 	}
 }
 
-func (r *Reconciler) reassessExtents(ctx context.Context, extents []*pb.ExtentReference) error {
-	command := &pb.ReassessExtentsCommand{Extents: extents}
-	_, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ReassessExtents{ReassessExtents: command}})
-	return err
+func newReassessCommand(extents []*pb.ExtentReference) *pb.Command {
+	return &pb.Command{Operation: &pb.Command_ReassessExtents{ReassessExtents: &pb.ReassessExtentsCommand{Extents: extents}}}
 }

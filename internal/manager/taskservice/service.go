@@ -71,7 +71,7 @@ func (s Service) CancelTask(ctx context.Context, request *pb.CancelTaskRequest) 
 func (s Service) GetTask(ctx context.Context, request *pb.GetTaskRequest) (*pb.GetTaskResponse, error) {
 	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	view, err := s.Catalog.OpenView(ctx)
+	view, err := s.Catalog.OpenView(catalog.WithoutPacing(ctx))
 	for ; err == nil; view, err = s.Catalog.OpenStaleView(ctx) {
 		task, err := view.RequireTask(request.GetId())
 		if err != nil || task.GetRevision() != request.GetKnownRevision() || pollCtx.Err() != nil {

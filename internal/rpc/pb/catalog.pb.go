@@ -31,6 +31,8 @@ type Command struct {
 	Space                *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`                                                                // set if the command can take depot space; admission is skipped without it
 	ProposeTimeUnixNanos int64                  `protobuf:"varint,7,opt,name=propose_time_unix_nanos,json=proposeTimeUnixNanos,proto3" json:"propose_time_unix_nanos,omitempty"` // by the proposer's wall clock; no lease or timeout depends on it
 	ProposerId           uint64                 `protobuf:"fixed64,342,opt,name=proposer_id,json=proposerId,proto3" json:"proposer_id,omitempty"`                                // random for each start of a manager; it selects the one that logs the command
+	BatchDivisor         uint32                 `protobuf:"varint,382,opt,name=batch_divisor,json=batchDivisor,proto3" json:"batch_divisor,omitempty"`                           // set for background work, whose batches are smaller by this factor
+	ActiveUsers          []string               `protobuf:"bytes,383,rep,name=active_users,json=activeUsers,proto3" json:"active_users,omitempty"`                               // those who have just read at the proposer
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Configure
@@ -160,6 +162,20 @@ func (x *Command) GetProposerId() uint64 {
 		return x.ProposerId
 	}
 	return 0
+}
+
+func (x *Command) GetBatchDivisor() uint32 {
+	if x != nil {
+		return x.BatchDivisor
+	}
+	return 0
+}
+
+func (x *Command) GetActiveUsers() []string {
+	if x != nil {
+		return x.ActiveUsers
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -4895,7 +4911,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xca\x1e\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x18depotfs/v1/outputs.proto\x1a\x18depotfs/v1/renewal.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/rules.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/tasks.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x94\x1f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -4904,7 +4920,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x125\n" +
 	"\x17propose_time_unix_nanos\x18\a \x01(\x03R\x14proposeTimeUnixNanos\x12 \n" +
 	"\vproposer_id\x18\xd6\x02 \x01(\x06R\n" +
-	"proposerId\x124\n" +
+	"proposerId\x12$\n" +
+	"\rbatch_divisor\x18\xfe\x02 \x01(\rR\fbatchDivisor\x12\"\n" +
+	"\factive_users\x18\xff\x02 \x03(\tR\vactiveUsers\x124\n" +
 	"\tconfigure\x18\n" +
 	" \x01(\v2\x14.depotfs.v1.SettingsH\x00R\tconfigure\x12C\n" +
 	"\fadvance_time\x18\v \x01(\v2\x1e.depotfs.v1.AdvanceTimeCommandH\x00R\vadvanceTime\x12L\n" +
