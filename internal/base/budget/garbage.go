@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
@@ -31,13 +32,23 @@ func (b Budget) ConfigureServer(garbageBytes uint64) {
 	followLiveHeap(garbageBytes, defaultGarbagePercent)
 }
 
+var isFullGarbageAllowed atomic.Bool
+
+// AllowFullGarbage lets a server with a small heap have all of its garbageBytes, from the next collection on. It is for the
+// duration of steady background work, which otherwise causes several collections a second, each of which delays requests.
+func AllowFullGarbage(isAllowed bool) { isFullGarbageAllowed.Store(isAllowed) }
+
 func followLiveHeap(garbageBytes uint64, maxPercent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(liveHeap)
-	debug.SetGCPercent(chooseGarbagePercent(liveHeap[0].Value.Uint64(), garbageBytes, maxPercent))
+	percentLimit := maxPercent
+	if isFullGarbageAllowed.Load() {
+		percentLimit = math.MaxInt
+	}
+	debug.SetGCPercent(chooseGarbagePercent(liveHeap[0].Value.Uint64(), garbageBytes, percentLimit))
 	// An object with a pointer is not batched with others, so the next collection frees it.
 	runtime.AddCleanup(new(*byte), func(struct{}) { followLiveHeap(garbageBytes, maxPercent) }, struct{}{})
 }

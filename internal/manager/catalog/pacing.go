@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -26,6 +27,9 @@ const (
 	loneUserDivisor = 3
 	// activityWindow is how long a user counts as active after a request.
 	activityWindow = 2 * time.Second
+	reportInterval = activityWindow / 4
+	// minSteadyCommands is the number of small batches in a reportInterval from which their garbage delays requests.
+	minSteadyCommands = 20
 )
 
 type unpacedKey struct{}
@@ -70,9 +74,10 @@ func ProposeInBatches[T any](ctx context.Context, c *Catalog, items []T, fullSiz
 // RunPacer measures the time of a read, until ctx ends. While there is background work, it also tells
 // the leader of the users who read at this manager, since their requests reach no other.
 func (c *Catalog) RunPacer(ctx context.Context) {
-	for wait.Sleep(ctx, activityWindow/4) == nil {
+	for wait.Sleep(ctx, reportInterval) == nil {
 		start := time.Now()
-		readers, hasWork := c.store.pacer.takeReaders(start)
+		readers, smallBatchCount, hasWork := c.store.pacer.endInterval(start)
+		budget.AllowFullGarbage(smallBatchCount >= minSteadyCommands)
 		if (hasWork || c.IsLeader()) && c.log.ReadBarrier(ctx) == nil { // a follower may lead next
 			c.store.pacer.recordReadTime(time.Since(start))
 		}
@@ -97,13 +102,15 @@ type bulkPacer struct {
 	mutex sync.Mutex
 	// recent has the last activity of the two users who were active last, the latest first.
 	recent    [2]userActivity
-	readers   []string                   // up to two users who have read at this manager since takeReaders
 	readTimes [2]time.Duration           // the last two, so that one stall does not count
 	rates     map[reflect.Type]applyRate // by operation
 	bulkUser  string                     // of the last command of a user that was scheduled
 	// The earliest starts of that user's next command, and of the next background command.
 	nextUserStart, nextBackgroundStart time.Time
 	lastBackgroundTime                 time.Time
+	// Since endInterval: up to two users who have read at this manager, and the background commands that were shrunk.
+	readers         []string
+	smallBatchCount int
 }
 
 // recordActivity requires the mutex.
@@ -129,11 +136,11 @@ func (p *bulkPacer) recordRead(user string, now time.Time) {
 	}
 }
 
-func (p *bulkPacer) takeReaders(now time.Time) (readers []string, hasBackgroundWork bool) {
+func (p *bulkPacer) endInterval(now time.Time) (readers []string, smallBatchCount int, hasBackgroundWork bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	readers, p.readers = p.readers, nil
-	return readers, now.Sub(p.lastBackgroundTime) <= activityWindow
+	readers, smallBatchCount, p.readers, p.smallBatchCount = p.readers, p.smallBatchCount, nil, 0
+	return readers, smallBatchCount, now.Sub(p.lastBackgroundTime) <= activityWindow
 }
 
 func (p *bulkPacer) recordReadTime(duration time.Duration) {
@@ -151,7 +158,9 @@ func (p *bulkPacer) recordCommand(command *pb.Command, encodedSize int, start, e
 		p.recordActivity(user, end)
 	}
 	if p.recordActivity(command.GetCaller().GetName(), end); isBackgroundCommand(command) {
-		p.lastBackgroundTime = end
+		if p.lastBackgroundTime = end; command.GetBatchDivisor() > 1 {
+			p.smallBatchCount++
+		}
 	} else if !isBulkCommand(command, encodedSize) {
 		return
 	}
