@@ -121,6 +121,9 @@ func redactTask(access *catalog.Access, task *pb.TaskRecord) error {
 	if progress.LostExtents = nil; progress.GetErrorMessage() != "" {
 		progress.ErrorMessage = fmt.Sprintf("the task has failed; only %s and admins see why", task.GetOwner())
 	}
+	if progress.GetWaitReason() != "" && task.GetState() < pb.TaskState_TASK_STATE_RUNNING { // a refusal, which may name any file
+		progress.WaitReason = "waiting for space, sites or quota"
+	}
 	isVisible, err := access.MaySeePath(string(task.GetPath()), "/")
 	if entry, found, _ := access.GetEntry(string(task.GetPath())); !isVisible || !found || !access.MayRead(entry) {
 		task.Path, task.Checked, task.Applied = nil, nil, nil

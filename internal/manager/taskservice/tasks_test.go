@@ -3,6 +3,7 @@ package taskservice
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -145,4 +146,16 @@ func TestDrainDoesNotEndDuringTheHold(t *testing.T) {
 	require.Equal(t, pb.TaskState_TASK_STATE_DONE, f.waitForTask(startDrain(), "the drain has ended", catalog.HasTaskEnded).GetState())
 	f.Catalog.StartEpoch()
 	f.requireFailure(startDrain(), connect.CodeFailedPrecondition)
+}
+
+func TestRefusalOfAWaitingTaskNamesNoFileToOthers(t *testing.T) {
+	view := startFixture(t, 1<<20).Catalog.GetView()
+	for user, isPathShown := range map[string]bool{"mira": true, "noor": false} {
+		task := &pb.TaskRecord{
+			Owner: "mira", Path: []byte("/run"), State: pb.TaskState_TASK_STATE_APPLYING,
+			Progress: &pb.TaskProgress{WaitReason: `only 3 are online and not excluded from "/run/private/file" by a trim`},
+		}
+		require.NoError(t, redactTask(view.NewAccess(&pb.Caller{Name: user}), task))
+		require.Equal(t, isPathShown, strings.Contains(task.GetProgress().GetWaitReason(), "/run/private"), user)
+	}
 }
