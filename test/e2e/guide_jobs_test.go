@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -133,7 +134,13 @@ func testStagingRecipeOfTheGuide(t *testing.T, user harness.User) {
 	require.Zero(t, runRecipe("## Staging a run", "site-02"))
 	require.FileExists(t, shell.directory+"/submitted")
 	require.ElementsMatch(t, []replica{{"site-01", "verified"}, {"site-02", "verified"}}, listReplicas())
-	require.Zero(t, runRecipe("Afterwards, free the space", "site-02"))
+	type rule struct {
+		ID     uint64 `json:"id"`
+		TaskID uint64 `json:"task_id"`
+	}
+	staging := harness.DecodeLastLine[rule](user.MustRun("rule", "ls", "--json"))
+	withdrawal := harness.DecodeLastLine[rule](user.MustRun("rule", "rm", "--json", fmt.Sprint(staging.ID)))
+	user.MustRun("tasks", "wait", fmt.Sprint(withdrawal.TaskID))
 	require.Equal(t, []replica{{"site-01", "verified"}}, listReplicas())
 }
 

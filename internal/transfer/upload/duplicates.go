@@ -3,9 +3,11 @@ package upload
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -27,11 +29,14 @@ func (p *pipeline) startDuplicateCheck() (stop func()) {
 	if p.isSharded() || p.options.PartCount > 0 || len(p.upload.Selection) > 0 {
 		return func() {}
 	}
-	finished := make(chan struct{})
-	timer := time.AfterFunc(duplicateCheckDelay, func() {
-		defer close(finished)
-		if at := p.getProgress(); p.watch == nil && at.TotalBytes-at.Bytes < minDuplicateBytes && at.TotalFiles-at.Files < minDuplicateFiles {
-			return
+	var checker sync.WaitGroup
+	checker.Go(func() {
+		for isDue := false; !isDue; { // a slow scan finds the work late
+			if wait.Sleep(p.ctx, duplicateCheckDelay) != nil {
+				return
+			}
+			at := p.getProgress()
+			isDue = p.watch != nil || at.TotalBytes-at.Bytes >= minDuplicateBytes || at.TotalFiles-at.Files >= minDuplicateFiles
 		}
 		listed, _ := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)}) // only the notice depends on it
 		uploads := listed.GetUploads()
@@ -45,8 +50,7 @@ func (p *pipeline) startDuplicateCheck() (stop func()) {
 		}
 	})
 	return func() {
-		if p.cancel(nil); !timer.Stop() {
-			<-finished
-		}
+		p.cancel(nil)
+		checker.Wait()
 	}
 }
