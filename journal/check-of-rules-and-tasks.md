@@ -31,7 +31,7 @@ killed write to a pipe can end anywhere. The exit status remains the proof. Afte
 ## Open
 
 - A pin to a full site purges the trash that has a replica there, each item as a whole, however much room the other sites have. Augments always did. Rules repeat it unattended, and
-  leave their replicas in the trash. About one restore in eight found its item gone. Dropping a trashed file's replicas above k first would spare some.
+  leave their replicas in the trash. About one restore in ten found its item gone. Dropping a trashed file's replicas above k first would spare some.
 - The copies that a rule needs for new files are in no task, so neither `tasks ls` nor `status` counts them. `du --by-site` shows what has arrived.
 - The first `put` under a rule for a new site of 2 MB/s took 7.9 s instead of 0.6, and the next two 3.4 and 2.1. Later ones took at most 0.3 s longer than without the rule.
 - A restore of the catalog brings back a retention that was removed after the backup.
