@@ -231,7 +231,9 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 // isUnconfirmedAt reports whether b replaces a replica that a manager could not confirm at an unpinned site. The other depots there
 // may be as slow, and each attempt at them would cost the manager's whole timeout.
 func (s *Scheduler) isUnconfirmedAt(b *batch, site exnode.Site) bool {
-	isUnconfirmed := func(source exnode.Replica) bool { return source.Depot.Site == site && source.State == exnode.StateUnreachable }
+	isUnconfirmed := func(source exnode.Replica) bool {
+		return source.Depot.Site == site && source.State == exnode.StateUnreachable
+	}
 	return slices.ContainsFunc(b.extents[0].Sources, isUnconfirmed) && !slices.Contains(s.config.Policy.PinnedSites, site)
 }
 
