@@ -84,6 +84,14 @@ func (b *copyBatch) estimateRemainingTime(maxSilence time.Duration) time.Duratio
 	}
 }
 
+// getStallTime returns how long the batch has waited for its next block.
+func (b *copyBatch) getStallTime() time.Duration {
+	if !b.isReceiving() {
+		return 0
+	}
+	return time.Since(b.startedAt) - time.Duration(b.progressAge.Load())
+}
+
 // reviewBatches finds the slow batches and queues their hedges. It cancels those that are of no more use.
 func (r *round) reviewBatches() {
 	repairWindow := r.snapshot.view.Settings().RepairWindow
@@ -239,10 +247,10 @@ func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace ur
 			return copyTime <= min(allowedTime, max(r.pacer.repairTime, averagingTime))
 		}, func(exnode.Depot) bool { return true }
 	}
-	rivalTime, sourceWait := never, time.Duration(0)
+	rivalTime, stallTime, sourceWait := never, never, time.Duration(0)
 	for _, rival := range r.batchesByExtent[extent.ExtentID] {
 		if !rival.isTrial {
-			rivalTime = min(rivalTime, rival.remainingTime)
+			rivalTime, stallTime = min(rivalTime, rival.remainingTime), min(stallTime, rival.getStallTime())
 		}
 		if !rival.isTrial && !pace.isOverdue { // its rate says little until it has run for as long as the hedge would
 			rivalTime = min(rivalTime, minSpeedup*time.Since(rival.startedAt))
@@ -255,6 +263,11 @@ func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace ur
 		copyTime, isKnown := estimate(depot)
 		if !pace.isOverdue { // the links may be the cause
 			link := r.pacer.getLink(depot.Site)
+			// A connection can stay in its retransmission backoff long after the links have emptied. The depot's last copy shared them.
+			if load := r.pacer.getDepotLoad(depot); stallTime >= averagingTime && link.inbound.queuedCost == 0 && load.batchCount == 0 &&
+				float64(minSpeedup*extent.Length) <= load.inbound.peakRate*stallTime.Seconds() && sourceWait <= stallTime {
+				return true
+			}
 			copyTime = max(copyTime, sourceWait, link.inbound.estimateWait(extent.Length))
 			if minSpeedup*link.inbound.getRate() > link.inbound.peakRate &&
 				slices.ContainsFunc(r.batchesByExtent[extent.ExtentID], func(rival *copyBatch) bool { return rival.link == link }) {

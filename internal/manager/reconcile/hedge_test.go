@@ -60,6 +60,21 @@ func TestRepairIsHedgedOnlyIfItWouldMissTheWindow(t *testing.T) {
 	}
 }
 
+func TestStalledCopyIsHedgedAtAnIdleDepotWhoseLastCopySharedItsLink(t *testing.T) {
+	for silence, expectedCount := range map[time.Duration]int{time.Second: 0, 5 * time.Second: 1} {
+		t.Run(silence.String(), func(t *testing.T) {
+			f, d, stalled := planOneRepair(t)
+			for _, next := range f.Depots {
+				load := d.pacer.getDepotLoad(next.Depot)
+				load.inbound.peakRate, d.pacer.getLink(next.Site).outbound.peakRate = 1e6, 1e6
+				load.lastCopy = copySample{stalled.byteCount, time.Minute, time.Now()}
+			}
+
+			require.Len(t, f.planCopiesAfter(d, stalled, 20*time.Second, 0.5, silence), expectedCount)
+		})
+	}
+}
+
 func TestHedgeThatGainsNothingIsCancelledAndTheNextWaits(t *testing.T) {
 	f, d, slow := planOneRepair(t)
 	hedge, isCancelled := f.planCopiesAfter(d, slow, time.Hour, 0.1, 0)[0], false
