@@ -61,6 +61,7 @@ type Extent struct {
 	SentLength int64
 
 	job           *Job
+	advanceBytes  int64              // of SentLength, which duplicates have reported before the first hop ended
 	hashes        exnode.BlockHashes // set if it is sent in ranges
 	reportedBytes int64              // to Job.OnProgress
 	hasFailedPull bool               // Sources did not deliver it the last time

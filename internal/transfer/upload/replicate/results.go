@@ -65,11 +65,8 @@ func (s *Scheduler) applyOutcomes(h *hop, outcomes []outcome) (err error) {
 	var sentBytes, repeatedBytes int64
 	for index, extent := range h.extents {
 		result := &outcomes[index]
-		if !h.isDuplicate {
-			sentLength := max(extent.SentLength, min(result.readBytes, extent.Length))
-			sentBytes, repeatedBytes = sentBytes+result.readBytes, repeatedBytes+result.readBytes-(sentLength-extent.SentLength)
-			extent.SentLength = sentLength
-		}
+		sent, repeated := extent.recordSent(result.readBytes, h.isDuplicate)
+		sentBytes, repeatedBytes = sentBytes+sent, repeatedBytes+repeated
 		if dataErr := cmp.Or(result.dataErr, extent.setDigest(result.digest)); dataErr != nil {
 			s.failJob(extent.job, dataErr)
 		}
@@ -83,6 +80,18 @@ func (s *Scheduler) applyOutcomes(h *hop, outcomes []outcome) (err error) {
 	}
 	s.config.OnSent(sentBytes, repeatedBytes)
 	return err
+}
+
+// recordSent returns the bytes to report for a hop that has read readBytes of the extent, and how many of them are repeats.
+// A duplicate reports only what no hop has sent before, because the first hop may be cancelled before it has sent that.
+func (e *Extent) recordSent(readBytes int64, isDuplicate bool) (sentBytes, repeatedBytes int64) {
+	newBytes := max(0, min(readBytes, e.Length)-e.SentLength)
+	if e.SentLength += newBytes; isDuplicate {
+		e.advanceBytes += newBytes
+		return newBytes, 0
+	}
+	repeatedBytes, e.advanceBytes = max(0, readBytes-newBytes-e.advanceBytes), 0
+	return newBytes + repeatedBytes, repeatedBytes
 }
 
 func (s *Scheduler) applySourceErrors(extent *Extent, result *outcome) {
