@@ -6,12 +6,13 @@ import (
 )
 
 // A site's measured rate is only a lower bound, and a site that seems slow gets too little to show more. So a long upload assumes
-// a rising rate for each site whose queue is no longer than usual, until the queue grows or the site is as fast as an unknown one.
+// a rising rate for each site whose queue is short, until the queue grows or the site is as fast as an unknown one.
 const (
 	// The assumed rate doubles in probePeriod. That doubles for each probe in a row that has raised the rate by less than minProbeGain.
 	probePeriod, minProbeGain = time.Second, 1.5
-	// A queue is long at longQueueFactor times the mean of the sites, in seconds at their measured rates.
-	longQueueFactor = 1.5
+	// A queue is short up to shortQueueFactor times the mean of the sites, in seconds at their measured rates. While disks are the limit,
+	// that mean is mostly the wait for the source and says nothing of the links, so diskLimitedQueueFactor applies.
+	shortQueueFactor, diskLimitedQueueFactor = 0.5, 1.5
 	// An upload probes only while it has time to wait for what a slow site has then queued.
 	minProbingTime = 2 * maxQueueSeconds * time.Second
 )
@@ -42,12 +43,16 @@ func (p *Pool) advanceProbes(now time.Time, remainingTime time.Duration) {
 			totalBytes, totalRate = totalBytes+queuedBytes[index], totalRate+site.linkRate
 		}
 	}
-	longSeconds := longQueueFactor * max(totalBytes/max(totalRate, 1), QueueTime.Seconds())
+	factor := shortQueueFactor
+	if p.areDisksTheLimit(now) {
+		factor = diskLimitedQueueFactor
+	}
+	shortSeconds := factor * max(totalBytes/max(totalRate, 1), QueueTime.Seconds())
 	for index, site := range p.sites {
 		probe := p.probes[site.name]
 		switch {
 		case site.linkRate == 0:
-		case queuedBytes[index] <= longSeconds*site.linkRate:
+		case queuedBytes[index] <= shortSeconds*site.linkRate:
 			probe.doublings += elapsed.Seconds() / probePeriod.Seconds() / math.Exp2(float64(probe.failureCount))
 		case probe.doublings >= 1:
 			if probe.failureCount++; site.linkRate >= minProbeGain*probe.earlierRate {

@@ -32,6 +32,10 @@ const (
 	slowSiteFactor, slowSiteMargin = 4, 2
 )
 
+func (p *Pool) areDisksTheLimit(now time.Time) bool {
+	return p.getTypicalRates(now).diskSeconds > QueueTime.Seconds()/2
+}
+
 func (p *Pool) isSlow(site *sitePool) bool {
 	return slowSiteFactor*p.getAssumedRate(site) < p.maxLinkRate
 }
@@ -143,7 +147,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	if keepQuick(estimateSeconds, maxSlowdown); request.Count > 1 {
 		keepQuick(estimateLinkSeconds, maxSlowdown)
 	}
-	if p.getTypicalRates(now).diskSeconds > QueueTime.Seconds()/2 {
+	if p.areDisksTheLimit(now) {
 		keepQuick(estimateSeconds, maxDiskSlowdown)
 	}
 	if request.Count <= len(request.PreferredSites) {
