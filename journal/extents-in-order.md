@@ -47,13 +47,17 @@ retransmitted 8 to 10%, against 2,800 to 8,000 and 15 to 24%. Much of the gain i
 - **A repeated range ended its hop.** The cancelled write had completed the fill, so the repeat found none. That answer is now ignored.
 - **Sending a batch of small files to a second depot while the first waits for its disk.** It met another queue. Short writes now pass the long ones instead.
 - **Duplicates for any long disk queue.** The original nearly always won, and on a shared SSD they added 9% to the bytes. Only a disk with under a quarter of the usual rate is now left early.
+- **Four pulls of 256 KiB on every path.** With `-seed 7`, whose round trips reach 250 ms, a pull took up to 18 s, and `deliver -duration 40s` 88 s and more, against 78 to 92 s before.
+  After a second, a pull now runs up to eight streams, and its requests grow with the round trip.
 - **Announcing extents to followers before a replica is complete** gained 0.4 s of 30.
 
 ## A site that seems slow gets too little to show more
 
 On 200 depots, one of eight equal sites received 0.1 GB of its 13, and the two farthest took 40 s to reach their disks' rate. A site's rate is a lower bound, but the draw, the admission and the rule for readers
-all took it for the limit. A long upload now doubles the assumed rate each second while the site's queue is no longer than usual. In the simulation, with two of six sites slow for their first 6 s,
-a run went from 80% of the bound to 92%. Treating an idle site as unknown was rejected: it would give a slow site with readers 10 s of work at each trial.
+all took it for the limit. A long upload now doubles the assumed rate each second while the site's queue is short. In the simulation, with two of six sites slow for their first 6 s,
+a run went from 80% of the bound to 92%. On the 200 depots that site then held 14.7 GB, and a cold delivery took 75.6 s instead of 82.3.
+Probing every site whose queue is at most 1.5 times the mean cost the simulated forty sites seven points, so that applies only while disks are the limit. Short uploads do not probe, and can still lock a site out.
+Treating an idle site as unknown was rejected: it would give a slow site with readers 10 s of work at each trial.
 
 ## A shared SSD looked like a hard disk
 

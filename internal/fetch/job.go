@@ -15,9 +15,11 @@ const (
 	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
 	// Across a link, a job that shares its sources runs sharedAttempts, each for a part of the extent. So its bytes arrive about in
-	// order, and the jobs' first bursts lose few packets. It gets further streams only after sharedStartTime, and while paths have no
-	// queue: TCP divides a full link by streams, so they would delay readers without moving replicas sooner (journal/extents-in-order.md).
-	sharedAttempts, sharedStartTime = 4, time.Second
+	// order, and the jobs' first bursts lose few packets. It gets further streams only after sharedStartTime. While paths have queues,
+	// the process stays within maxSharedStreams: TCP divides a full link by streams, so more would delay readers (journal/extents-in-order.md).
+	sharedAttempts, sharedStartTime, maxSharedStreams = 4, time.Second, 32
+	// Each request leaves its stream idle for a round trip, so those of such a job have one range for each roundTripPerRange.
+	roundTripPerRange = 60 * time.Millisecond
 	// minSharedUnit is the smallest request within a site, to a site's cache or of a job that shares its sources.
 	minSharedUnit = 1 << 20
 )
@@ -194,7 +196,7 @@ func (j *job) chooseUnit() int64 {
 	unit := j.flow.ChooseUnit(j.unstartedBytes.Load())
 	if len(j.tasks) > 0 && j.tasks[0].SharesSources {
 		if unit = max(unit, minSharedUnit); j.getMaxSharedAttempts() == sharedAttempts {
-			unit = wire.ChooseRangeLength(j.tasks[0].Extent.Length)
+			unit = wire.ChooseRangeLength(j.tasks[0].Extent.Length) * max(1, int64(j.flow.GetRoundTrip()/roundTripPerRange))
 		}
 	}
 	return min(unit, MaxRequestBytes)
@@ -213,7 +215,9 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		return count < j.getMaxSharedAttempts()
+		// A long path gives each stream little, so a job that has outlasted the start needs more of them.
+		mayAdd := j.getMaxSharedAttempts() == sharedAttempts && time.Since(j.operation.startedAt) >= sharedStartTime
+		return count < j.getMaxSharedAttempts() || mayAdd && count < maxAttemptsPerJob && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }
