@@ -48,7 +48,8 @@ retransmitted 8 to 10%, against 2,800 to 8,000 and 15 to 24%. Much of the gain i
 - **Sending a batch of small files to a second depot while the first waits for its disk.** It met another queue. Short writes now pass the long ones instead.
 - **Duplicates for any long disk queue.** The original nearly always won, and on a shared SSD they added 9% to the bytes. Only a disk with under a quarter of the usual rate is now left early.
 - **Four pulls of 256 KiB on every path.** With `-seed 7`, whose round trips reach 250 ms, a pull took up to 18 s, and `deliver -duration 40s` 88 s and more, against 78 to 92 s before.
-  After a second, a pull now runs up to eight streams, and its requests grow with the round trip.
+  After a second, a pull now runs up to eight streams, and its requests grow with the round trip. One run on another machine then took 68 s. Some pulls from followers' sites still took 20 to 29 s,
+  even on idle links; the cause was not found.
 - **Announcing extents to followers before a replica is complete** gained 0.4 s of 30.
 
 ## A site that seems slow gets too little to show more
@@ -68,3 +69,12 @@ Each of twelve depots on one SSD measured about a twelfth of its rate, and so sc
 | 502 to 644, apart from three disturbed runs | 397 to 465 | 438 to 601 | 611 to 694 | 567 and 578, apart from two |
 
 The kernel's counters of the device now decide too. They are divided by the time on the clock, since some kernels undercount the busy time of a hard disk.
+
+## Limits that were measured
+
+| Work | Result | What bounds it |
+|---|---|---|
+| `long-put`, 100 ms, 2.5 Gbit/s, 20 s | 78% and 62%; with local depots 75% and 71% | At 1 Gbit/s the link is 99% full between a start of 2.2 s and a tail of 3 s |
+| `writers -scale 0.5 -duration 20s`, a new cluster, before these changes to placement | 57% | The links are about 85% busy, also with acknowledgements, retransmissions and 9% of duplicates. The fast sites are half idle for the first 10 s |
+| `peak -scale 0.5 -duration 10s` | 26%, and 29% before | Not examined |
+| `shard-tree -scale 5 -duration 8s`, `put` on 4 and 8 hosts | 3.3 and 6.3 times one | Each shard fills its link as one host does, but eight shares had 120 to 166 MB |
