@@ -42,7 +42,7 @@ could write 19. A cache therefore also declines while its disk is behind, which 
 ## What failed
 
 - **Announcing before any replica is complete.** Followers reported that they were waiting for depots, and a paused writer would have made those depots look timed out.
-- **A cache for each 4 MiB,** by itself, made eight readers worse than before: 1.42 link times and 1.25 copies. Their first requests now went to two caches, one of which started later and was left.
+- **The step with a cache for each 4 MiB** made eight readers worse than before: 1.42 link times and 1.25 copies. Their first requests went to two caches, one of which started later and was left.
 - **Replacing the last streams sooner,** by comparing them with a new stream on an idle link. The last tenth of 400 MiB took 1.3 s instead of 1.5, and the whole no less, in six runs each.
   The replacements get idle connections whose congestion windows are as small. Removed.
 - **Wrong guess:** that `lossy` and `new-process` had regressed. Alternating with baed4339, neither differs by more than its runs do.
