@@ -37,7 +37,7 @@ A tester (a model) found that a resumed upload kept the pending file, and so sho
 
 **Why relaying stayed on.** A reader that left a slow cache went to its site's next one, which announced the extent too. Three announcements counted as a broadcast, which turned
 relaying on for 30 s, and so made more caches slow. On 200 depots, two sites' caches now relayed 0.5 and 0.7 GB instead of over 20. The third had no replicas, and so idle disks: it relayed 34 GB and
-could write 19. A cache therefore also declines while its disk is behind, which was only tested in a simulation.
+could write 19. A cache therefore also declines while its disk is behind. With that and a fix to placement, the site relayed 1.0 GB, and readers ended within 1.3 s of their writers.
 
 ## What failed
 
@@ -47,9 +47,27 @@ could write 19. A cache therefore also declines while its disk is behind, which 
   The replacements get idle connections whose congestion windows are as small. Removed.
 - **Wrong guess:** that `lossy` and `new-process` had regressed. Alternating with baed4339, neither differs by more than its runs do.
 
+## Results
+
+Commit 28c0f05a for the first four rows, b6d38bef for the next three, and f07c5bb2 for the last. The rows of `bench/links` with two columns alternated.
+
+| Scenario | Runs | With `-seed 3` | baed4339 |
+|---|---|---|---|
+| `deliver`, % of the bound (`put`) | 72 (74), 73 (75) | 59 (60) | |
+| `broadcast`, the same | 70 (76), 74 (74) | 64 (78) | 59 (66), one run |
+| `get-slow-site`; `get-slow-depot`, `-duration 20s`, % of the healthy rate | | 101; 111 | |
+| `small-reads`, p99 over idle | 5.0 | | |
+| `site-cache -scale 0.2`, eight readers, link times; copies, median (worst) of 3 | 1.27 (1.28); 1.02 (1.02) | | 1.25 (1.58); 1.07 (1.38) |
+| `lossy -scale 0.25`, `get`, % of iperf3, the same | 84.8 (83.9) | | 84.2 (84.1) |
+| `slow-cache -scale 0.25`, `get` beside slow depots, s | 23.1, 21.5 | | 22.0, 22.9 |
+| `watch-depots`, % of iperf3, median (worst) of 3 | 66 (64) | | |
+
+Longer runs have no valid figure. With `deliver -duration 60s`, `broadcast -duration 75s` and `small-reads` side by side on 32 virtual cores, 24 were busy on average: `deliver` reached 55 and 54%,
+`small-reads` 11.5 and 6.9, and `broadcast` did not end within 140 s. A third such run timed out altogether. The cores are the likely cause, which was not confirmed.
+
 ## Rooflines
 
-**A slow disk (S4).** In `get-slow-depot`, two disks fall to 100 kB/s and a site is lost. In 2 of 7 runs, an extent had exactly those three replicas, and the `get` had 35% and 22% of its healthy rate.
+**A slow disk (S4).** In `get-slow-depot`, two disks fall to 100 kB/s and a site is lost. In 2 of 8 runs, an extent had exactly those three replicas, and the `get` had 35% and 22% of its healthy rate.
 Both disks together need 21 s for its 4 MiB, and the faults begin after 8 s, so even a reader that asked at once and split the extent would reach at most 83%. This one has both disks read all of it,
 behind other readers' sections. At the real rates the same disks need 4 s for a section, in a run of 50 minutes.
 
