@@ -19,7 +19,8 @@ import (
 // Task is work that the managers continue without a client. They keep it for 30 days after its end, and at most 4,096 for each user.
 type Task struct {
 	ID uint64 `json:"id"`
-	// Kind is "augment", "trim", "policy", "rule", "rule_withdrawal" or "drain".
+	// Kind is "augment", "trim", "policy", "rule", "rule_delivery", "rule_withdrawal" or "drain". A rule_delivery is open while
+	// a rule has copies left of files that arrived after it was added, and is kept for only a minute after its end.
 	Kind string `json:"kind"`
 	// State is "checking", "applying", "running" or "cancelling", and at the end "done", "failed" or "cancelled".
 	State string `json:"state"`

@@ -14,6 +14,7 @@ process. A rule had to fix that without a second reconciler, and without making 
 | Who pays for a shared site? | Each user, once | Only the first: the end of that rule would need another user's quota |
 | Direct delivery | S is preferred for the last of the upload's k replicas. The reconciler adds the extra one elsewhere, and at the end S's goes first | A pin in the upload, which waits for a slow S. A replica k + 1, which either is awaited or is cancelled just before it ends |
 | A conditional write | A pin raises the version, but not the policy version | Raising both fails another user's append |
+| Showing the copies of later files (120 MiB waited for a slow site with no line in `tasks ls`) | The leader reads the unsettled set once a second for all rules, in at most a thirteenth of its time, and keeps one task open for each rule with a backlog. Done bytes count only the contents up to the previous pass's last, so arrivals do not hide the rate | A task row for each file adds to every save. A figure in the leader's memory alone needs a second path in `tasks ls`, `tasks wait`, `status` and the dashboard, and followers could not answer |
 
 A queue of over 16 scans merges into one of their common ancestor. On a busy `/runs` that would have rescanned everything for ever, so a scan
 has a first revision, and skips the trees that have not changed since.

@@ -176,7 +176,7 @@ func (t *transaction) endRule(ending rule) error {
 	}
 	ending = ending.clone()
 	ending.HasEnded, ending.Gaps, ending.Scans = true, nil, nil
-	return t.restartScans(ending, rootPath)
+	return cmp.Or(t.stopTask(ending.GetDeliveryTaskId()), t.restartScans(ending, rootPath))
 }
 
 // reviewRules is part of a tick. It ends the rules that have expired or whose owner is revoked, and starts the scans that are due.

@@ -38,7 +38,8 @@ func HasTaskEnded(task *pb.TaskRecord) bool { return task.GetState() >= pb.TaskS
 
 // IsRuleTask reports whether a task belongs to a rule. Such a task is never refused, and waits instead.
 func IsRuleTask(task *pb.TaskRecord) bool {
-	return task.GetKind() == pb.TaskKind_TASK_KIND_RULE || task.GetKind() == pb.TaskKind_TASK_KIND_RULE_WITHDRAWAL
+	kind := task.GetKind()
+	return kind == pb.TaskKind_TASK_KIND_RULE || kind == pb.TaskKind_TASK_KIND_RULE_WITHDRAWAL || kind == pb.TaskKind_TASK_KIND_RULE_DELIVERY
 }
 
 // GetTaskOwner returns the caller with whose rights a task runs.
@@ -127,6 +128,9 @@ func (t *transaction) startRequestedTask(request *pb.StartTaskRequest) (uint64, 
 }
 
 func (t *transaction) updateTask(command *pb.UpdateTaskCommand) error {
+	if command.GetRuleId() != 0 {
+		return t.startDeliveryTask(command.GetRuleId(), command.GetProgress())
+	}
 	task, err := t.RequireTask(command.GetId())
 	if err != nil || task.GetState() != command.GetExpectedState() || HasTaskEnded(task) {
 		return err
@@ -183,9 +187,13 @@ func (t *transaction) endTask(task *pb.TaskRecord, state pb.TaskState) error {
 
 // closeTask makes an ended task a part of the history, in which it replaces the oldest once its owner has maxUserTasks.
 func (t *transaction) closeTask(task *pb.TaskRecord) error {
-	if task.GetIsRescan() {
-		t.deleteRow(encodeTaskKey(taskRowOpen, task.GetId()))
-		t.deleteRow(encodeTaskKey(taskRowRecord, task.GetId()))
+	task.Revision = uint64(t.revision)
+	if isDelivery := task.GetKind() == pb.TaskKind_TASK_KIND_RULE_DELIVERY; isDelivery || task.GetIsRescan() {
+		if t.deleteRow(encodeTaskKey(taskRowOpen, task.GetId())); isDelivery {
+			t.setExpiringRow(encodeTaskKey(taskRowRecord, task.GetId()), task, t.time.Add(deliveryRetention))
+		} else {
+			t.deleteRow(encodeTaskKey(taskRowRecord, task.GetId()))
+		}
 		_, err := t.countOwnerTasks(task.GetOwner(), -1, 0)
 		return err
 	}
@@ -197,7 +205,6 @@ func (t *transaction) closeTask(task *pb.TaskRecord) error {
 	}
 	t.setRow(ringKey, appendInt64(nil, int64(task.GetId())))
 	t.deleteRow(encodeTaskKey(taskRowOpen, task.GetId()))
-	task.Revision = uint64(t.revision)
 	t.setExpiringRow(encodeTaskKey(taskRowRecord, task.GetId()), task, t.time.Add(TaskRetention))
 	return cmp.Or(countErr, err)
 }

@@ -38,8 +38,8 @@ const (
 )
 
 type progressSample struct {
-	time           time.Time
-	remainingBytes int64
+	time      time.Time
+	doneBytes int64
 }
 
 // progressTracker is what one count of a running task leaves to the next.
@@ -50,6 +50,7 @@ type progressTracker struct {
 	samples              [2]progressSample // the older first
 	startedAt, updatedAt time.Time
 	isExpedited          bool
+	countedSurvey        *ruleSurvey
 	// copyRequest is that of the first extent that needs a copy, or nil. Other tasks read it.
 	copyRequest *atomic.Pointer[placement.Request]
 }
@@ -66,6 +67,13 @@ func (r *taskRun) trackProgress(ctx context.Context, task *pb.TaskRecord) error 
 		countPage = count.countDrain
 	}
 	count.isComplete = task.GetKind() == pb.TaskKind_TASK_KIND_POLICY && task.GetChange().GetMinReplicas() == 0 // no replica changes
+	if task.GetKind() == pb.TaskKind_TASK_KIND_RULE_DELIVERY {
+		survey := r.ruleSurvey.Load()
+		if survey == r.countedSurvey {
+			return wait.Sleep(ctx, updateInterval/2)
+		}
+		r.countedSurvey, countPage = survey, func(view *catalog.View) error { return count.countDelivery(view, survey) }
+	}
 	for !count.isComplete {
 		if err := r.readPage(ctx, countPage); err != nil {
 			return err
@@ -76,11 +84,11 @@ func (r *taskRun) trackProgress(ctx context.Context, task *pb.TaskRecord) error 
 		}
 	}
 	progress := &count.progress
-	progress.TotalBytes = max(task.GetProgress().GetTotalBytes(), progress.GetRemainingBytes())
+	progress.TotalBytes = max(task.GetProgress().GetTotalBytes(), progress.GetTotalBytes(), progress.GetRemainingBytes())
 	r.copyRequest.Store(count.copyRequest)
 	switch {
 	case progress.GetRemainingBytes() > 0:
-		progress.LostExtents, progress.BytesPerSecond = nil, r.measureRate(task.GetProgress(), progress.GetRemainingBytes())
+		progress.LostExtents, progress.BytesPerSecond = nil, r.measureRate(task.GetProgress(), getDoneBytes(progress))
 		progress.WaitReason = r.explainWait(task, count.copyRequest, progress.GetBytesPerSecond())
 	case count.lostCount > 0: // their depots may return
 		progress.WaitReason = fmt.Sprintf("%d extents have no reachable replica, and the others are done", count.lostCount)
@@ -114,16 +122,20 @@ func (r *Runner) pauseUnlessCancelled(ctx context.Context, id uint64, duration t
 	}
 }
 
-// measureRate returns the bytes per second by which remainingBytes has fallen. stored is the progress in the catalog.
-func (t *progressTracker) measureRate(stored *pb.TaskProgress, remainingBytes int64) int64 {
+func getDoneBytes(progress *pb.TaskProgress) int64 {
+	return progress.GetTotalBytes() - progress.GetRemainingBytes()
+}
+
+// measureRate returns the bytes per second by which doneBytes has risen. stored is the progress in the catalog.
+func (t *progressTracker) measureRate(stored *pb.TaskProgress, doneBytes int64) int64 {
 	if t.samples[1].time.IsZero() {
-		first := progressSample{t.startedAt, stored.GetRemainingBytes()}
+		first := progressSample{t.startedAt, getDoneBytes(stored)}
 		t.samples = [2]progressSample{first, first}
 	}
 	if time.Since(t.samples[1].time) >= rateInterval {
-		t.samples = [2]progressSample{t.samples[1], {time.Now(), remainingBytes}}
+		t.samples = [2]progressSample{t.samples[1], {time.Now(), doneBytes}}
 	}
-	return int64(statistics.ComputeRate(max(0, t.samples[0].remainingBytes-remainingBytes), time.Since(t.samples[0].time)))
+	return int64(statistics.ComputeRate(max(0, doneBytes-t.samples[0].doneBytes), time.Since(t.samples[0].time)))
 }
 
 // explainWait returns what delays a task whose next copy is needed, which may be nil, or "" if nothing does.
@@ -240,10 +252,16 @@ func (c *remainderCount) countFilePage(view *catalog.View) error {
 	return nil
 }
 
+// lacksSource reports whether none of an extent's replicas can be copied or re-read.
+func lacksSource(replicas []exnode.Replica) bool {
+	return exnode.AssessHealth(replicas, 0).IsLost() &&
+		!slices.ContainsFunc(replicas, func(replica exnode.Replica) bool { return replica.State == exnode.StateUnknown })
+}
+
 func (c *remainderCount) countExtent(content catalog.Content, extent catalog.Extent) error {
 	replicas, policy := c.resolver.ResolveStates(c.view, extent), content.Policy
 	health := exnode.AssessHealth(replicas, 0)
-	if health.IsLost() && !slices.ContainsFunc(replicas, func(replica exnode.Replica) bool { return replica.State == exnode.StateUnknown }) {
+	if lacksSource(replicas) {
 		if c.lostCount++; c.lostCount > maxLostExtents || c.lostPathBytes > maxLostPathBytes {
 			return nil
 		}

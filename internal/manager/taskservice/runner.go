@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -44,6 +45,7 @@ type Runner struct {
 	Reconciler Reconciler
 
 	pageReaders *semaphore.Weighted
+	ruleSurvey  atomic.Pointer[ruleSurvey] // the latest of this leadership, or nil
 	mutex       sync.Mutex
 	runs        []*taskRun // in order of ID
 }
@@ -74,6 +76,7 @@ func (r *Runner) runWhileLeader(ctx context.Context) {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	workers.Go(func() { r.surveyRules(ctx) })
 	for lastID := uint64(0); r.Catalog.IsLeader() && ctx.Err() == nil; {
 		view := r.Catalog.OpenLocalView()
 		for task, err := range view.ScanTasks(lastID, true) {

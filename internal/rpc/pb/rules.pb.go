@@ -710,6 +710,7 @@ type RuleRecord struct {
 	HasOutdatedGaps bool   `protobuf:"varint,14,opt,name=has_outdated_gaps,json=hasOutdatedGaps,proto3" json:"has_outdated_gaps,omitempty"` // files in the scope have changed since
 	TaskId          uint64 `protobuf:"varint,15,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`                              // that applies it to the files that existed at its start, or that withdraws it
 	ScanTaskId      uint64 `protobuf:"varint,16,opt,name=scan_task_id,json=scanTaskId,proto3" json:"scan_task_id,omitempty"`                // that executes the first of scans
+	DeliveryTaskId  uint64 `protobuf:"varint,17,opt,name=delivery_task_id,json=deliveryTaskId,proto3" json:"delivery_task_id,omitempty"`    // the latest, which may have ended
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -852,6 +853,13 @@ func (x *RuleRecord) GetTaskId() uint64 {
 func (x *RuleRecord) GetScanTaskId() uint64 {
 	if x != nil {
 		return x.ScanTaskId
+	}
+	return 0
+}
+
+func (x *RuleRecord) GetDeliveryTaskId() uint64 {
+	if x != nil {
+		return x.DeliveryTaskId
 	}
 	return 0
 }
@@ -1060,7 +1068,7 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\fREASON_LIMIT\x10\x05\"\\\n" +
 	"\bRuleHint\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.depotfs.v1.RuleScopeR\x05scope\x12#\n" +
-	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"\xf8\x05\n" +
+	"\rrequired_mode\x18\x02 \x01(\rR\frequiredMode\"\xa2\x06\n" +
 	"\n" +
 	"RuleRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1081,7 +1089,8 @@ const file_depotfs_v1_rules_proto_rawDesc = "" +
 	"\x11has_outdated_gaps\x18\x0e \x01(\bR\x0fhasOutdatedGaps\x12\x17\n" +
 	"\atask_id\x18\x0f \x01(\x04R\x06taskId\x12 \n" +
 	"\fscan_task_id\x18\x10 \x01(\x04R\n" +
-	"scanTaskId\x1a\xa3\x01\n" +
+	"scanTaskId\x12(\n" +
+	"\x10delivery_task_id\x18\x11 \x01(\x04R\x0edeliveryTaskId\x1a\xa3\x01\n" +
 	"\x04Scan\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +

@@ -31,6 +31,7 @@ const (
 	TaskKind_TASK_KIND_RULE            TaskKind = 4
 	TaskKind_TASK_KIND_RULE_WITHDRAWAL TaskKind = 5
 	TaskKind_TASK_KIND_DRAIN           TaskKind = 6
+	TaskKind_TASK_KIND_RULE_DELIVERY   TaskKind = 7 // open while a rule has copies left that its first task does not follow; it leaves no history
 )
 
 // Enum value maps for TaskKind.
@@ -43,6 +44,7 @@ var (
 		4: "TASK_KIND_RULE",
 		5: "TASK_KIND_RULE_WITHDRAWAL",
 		6: "TASK_KIND_DRAIN",
+		7: "TASK_KIND_RULE_DELIVERY",
 	}
 	TaskKind_value = map[string]int32{
 		"TASK_KIND_UNSPECIFIED":     0,
@@ -52,6 +54,7 @@ var (
 		"TASK_KIND_RULE":            4,
 		"TASK_KIND_RULE_WITHDRAWAL": 5,
 		"TASK_KIND_DRAIN":           6,
+		"TASK_KIND_RULE_DELIVERY":   7,
 	}
 )
 
@@ -1056,7 +1059,8 @@ type UpdateTaskCommand struct {
 	ExpectedState TaskState              `protobuf:"varint,2,opt,name=expected_state,json=expectedState,proto3,enum=depotfs.v1.TaskState" json:"expected_state,omitempty"`
 	State         TaskState              `protobuf:"varint,3,opt,name=state,proto3,enum=depotfs.v1.TaskState" json:"state,omitempty"`
 	Progress      *TaskProgress          `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
-	Checked       *TaskTotals            `protobuf:"bytes,5,opt,name=checked,proto3" json:"checked,omitempty"` // if unset, the stored totals stay
+	Checked       *TaskTotals            `protobuf:"bytes,5,opt,name=checked,proto3" json:"checked,omitempty"`                // if unset, the stored totals stay
+	RuleId        uint64                 `protobuf:"varint,300,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"` // if set, the command only starts this rule's delivery task with progress, unless that is open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1128,13 @@ func (x *UpdateTaskCommand) GetChecked() *TaskTotals {
 		return x.Checked
 	}
 	return nil
+}
+
+func (x *UpdateTaskCommand) GetRuleId() uint64 {
+	if x != nil {
+		return x.RuleId
+	}
+	return 0
 }
 
 // TaskOwnerRecord bounds the tasks of one user.
@@ -1264,17 +1275,18 @@ const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
 	"\fonline_sites\x18\x03 \x03(\tR\vonlineSites\x120\n" +
 	"\achecked\x18\x04 \x01(\v2\x16.depotfs.v1.TaskTotalsR\achecked\x12*\n" +
-	"\x04cost\x18\x05 \x01(\v2\x16.depotfs.v1.PolicyCostR\x04cost\"\xf6\x01\n" +
+	"\x04cost\x18\x05 \x01(\v2\x16.depotfs.v1.PolicyCostR\x04cost\"\x90\x02\n" +
 	"\x11UpdateTaskCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\x0eexpected_state\x18\x02 \x01(\x0e2\x15.depotfs.v1.TaskStateR\rexpectedState\x12+\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.depotfs.v1.TaskStateR\x05state\x124\n" +
 	"\bprogress\x18\x04 \x01(\v2\x18.depotfs.v1.TaskProgressR\bprogress\x120\n" +
-	"\achecked\x18\x05 \x01(\v2\x16.depotfs.v1.TaskTotalsR\achecked\"W\n" +
+	"\achecked\x18\x05 \x01(\v2\x16.depotfs.v1.TaskTotalsR\achecked\x12\x18\n" +
+	"\arule_id\x18\xac\x02 \x01(\x04R\x06ruleId\"W\n" +
 	"\x0fTaskOwnerRecord\x12#\n" +
 	"\rstarted_count\x18\x01 \x01(\x04R\fstartedCount\x12\x1f\n" +
 	"\vended_count\x18\x02 \x01(\x04R\n" +
-	"endedCount*\xae\x01\n" +
+	"endedCount*\xcb\x01\n" +
 	"\bTaskKind\x12\x19\n" +
 	"\x15TASK_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_KIND_AUGMENT\x10\x01\x12\x12\n" +
@@ -1282,7 +1294,8 @@ const file_depotfs_v1_tasks_proto_rawDesc = "" +
 	"\x10TASK_KIND_POLICY\x10\x03\x12\x12\n" +
 	"\x0eTASK_KIND_RULE\x10\x04\x12\x1d\n" +
 	"\x19TASK_KIND_RULE_WITHDRAWAL\x10\x05\x12\x13\n" +
-	"\x0fTASK_KIND_DRAIN\x10\x06*\xd2\x01\n" +
+	"\x0fTASK_KIND_DRAIN\x10\x06\x12\x1b\n" +
+	"\x17TASK_KIND_RULE_DELIVERY\x10\a*\xd2\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13TASK_STATE_CHECKING\x10\x01\x12\x17\n" +
