@@ -52,6 +52,8 @@ func (p *Pool) advanceProbes(now time.Time, remainingTime time.Duration) {
 		probe := p.probes[site.name]
 		switch {
 		case site.linkRate == 0:
+		case !p.areDisksTheLimit(now) && p.sumLoads(now, site).hasReader: // a trial would take their link, and gain no disks
+			probe.doublings = 0
 		case queuedBytes[index] <= shortSeconds*site.linkRate:
 			probe.doublings += elapsed.Seconds() / probePeriod.Seconds() / math.Exp2(float64(probe.failureCount))
 		case probe.doublings >= 1:
