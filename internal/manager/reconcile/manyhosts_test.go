@@ -110,7 +110,7 @@ func (c *shapedCluster) repairDrawnPool(pool *drawnPool) float64 {
 // The start and the tail take a fifth to a half of runs as short as these, and vary. -drawn-extents makes them longer.
 func TestRepairFillsTheLinksAndDisksOfSitesOfManyHosts(t *testing.T) {
 	runShapedCluster(t, 10*time.Minute, func(c *shapedCluster) {
-		require.Greater(t, c.repairDrawnPool(c.drawPool(1)), 0.55)
+		require.Greater(t, c.repairDrawnPool(c.drawPool(1)), 0.6)
 	})
 }
 
@@ -133,7 +133,7 @@ func TestSiteAndDepotsThatAreMostlyPausedDoNotSetThePaceOfRepair(t *testing.T) {
 			}
 		})
 
-		require.Greater(t, c.repairDrawnPool(pool), 0.3)
+		require.Greater(t, c.repairDrawnPool(pool), 0.4)
 	})
 }
 
@@ -148,6 +148,6 @@ func TestSiteAndDepotsAtAFiftiethOfTheirRateDoNotSetThePaceOfRepair(t *testing.T
 			added.host.Disk.SetRate(2e4)
 		}
 
-		require.Greater(t, c.repairDrawnPool(pool), 0.4)
+		require.Greater(t, c.repairDrawnPool(pool), 0.5)
 	})
 }
