@@ -21,6 +21,32 @@ in percent of the bound, and *links* is `go run ./bench/repair -sites 9 -mbit 50
 
 Changes in one row were not measured apart.
 
+Then a copy whose connection had stalled was hedged as soon as the links were idle. Such a copy had added 3 to 10 s to three runs.
+In 30 simulations with paused disks, the median rose from 50% to 58%.
+
+## Result
+
+Other measurements shared the cores at times, and the machine's load average was 200 to 700.
+
+| Scenario | baed4339 | Now |
+|---|---|---|
+| Hosts | 21, [earlier](repair-on-many-hosts.md#result) | 73, 67, 65; and 68, 72 before the last change |
+| Hosts with `-seed 11`, and with `-seed 7` before the last change; neither was tuned on | | 69; 69 |
+| Hosts with `-duration 100s -scale 0.2 -file-size 8MiB` | | 67 |
+| `repair-users`, % of W | | 92; 79 in a development build |
+| Links, alternately, before the last change | 66, 64, 63 | 69, 65, 71 |
+| Links, afterwards | | 70, 69, 47* |
+| Links with `-mbit 100 -size 1200MB`, alternately | 61, 61, 60, 59, 40* | 44*, 66, 56, 69, 53 |
+| `manyhosts_test.go`, 30 times, median (worst): healthy; a fiftieth; paused | | 76 (65); 62 (57); 58 (52) |
+
+\* The upload left three or four of the eight sites almost empty, so only the others could send. That happened to one site or more in 5 of 17 runs, and in 1 of 9 of baed4339.
+Repair then missed W twice. From the code, a site whose first fills were slow is not tried again by short uploads.
+
+**S6 is missed.** Only 90 to 92% of what the uplinks carry is the repair; the rest is ACKs, retransmissions, handshakes and heartbeats. So that is the roofline of an endless run.
+The uplinks are about 93% busy in the middle, which gives 85%. The ramp takes about 3 s, and the last write, sync and commit 3 s more, so a bound of 40 s allows about 76%.
+The runs below that have a tail of up to 10 s on the slow sites' uplinks. Extents that only those sites hold probably start too late, since of two sources only
+the one with less backlog prefers an extent. The runs of 56 and 53 at 100 Mbit/s were not traced.
+
 ## What failed
 
 - **The same rules for targets.** Simulated pools gave 74 to 79% with them and 76 to 79% without. A first version took a site without any measurement for one with spare time, and fell to 50%.
