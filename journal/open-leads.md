@@ -17,8 +17,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | A copy of an only copy loses that record when a new version of its published output replaces it with the same bytes | The original still exists then, and the new version has a source. Publishing [visits no file](staged-outputs.md) |
 | Depots on hosts that share one network file system each count its free space. So do containers with different time offsets, or that see one disk under different device numbers | The identifier of a file system is a kernel's boot ID and a device number, and `statfs` has none that hosts agree on. Depots would need to find each other through a file on it |
 | With 40% packet loss at the leader's site and two other sites' depots dead, 2 extents had only one replica after W (seen once) | Four later runs did not reproduce it, two of them with [hedged repair](hedged-repair.md) |
-| After two sites were cut off among 200 depots, the other disks read at their full rate while repair wrote little, and 280 files were still at risk after a minute ([seen once](delivery-timeline-redesign.md#two-sites-lost-at-peak)) | Not measured further. From the code: only last replicas are copied before W/8, which was 30 minutes, and delisting their lost replicas then re-reads the survivors |
 | `GET /v1/allocation`, and the transfers of earlier releases, do not [give way to a late repair](late-repair.md) | They do not know the replies that make a transfer wait |
+| A catalog restore revives a retention that was removed after the backup (seen) | The backup lacks every later change. The files go to the trash, and [the runbook](../docs/recovery.md#backup-and-restore) says to repeat it |
+| A manager that is killed loses up to 5 s of the reads that `find --unread-for` relies on, and reads from a mount's kernel cache are not seen | Recording each read first would cost it a command |
 
 ## Could answer wrongly, or miss damage
 
@@ -31,6 +32,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | `augment` or `trim` of a published output does not reach the files of its successor that were staged before | A staged file inherits its policy when it is saved. Repeat the command after the publication |
 | With `--part`, a part with old mtimes and the published bytes that is moved into place while its watch is down counts as a leftover. `--remove-source` may delete it, and the other hosts' new parts are then published without it | It [looks like a `chmod`](declared-outputs-in-the-client.md#what-was-wrong-at-first) of a part that is already published |
 | The gateway believes an `x-amz-meta-md5chksum` that a multipart upload states | Checking it would read the object again |
+| A `get --tar` that is killed between members leaves an archive that GNU tar accepts (seen) | It also accepts one that is cut inside a header. Only the exit status tells |
+| A queue that all sites share, such as a backbone's, is [charged to each of them](limiting-resource.md), and a policer to none (seen) | The probes cannot tell the first from a pool whose links are all full |
+| Traffic and the audit log count the read keys that were handed out, so `checksum`, a resumed `get` and a mount's prefetch overstate downloads | Managers do not see the depots' transfers |
 
 ## Could leak
 
@@ -38,6 +42,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 |---|---|
 | A private directory that the second release removed or moved is recreated public by a save at its former path after the upgrade (seen) | That release kept no record of it |
 | One that the third or fourth release removed or moved has only a tombstone, as has a released path. That can be evicted, or displaced with a tree of over 131,072 rows | A [reservation](reserved-paths.md) is charged to a quota, which the upgrade would have to exceed or check |
+| Revoking a stolen admin's device does not end the users and nodes that it has invited | They may be legitimate. The audit log names them |
 
 ## Could fail or block
 
@@ -76,9 +81,6 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - After a SIGKILL of a watch, an immediate successor publishes nothing for up to about 10 s (seen).
 - After an upgrade with a new scratch disk, the last complete outputs of the earlier release's watch become `.NAME.~incomplete~` (seen).
 - No test makes the sync of a depot's journal slow during a confirmation: it holds a mutex, which stops the clock of `synctest`. Nor does one cover the restore of the I/O priority, which needs an old kernel.
-- A `put --remove-source` that starts during another's removal restores its `.depotfs-unlinking-*`. The sources then stay, and both exit 0 (seen once in 130).
-- A shard of `--atomic --remove-source`, or of a single file, that is repeated after the removal exits 1, although the transfer is complete (seen).
-- A plain `put --atomic` does not end the uploads of abandoned shards. A killed sharded `get` can leave a `.depotfs-*.partial-*` file in a complete tree (both seen).
 - A shard's waiting piece is renewed for 6 W but not repaired. After that, the shard must be repeated.
 - A manager's catch-up starts again under a new leader, and after an outage of 10 minutes. Nothing slows uploads for it, so on saturated cores it takes minutes.
 - A manager whose disk is smaller than the catalog is shown only as `recovering`. Once it has space, it may wait 10 minutes for the next transfer (seen).
@@ -88,22 +90,29 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - A verification that has waited longer than `--timeout` is not repeated at another manager if its own dies, and exits 7.
 - The audit's idle I/O priority can hold a depot's only turn, 5 s at a time, while another program keeps that disk busy.
 - A batch of repairs that loses a source lists its complete extents only after its idle timeout, of up to 2 minutes.
+- A shard that is repeated after the removal of its source exits 1 if the destination has another name than its argument (seen). A killed sharded `get` can leave a `.depotfs-*.partial-*` file.
+- Two commands that send one file, while one removes its source, leave the first copy as `.NAME.~VERSION~` (seen in 5 of 107 runs).
+- `put --atomic --remove-source DIR` that stops while it unlinks leaves `.depotfs-deleting-*-DIR`, which no later `put` removes. So does an output with a read-only subdirectory. Its files are saved (both seen).
+- One follower exited 7 although a quorum was alive, with one manager's site at 2% of its rate and a load average of 400 (seen once). Healthy managers may refer clients to one that reaches more sites, and a congested site's manager always reaches its own.
+- A repeated `put` had not ended after 330 s with all replicas of an extent corrupt and one on a disk at 0.5% (seen). Its replacement of slow replicas is tried once, and may choose another slow depot.
+- If the re-reads of all survivors stall once, a removal then waits for a paused depot, although it has a substitute (a test timed out once on starved cores).
+- `verify` exits 1 while a raise of k is being copied. `status` sums the bytes of tasks that overlap. `user add-device` accepts a site that does not exist (all seen).
 
 ## Slower than it could be
 
 | Lead | What is known |
 |---|---|
-| Followers get their first bytes after 8 to 22 s, and never recover that | An upload's extents cross its link side by side, and are listed only with three sealed replicas. [Reading unlisted extents](reading-from-many-hosts.md#broadcast) is not built |
-| On 200 depots, caches relay bytes that have one reader, a `put` ends 12 to 16 s after its last 1%, and a writer holds up to 8,000 connections | [The table](delivery-timeline-redesign.md#what-stands-in-the-way) |
-| With hung, slow and pausing disks at three sites, a `put` of 17 MB took up to 140 s, although two sites were healthy (seen) | The cause was not found |
-| Slow sites that serve followers are still used as relays | [Spreading](spreading.md) |
-| A sharded `put` of a tree over slow host links | Remote depots refuse offers while their queue consists of fills that wait for slow writers |
-| An extent whose replicas are all on slow or lost disks sets a reader's pace | It waits for a whole section (seen once: 108 s instead of 24) |
+| On 200 depots, a `put` ends 6 to 10 s after its last 1%, once 43 s after two sites were lost. A cold pool costs 7 s, and the farthest sites get half their share | [The table](delivery-timeline-followers.md) |
+| Short uploads leave out a site with a low first rate (seen in 5 of 17 runs of `bench/repair`, and in 1 of 9 with baed4339). Its repair then missed a short W twice | Only an upload with 8 s left [probes](extents-in-order.md), and an idle site reports its rate for an hour |
+| With round trips of 250 ms and followers, some pulls take 20 to 29 s on idle links | The cause was not found |
+| Forty sites under `bench/hosts peak` reach 26% of their bound | Not examined |
+| Small files in memory are saved about 10%, and downloaded about 15%, more slowly than with baed4339 | The profile has no single cause |
+| An augment waits for the extents that other users have in flight to its site | [12 s more](tasks.md) at 2 MB/s |
+| The first `put` under a rule for a slow site that has no measured rate took 7.9 s instead of 0.6 (seen) | Later ones took at most 0.3 s longer |
+| A rank's first request connects to most managers of a busy group | [It cannot tell that from paused sites](ranks.md#a-busy-group) |
+| An extent whose replicas are all on slow or lost disks sets a reader's pace | It [waits for that disk](following-a-delivery.md) (seen in 2 of 8 runs, at 22% and 35% of the healthy rate) |
 | A follower beside slow depots with idle disks may never try a direct read | It needs unstarted bytes for that |
 | Local reads raise the goodput from which a reader's window follows | A slow link can then have most of a run in flight, and the progress line stands still (seen) |
 | Small files reach about half of a hard disk, and depots that share a disk each schedule only their part | No real hard disk [was measured](disk-queue.md). One with a write cache may count as fast until that is full |
-| Extents of 64 bytes are spread unevenly | In the renewal storm, 568 of 1,000 depots had any, the median 592 and the fullest 323,794 |
-| Repair uses 64 to 68% of idle links, against 66 to 67% in baed4339 | The limit on a copy's streams is gone, but two alternating pairs were still two points lower |
-| A repair's scans pass over the extents that it has repaired, and the audit does not pause for it | [Small replicas](repair-of-small-files.md) |
-| A rank whose first request is slow connects to all managers | Handshakes are the largest part of [its cost](ranks.md) |
+| A repair's scans pass over the extents that it has repaired | [Small replicas](repair-of-small-files.md) |
 | A gateway cannot store the MD5 of an object that its user may not write | Each such gateway reads the object again |
