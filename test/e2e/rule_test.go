@@ -36,7 +36,7 @@ func TestRuleDeliversMatchesUntilItIsRemoved(t *testing.T) {
 	}
 	runPut(cluster.User, source, "/runs/1", "--site", "site-01", "--site", "site-02")
 	cluster.MustRun("rule", "add", "/runs", "--include", "plt*", "--site", "site-04", "--for", "14d")
-	runPut(cluster.User, source, "/runs/2")
+	runPut(cluster.User, source, "/runs/2", "--site", "site-01", "--site", "site-02")
 	waitForReplicas("/runs/1/plt1", 3, true)
 	waitForReplicas("/runs/2/plt1", 3, true)
 	waitForReplicas("/runs/1/chk1", 2, false)

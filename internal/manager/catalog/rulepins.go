@@ -220,20 +220,33 @@ func (a *ruleApplier) planPinChange(content Content, pinIndex int) error {
 		a.unpinned = append(a.unpinned, pinChange{content.withRulePins(pins, a.depotCounts), content, extents})
 		return err
 	}
-	// A replica that an upload has sent to the site for the rule is not one of the k that the file would have had.
-	isNew := a.saving.upload.ID != 0
-	lacksSite := slices.ContainsFunc(extents, func(extent Extent) bool {
-		return !slices.ContainsFunc(extent.Replicas, func(replica Replica) bool {
-			depot, _ := a.depots.Get(replica.Depot)
-			return depot.Site == a.rule.site
-		})
-	})
 	pin := &pb.RulePin{RuleId: a.rule.GetId(), User: a.rule.GetOwner(), Site: string(a.rule.site)}
-	pin.AddsReplica = (isNew || lacksSite) && !slices.Contains(content.Policy.PinnedSites, a.rule.site) ||
+	pin.AddsReplica = !slices.Contains(content.Policy.PinnedSites, a.rule.site) && a.needsAddedReplica(content.Policy, extents) ||
 		slices.ContainsFunc(content.rulePins, func(other *pb.RulePin) bool { return other.GetSite() == pin.GetSite() && other.GetAddsReplica() })
 	pins := append(slices.Clone(content.rulePins), pin)
 	a.pinned = append(a.pinned, pinChange{content.withRulePins(pins, a.depotCounts), content, extents})
 	return err
+}
+
+// needsAddedReplica reports whether a pin at the rule's site raises the target of policy. An existing file keeps all its replicas.
+// In a new file, those that the upload has sent to the site are among the k, unless the pins would leave none for the writer's site.
+func (a *ruleApplier) needsAddedReplica(policy exnode.Policy, extents []Extent) bool {
+	heldCount, hasUnpinnedReplica := 0, false
+	for _, extent := range extents {
+		var sites []exnode.Site
+		for _, replica := range extent.Replicas {
+			depot, _ := a.depots.Get(replica.Depot)
+			sites = append(sites, depot.Site)
+			hasUnpinnedReplica = hasUnpinnedReplica || depot.Site != a.rule.site && !slices.Contains(policy.PinnedSites, depot.Site)
+		}
+		if slices.Contains(sites, a.rule.site) {
+			heldCount++
+		}
+	}
+	if isNew := a.saving.upload.ID != 0; !isNew {
+		return heldCount < len(extents)
+	}
+	return heldCount == 0 || hasUnpinnedReplica && len(policy.PinnedSites)+1 >= policy.TargetReplicas
 }
 
 // checkPins returns why the owner's quota or the admission rule refuses the first count new pins, or nil.
