@@ -117,11 +117,15 @@ func (d *dispatcher) runRound(ctx context.Context) {
 // planRound moves tasks from the queue into batches, and charges the limits with them.
 func (d *dispatcher) planRound(view *catalog.View) *round {
 	directory := d.config.Resolver.ListDepots(view)
-	userTransfers := map[exnode.Site]int{}
+	userTransfers, depotCounts := map[exnode.Site]int{}, map[exnode.Site]int{}
 	for _, info := range directory {
 		if info.GetOnline() {
 			userTransfers[exnode.Site(info.GetDepot().GetSite())] += int(info.GetActiveTransfers())
+			depotCounts[exnode.Site(info.GetDepot().GetSite())]++
 		}
+	}
+	for site, depotCount := range depotCounts {
+		d.pacer.getLink(site).onlineDepotCount = depotCount
 	}
 	candidates := listCandidates(view, directory)
 	for index, candidate := range candidates {

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"maps"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	maxExpeditedLists = 64
 )
 
+var flowSeed = maphash.MakeSeed()
+
 // flowKey names the copies above k that one user has asked for at one pinned site, or at any. Those of drains have no user.
 type flowKey struct {
 	user string
@@ -29,11 +32,11 @@ type flowKey struct {
 }
 
 func (e *extentState) getFlowKey() (key flowKey) {
-	for _, site := range e.content.Policy.PinnedSites {
-		if !slices.ContainsFunc(e.resolved, func(replica exnode.Replica) bool { return replica.Depot.Site == site }) {
-			key.site = site
-			break
-		}
+	missingPins := slices.DeleteFunc(slices.Clone(e.content.Policy.PinnedSites), func(site exnode.Site) bool {
+		return slices.ContainsFunc(e.resolved, func(replica exnode.Replica) bool { return replica.Depot.Site == site })
+	})
+	if len(missingPins) > 0 { // each of them gets a flow, although the task offers the extent to all
+		key.site = missingPins[maphash.Comparable(flowSeed, e.ExtentID)%uint64(len(missingPins))]
 	}
 	if key.site != "" || len(e.Replicas) < e.content.Policy.TargetReplicas {
 		key.user = e.content.GetRequester(key.site)

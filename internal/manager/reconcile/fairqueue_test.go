@@ -78,3 +78,14 @@ func TestCopyBelongsToTheUserWhoPinnedItsSite(t *testing.T) {
 	}}
 	require.Equal(t, flowKey{"omar", "site-05"}, extent.getFlowKey())
 }
+
+func TestEachMissingPinnedSiteHasAFlow(t *testing.T) {
+	extent := &extentState{resolved: []exnode.Replica{{Depot: exnode.Depot{Site: "site-01"}}}}
+	extent.content.Policy = exnode.Policy{TargetReplicas: 4, PinnedSites: []exnode.Site{"site-01", "site-02", "site-03", "site-04"}}
+	flowSites := map[exnode.Site]bool{}
+	for index := range int64(1000) {
+		extent.Offset = index * exnode.MaxExtentSize
+		flowSites[extent.getFlowKey().site] = true
+	}
+	require.Equal(t, map[exnode.Site]bool{"site-02": true, "site-03": true, "site-04": true}, flowSites)
+}

@@ -13,6 +13,8 @@ import (
 const (
 	// busyHoldTime bridges the gaps between a user's transfers, and between heartbeats.
 	busyHoldTime = 2 * time.Second
+	// A site with over one user transfer for each depotsPerUserTransfer depots gets its copies above k one at a time.
+	depotsPerUserTransfer = 4
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
 	minRepairRate = 512 << 10
 )
@@ -51,7 +53,9 @@ type siteLink struct {
 	inbound, outbound meter
 	depots            map[exnode.DepotID]*depotLoad
 	busyUntil         time.Time
+	heavilyUsedUntil  time.Time // see depotsPerUserTransfer
 	userTransferCount int
+	onlineDepotCount  int
 	// Every update since queuedSince has found an inbound queue.
 	queuedSince time.Time
 	// receivedCost only grows. It was sampleStartCost at queuedSince, and intervalStartCost at the last takeQueuedRates.
@@ -120,6 +124,9 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 		p.getLink(site).userTransferCount = transferCount
 		if transferCount > 0 {
 			p.getLink(site).busyUntil = now.Add(busyHoldTime)
+		}
+		if link := p.getLink(site); transferCount*depotsPerUserTransfer > link.onlineDepotCount {
+			link.heavilyUsedUntil = link.busyUntil
 		}
 	}
 }

@@ -138,6 +138,10 @@ func (r *round) addCopies(extent *extentState, work plan, isHedge bool) attempt 
 		}
 		tryCopy([]exnode.Site{site}, !work.isBelowK())
 	}
+	if !work.isEssential && result != attemptImpossible && len(exnode.SubtractSites(work.missingPins, usedSites)) > 0 {
+		// No rule causes a copy elsewhere while a pinned site waits.
+		work.missingCount = min(work.missingCount, extent.content.Policy.WithoutRules().TargetReplicas-len(usedSites))
+	}
 	for range work.missingCount {
 		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
 	}

@@ -47,7 +47,7 @@ func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Si
 	switch {
 	case !work.isBackground():
 		window = 2*window + 8*leastCost // the most urgent copies wait for no others
-	case !work.priority.isRepair() && p.isBusy(site):
+	case !work.priority.isRepair() && p.now.Before(p.getLink(site).heavilyUsedUntil):
 		window = initialWindowCost
 	}
 	return window
