@@ -133,7 +133,7 @@ func (t *transaction) checkNewRule(added rule, request *pb.AddRuleRequest) error
 	case max(added.filter.GetExpandedBytes(), proto.Size(added.GetScope())-len(added.path)) > maxRulePatternBytes:
 		return reject(connect.CodeInvalidArgument, "a rule's patterns may have %d bytes, with their alternatives expanded", maxRulePatternBytes)
 	case t.depots.CountUndrainedBySite()[added.site] == 0:
-		return reject(connect.CodeNotFound, "site %q has no depot", added.site)
+		return reject(connect.CodeNotFound, "site %q %s", added.site, t.depots.explainUnusableSite(added.site))
 	}
 	root, err := t.access.RequireEntry(added.path)
 	if connect.CodeOf(err) == connect.CodeNotFound && !request.GetOmitsFutureFiles() {
@@ -142,6 +142,14 @@ func (t *transaction) checkNewRule(added rule, request *pb.AddRuleRequest) error
 		return err
 	}
 	return t.access.CheckRead(root)
+}
+
+// explainUnusableSite returns why a site has no undrained depot, as the predicate of a sentence.
+func (t *DepotTable) explainUnusableSite(site exnode.Site) string {
+	if slices.ContainsFunc(t.List(), func(depot Depot) bool { return depot.Site == site }) {
+		return "is draining or drained, and takes no replicas"
+	}
+	return "has no depot"
 }
 
 func (t *transaction) checkRuleCount(owner string) error {
