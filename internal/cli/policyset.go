@@ -69,6 +69,9 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	options.OnProgress = func(progress client.PolicyProgress) { bar.Update(terminal.Progress(progress)) }
 	task, err := c.SetPolicy(ctx, remotePath, options)
 	bar.Stop()
+	if err == nil && options.Retention != nil && *options.Retention == 0 {
+		defer a.warnOfExpiredFiles(ctx, c, entry.Path)
+	}
 	if err != nil || options.NoWait {
 		return a.printStartedTask(task.ID, err)
 	}
@@ -84,4 +87,18 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 	}
 	return a.printResult(report, "%s: %s %s of %s (%s)%s",
 		entry.Path, verb, humanize.Comma(task.ChangedFiles), terminal.FormatCount(task.Files, "file"), terminal.FormatSize(task.ChangedBytes), suffix)
+}
+
+// warnOfExpiredFiles says if the trash has an expired item at or below root, because the removal of a retention does not restore it.
+func (a *app) warnOfExpiredFiles(ctx context.Context, c *client.Client, root string) {
+	for item, err := range c.ListTrash(ctx, root) {
+		if err != nil {
+			fmt.Fprintf(a.stderr, "depotfs: cannot check the trash for expired files of %q: %s\n", root, terminal.EscapeText(err.Error()))
+			return
+		} else if item.RemovedBy == "" && !item.WasOverwritten {
+			fmt.Fprintf(a.stderr, "depotfs: files that have already expired, such as %q, stay in the trash; "+
+				"\"depotfs trash ls\" lists them, and \"depotfs trash restore\" restores them\n", item.Path)
+			return
+		}
+	}
 }

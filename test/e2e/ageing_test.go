@@ -37,6 +37,7 @@ func TestRunIsFoundAgedAndRestored(t *testing.T) {
 		require.Len(t, entry.FirstExtents[0].Replicas, step.expectedCount)
 	}
 
+	require.NotContains(t, admin.MustRun("policy", "set", "/run", "--retention", "never").Stderr, "trash")
 	admin.MustRun("policy", "set", "/run", "--retention", "30d")
 	require.Contains(t, admin.MustRun("put", source+"/log", "/run/log").Stdout, "removed the expiry of 1 file")
 	require.Contains(t, admin.MustRun("put", "--atomic", source+"/plt1", "/run/plt1").Stdout, "removed the expiry of 2 files")
@@ -46,6 +47,7 @@ func TestRunIsFoundAgedAndRestored(t *testing.T) {
 		usage, err := c.Usage(t.Context(), "/run")
 		return err == nil && usage == client.Usage{}
 	})
+	require.Contains(t, admin.MustRun("policy", "set", "/run", "--retention", "never").Stderr, "stay in the trash")
 	admin.MustRun("trash", "restore", "/run")
 	require.Equal(t, archive, admin.MustRun("get", "/run/plt1", "--tar", "-").Stdout)
 	require.NotContains(t, admin.MustRun("ls", "-l", "/run/log").Stdout, "expires")
