@@ -50,6 +50,7 @@ func (h *History) Check() []Result {
 		{string(LoadIsNotFailure), h.checkStarvation},
 		{string(RulesAreKept), h.checkAssertions},
 		{string(NothingExpiresEarly), h.checkAssertions},
+		{string(RetentionsEnd), h.checkAssertions},
 		{string(QuotasHold), h.checkAssertions},
 		{string(PermissionsHold), h.checkAssertions},
 		{string(CatalogIsAvailable), h.checkAssertions},

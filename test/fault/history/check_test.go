@@ -75,7 +75,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 		},
 	}
 	for _, claim := range []Claim{
-		RulesAreKept, NothingExpiresEarly,
+		RulesAreKept, NothingExpiresEarly, RetentionsEnd,
 		TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable,
 		AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure,
 	} {

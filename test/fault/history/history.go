@@ -181,6 +181,7 @@ const (
 	LoadIsNotFailure       Claim = "load is not failure"
 	RulesAreKept           Claim = "rules are kept, and withdrawn"
 	NothingExpiresEarly    Claim = "nothing expires early"
+	RetentionsEnd          Claim = "files expire after their retention"
 	QuotasHold             Claim = "quotas hold"
 	PermissionsHold        Claim = "permissions hold"
 	CatalogIsAvailable     Claim = "the catalog recovers by itself"

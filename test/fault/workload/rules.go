@@ -36,6 +36,8 @@ type ruledTree struct {
 	lastSize atomic.Int64
 	// permanentPaths have had a retention, which was taken back.
 	permanentPaths []string
+	// expiringPaths have an acknowledged retention, and no later request to take it back.
+	expiringPaths []string
 }
 
 // subscriber is a user with rules.
@@ -65,6 +67,13 @@ func (t *ruledTree) saveInitialFiles(ctx context.Context) error {
 		if err == nil {
 			err = t.subscribers[0].addRule(ctx, client.RuleOptions{Site: config.Site, Include: []string{fmt.Sprint("plt-", index)}})
 		}
+	}
+	t.expiringPaths = []string{t.root + "-aged/initial"}
+	if err == nil {
+		err = t.saveFile(ctx, t.expiringPaths[0])
+	}
+	if err == nil {
+		_, err = t.owner.SetPolicy(ctx, t.expiringPaths[0], client.SetPolicyOptions{Retention: new(maxRuleLifetime)})
 	}
 	return err
 }
@@ -144,6 +153,8 @@ func (t *ruledTree) ageFile(ctx context.Context, random *rand.Rand) {
 			keptUntil = time.Time{}
 			t.permanentPaths = append(t.permanentPaths, remotePath)
 		}
+	} else if err == nil {
+		t.expiringPaths = append(t.expiringPaths, remotePath)
 	}
 	for time.Now().Before(keptUntil) {
 		if _, err := t.owner.Stat(ctx, remotePath); time.Now().Before(keptUntil) && (err == nil || errors.Is(err, client.ErrNotFound)) {
@@ -222,8 +233,26 @@ func (w *Workload) CheckRules(ctx context.Context, timeout time.Duration) error 
 				_, statErr := w.Client.Stat(ctx, remotePath)
 				w.history.Assert(history.NothingExpiresEarly, statErr)
 			}
+			w.ruled.checkExpiredFiles(ctx, deadline)
 			return err
 		}
+	}
+}
+
+// checkExpiredFiles requires that no file of expiringPaths is left at deadline. A full pool may have purged it from the trash.
+func (t *ruledTree) checkExpiredFiles(ctx context.Context, deadline time.Time) {
+	for _, remotePath := range t.expiringPaths {
+		_, err := t.Client.Stat(ctx, remotePath)
+		for !errors.Is(err, client.ErrNotFound) && time.Now().Before(deadline) {
+			time.Sleep(history.ObservationInterval)
+			_, err = t.Client.Stat(ctx, remotePath)
+		}
+		if err == nil {
+			err = fmt.Errorf("%s has outlived its retention", remotePath)
+		} else if errors.Is(err, client.ErrNotFound) {
+			err = nil
+		}
+		t.history.Assert(history.RetentionsEnd, err)
 	}
 }
 
