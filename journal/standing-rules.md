@@ -12,7 +12,7 @@ process. A rule had to fix that without a second reconciler, and without making 
 | Trees that move, arrive or change mode | A scan in the rule's queue, which runs as a task | Visiting them in the command, which is unbounded |
 | How does a withdrawal find its pins? | Each directory counts each rule's pins below it | Scanning the rule's path misses files that have moved. The counts were first in the directory's record, which every command rewrites; with thousands of rules that grows, so they have rows of their own |
 | Who pays for a shared site? | Each user, once | Only the first: the end of that rule would need another user's quota |
-| Direct delivery | S is preferred for the last of the upload's k replicas. The reconciler adds the extra one elsewhere, and at the end S's goes first | A pin in the upload, which waits for a slow S. A replica k + 1, which either is awaited or is cancelled just before it ends |
+| Direct delivery | S is preferred for the last of the upload's k replicas. It counts among the k; see below | A pin in the upload, which waits for a slow S. A replica k + 1, which either is awaited or is cancelled just before it ends |
 | A conditional write | A pin raises the version, but not the policy version | Raising both fails another user's append |
 | Showing the copies of later files (120 MiB waited for a slow site with no line in `tasks ls`) | The leader reads the unsettled set once a second for all rules, in at most a thirteenth of its time, and keeps one task open for each rule with a backlog. Done bytes count only the contents up to the previous pass's last, so arrivals do not hide the rate | A task row for each file adds to every save. A figure in the leader's memory alone needs a second path in `tasks ls`, `tasks wait`, `status` and the dashboard, and followers could not answer |
 
@@ -53,6 +53,20 @@ duration, or 250 ms. In simulation such a `put` ends within 0.75 s.
   and so may the one in flight. Retention had the same defect. Both now allow six.
 - A restore from the trash was refused if a rule's pins no longer fit. It now drops them, and the rule pins what fits.
 - Seed 9311 failed the new check because the managers had forgotten a lost site's depots, and the rule reported that as a gap. The check now accepts that gap for such a site.
+
+## Delivery on 200 depots
+
+Three rules and 34.4 GB of `put` on 8 sites of 25 depots: the first two sites were complete after 289 and 366 s, against a limit of 131 s.
+
+| Cause | Change |
+|---|---|
+| Each rule raised a new file's target, so that the file kept k replicas beside S. Three rules meant six, and 45 GB went to sites that nobody had named | A new file's target rises only if the upload sent S nothing, or the pins would take the last unpinned replica. Three rules mean four. An existing file still gains a replica, so that a reader's rule moves none. No rule causes an unpinned copy while a pinned site waits |
+| Any user transfer cut a site's window for copies above k to one extent. One `cat` of 16 KiB every 1.5 s held a site at 6 to 25 MB/s; without it the site received 190 | That takes over one transfer for each four depots. Sites of up to three depots behave as before |
+| An extent was queued only in the flow of its first missing pin | The flow is drawn from the missing pins. That affects only the shares, since a task offers its extent to all of them |
+| The puts gave each rule's site 15 GB, as without rules | None. That is 230 MB/s of the 262 of a site's disks, so more would only slow the upload |
+
+The changes were not timed at that scale. A site under heavier use still gets one copy at a time. Where the upload missed S, the copy to S replaces the
+unpinned replica that is listed last, which may be the one at the writer's site.
 
 ## Open
 
