@@ -199,7 +199,7 @@ func (a *ruleApplier) visitEntry(entry Entry) error {
 	case isSelected && len(file.rulePins) >= maxRulePinsPerFile:
 		a.addGap(pb.RuleGap_REASON_LIMIT, entry, fmt.Errorf("%d other rules pin the file, which is the limit", len(file.rulePins)))
 	case isSelected && a.depotCounts[a.rule.site] == 0:
-		a.addGap(pb.RuleGap_REASON_SPACE, entry, fmt.Errorf("site %s has no depot", a.rule.site))
+		a.addGap(pb.RuleGap_REASON_SPACE, entry, fmt.Errorf("site %s %s", a.rule.site, a.depots.explainUnusableSite(a.rule.site)))
 	case isSelected:
 		return a.planPinChange(file.Content, pinIndex)
 	}
