@@ -111,15 +111,15 @@ func TestNewFilesDoNotHideTheCopiesThatHaveEnded(t *testing.T) {
 	previous := runSurvey(&ruleSurvey{})
 
 	f.addReplicas("/new/a")
-	// The upload has sent one of k replicas to the rule's site, so the rule's copy goes to another.
+	// The rule's site lacks only the second extent, so the added replica of the first goes to another site.
 	ctx := catalogtest.WithUser(t.Context(), "alice")
-	update := &pb.FileUpdate{Path: []byte("/new/b"), Commit: catalogtest.NewCommit(catalogtest.ExtentLength)}
-	update.Extents = []*pb.StoredExtent{catalogtest.NewExtent(0, 1, 2, 5)}
-	save := f.Catalog.NewSaveCommand(ctx, f.Catalog.MustOpenUpload(ctx, &pb.Policy{MinReplicas: 3}), update)
+	update := &pb.FileUpdate{Path: []byte("/new/b"), Commit: catalogtest.NewCommit(2 * catalogtest.ExtentLength)}
+	update.Extents = []*pb.StoredExtent{catalogtest.NewExtent(0, 5), catalogtest.NewExtent(1, 1)}
+	save := f.Catalog.NewSaveCommand(ctx, f.Catalog.MustOpenUpload(ctx, &pb.Policy{MinReplicas: 1}), update)
 	save.Space = f.Catalog.NewSpace(1 << 40)
 	f.Catalog.MustPropose(ctx, save)
 
 	backlog := runSurvey(previous).backlogs[rule.GetId()]
 	require.EqualValues(t, 2*audittest.ExtentLength, backlog.doneBytes)
-	require.EqualValues(t, catalogtest.ExtentLength, backlog.remainingBytes)
+	require.EqualValues(t, 2*catalogtest.ExtentLength, backlog.remainingBytes)
 }
