@@ -34,7 +34,9 @@ func (b *benchmark) runRule(ctx context.Context) error {
 			if rule, err = owner.AddRule(ctx, root, options); err != nil {
 				return err
 			}
-			return waitForRules(func(rules []client.Rule) bool { return rules[0].Files >= int64(b.count/2) || rules[0].State == "active" })
+			return waitForRules(func(rules []client.Rule) bool {
+				return rules[0].Files >= int64(b.count/2) || rules[0].State == "active"
+			})
 		}},
 		b.newElectionStep(ctx),
 		step{"rule, second half", func() error {
