@@ -9,8 +9,8 @@ import (
 	"github.com/suvela/depotfs/client"
 )
 
-// runAgeing searches a large tree, and sets its retention three times: with no other user, with the leader killed
-// halfway, and so that the files expire meanwhile.
+// runAgeing searches a large tree, and sets its retention three times: with the leader killed
+// halfway, with no other user, and so that the files expire meanwhile.
 func (b *benchmark) runAgeing(ctx context.Context) error {
 	admin, err := b.cluster.NewClient(b.cluster.Sites()[1])
 	if err != nil {
@@ -18,12 +18,11 @@ func (b *benchmark) runAgeing(ctx context.Context) error {
 	}
 	defer admin.Close()
 	root, err := b.selectTree(ctx)
-	err = cmp.Or(err, b.timeManagers(ctx, "policy set, alone", b.count, b.newCommand(ctx, "policy", "set", "-q", root, "--retention", "60d").Run))
 	if err != nil {
 		return err
 	}
 	var task client.Task
-	return b.timeSteps(ctx,
+	err = b.timeSteps(ctx,
 		newIdleStep(ctx),
 		step{"find", b.newCommand(ctx, "find", root, "--unread-for", "30d").Run},
 		step{"policy set, first half", func() (err error) {
@@ -37,14 +36,23 @@ func (b *benchmark) runAgeing(ctx context.Context) error {
 			}
 			return err
 		}},
-		step{"policy set and expiry", func() error {
-			if err := b.newCommand(ctx, "policy", "set", "-q", root, "--retention", "1s").Run(); err != nil {
-				return err
-			}
-			return waitUntil(ctx, func() (bool, error) {
-				usage, err := admin.Usage(ctx, root)
-				return usage.Files == 0, err
-			})
-		}},
 	)
+	if err != nil {
+		return err
+	}
+	setRetention := func(retention string) error {
+		return b.newCommand(ctx, "policy", "set", "-q", root, "--retention", retention).Run()
+	}
+	if err := b.timeManagers(ctx, "policy set, alone", b.count, func() error { return setRetention("60d") }); err != nil {
+		return err
+	}
+	return b.timeSteps(ctx, step{"policy set and expiry", func() error {
+		if err := setRetention("1s"); err != nil {
+			return err
+		}
+		return waitUntil(ctx, func() (bool, error) {
+			usage, err := admin.Usage(ctx, root)
+			return usage.Files == 0, err
+		})
+	}})
 }
