@@ -23,6 +23,9 @@ For the same reason a retention that ends inside the trash purges nothing.
 | When a count of expired files in its summary is full | Every move, `rm` and restore would have to maintain a flag on each file |
 | With its last file, which the leader finds outside the log | Chosen. The command carries the tree's version, which each change of a retention raises. Earlier files are postponed |
 
+With [the present pacing](pacing-background-commands.md#result), on 16 idle hardware threads, `policy set` on a million files takes 44 s alone, and 123 s beside another user and with the
+leader killed. That user's medians rise at most 1.2 times. The rest of this section precedes it.
+
 `go run ./bench/catalog -depots 1 -seed-files 100000 ageing`, 32 idle cores, five managers, six runs, as median (worst). Latencies are another user's, in ms.
 
 | Phase | Seconds | Median stat | Median put | p99 |

@@ -34,6 +34,9 @@ Four cores of a loaded machine. Applying commands of 1,000 new files (`Benchmark
 
 A first version of that benchmark showed 59 µs without a match. It went through the pacer, which slowed the series because the rule's owner had just been active.
 
+With [the present pacing](pacing-background-commands.md#result), on 16 idle hardware threads, a million files take 160 s to pin and 168 s to withdraw. Another user's medians
+rise at most 1.2 times, and the p99 1.9 times. The rest of this section precedes it.
+
 `go run ./bench/catalog -managers 3 -depots 1 -seed-files N rule`, one run each. All nodes share the four cores, and the reconciler keeps
 failing to copy from the stub depots. The last two columns are another user's median stat and put, in ms:
 

@@ -42,6 +42,8 @@ A scan of a million unsettled extents takes seconds, and pauses for four times a
 
 ## Other users' latency
 
+These figures precede [the present pacing](pacing-background-commands.md#result), which shrinks the pages while a user is active.
+
 `go run ./bench/catalog -managers 3 -sites 5 -depots 1 -count N ingest task`, on tmpfs. It cancels one augment halfway, kills the leader halfway through a second, and checks that every target has then risen by exactly one.
 Another user's median `stat` and `put` in ms, with 150,000 files on 32 idle cores, as median (worst) of three alternating runs:
 
