@@ -34,7 +34,7 @@ const EpochHeader = "Depotfs-Epoch"
 // QueueHeader says that the sender of a load understands the responses of a depot that queues it.
 const QueueHeader = "Depotfs-Accept-Queue"
 
-// ReadTimeHeader, in an interim response, is the time that the disk needs for the section of a load that reads ahead.
+// ReadTimeHeader has, in an interim response, the time that the disk needs for the section of a load that reads ahead.
 const ReadTimeHeader = "Depotfs-Read-Time"
 
 const (
