@@ -90,3 +90,15 @@ same bandwidth-delay product, it is about 92% busy, and the start and the tail t
 - For its first 5 s, a cache accepts every request, to find readers that start together. Followers have about half of their rate meanwhile, and 10 to 20% of the sections of a cold `get` are read from two disks.
 - Waiting 32 round trips before judging a cache delays a reader beside slow depots by that time.
 - 16,384 files of 64 KiB in memory download at 1,275 (1,145) MB/s against 1,537 (1,312) in baed4339, in four alternating runs on an idle machine. The client takes about 6% more CPU time, and the nodes up to 5%. No function accounts for over 1.5%.
+
+## On an idle machine
+
+`go run ./bench/hosts -duration 60s deliver` on ec21bc6f, with 32 cores to itself, reached 78.7, 81.8 and 82.8% of the bound, and its `put` 81.3, 84.9 and 86.9%.
+The host's other tenants took cores during the first run, and during the first run of each column below. These alternated:
+
+| `bench/deliver -workload small` | baed4339 | ec21bc6f |
+|---|---|---|
+| 8 files of 256 MiB on an SSD, `put`, MB/s | 374, 1,008, 642 | 767, 897, 888 |
+| The same, `get` | 738, 2,580, 480 | 1,892, 2,420, 1,150 |
+| 16,384 files of 64 KiB in memory, `put`, files/s | 5,074, 10,013, 10,240 | 6,825, 8,962, 9,869 |
+| The same, `get` | 8,377, 22,645, 19,160 | 6,565, 19,243, 19,669 |

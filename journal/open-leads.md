@@ -60,7 +60,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - After a restore to a lower epoch, which needs `--force` without most depot sites, depots refuse frees for L after each of their starts, until `manager recover --force`.
 - Virtual machines at one site that were cloned while running, and have never set their clocks, count as one disk.
 - `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
-- Dropped large packets at one site and the loss of another left 65 extents below k after W (seen once, and not in four later trials).
+- With large packets dropped at the leader's site, its replacement took 33 s instead of 10, so 4,462 extents of another lost site were below k after a W of 20 s (`go run ./test/fault -seed 36003 -many-hosts -partial-failures`,
+  on a busy machine). The followers lost and found that leader every few seconds. The limit for a blocked stream grows with the measured delay, and its count restarts without a recent echo, so stalls of the heartbeats' own connection are the suspect.
+  An earlier run left 65 extents below k after such faults. Another run of that seed, at a load average of 580, failed because a manager had not caught up within W.
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, before users [waited for their turn](late-repair.md); not run again).
@@ -96,6 +98,7 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - One follower exited 7 although a quorum was alive, with one manager's site at 2% of its rate and a load average of 400 (seen once). Healthy managers may refer clients to one that reaches more sites, and a congested site's manager always reaches its own.
 - A repeated `put` had not ended after 330 s with all replicas of an extent corrupt and one on a disk at 0.5% (seen). Its replacement of slow replicas is tried once, and may choose another slow depot.
 - If the re-reads of all survivors stall once, a removal then waits for a paused depot, although it has a substitute (a test timed out once on starved cores).
+- `tasks cancel` leaves the added replica on a file that was overwritten meanwhile. Lowering k below the count of readers' pins leaves a replica that the owner pays for after those end. `trim` removes both (seen).
 - `verify` exits 1 while a raise of k is being copied. `status` sums the bytes of tasks that overlap. `user add-device` accepts a site that does not exist (all seen).
 
 ## Slower than it could be
@@ -106,7 +109,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 | Short uploads leave out a site with a low first rate (seen in 5 of 17 runs of `bench/repair`, and in 1 of 9 with baed4339). Its repair then missed a short W twice | Only an upload with 8 s left [probes](extents-in-order.md), and an idle site reports its rate for an hour |
 | With round trips of 250 ms and followers, some pulls take 20 to 29 s on idle links | The cause was not found |
 | Forty sites under `bench/hosts peak` reach 26% of their bound | Not examined |
-| Small files in memory are saved about 10%, and downloaded about 15%, more slowly than with baed4339 | The profile has no single cause |
+| Small files in memory are saved 4 to 10%, and downloaded up to 17%, more slowly than with baed4339 | The profile has no single cause |
+| A site with more than one user transfer for each four depots gets the copies of rules and augments one at a time | [Standing rules](standing-rules.md) |
+| Tasks raise the 99th percentile of another user's `stat` 2 to 6 times on a quiet cluster | [Not traced](pacing-background-commands.md) |
 | An augment waits for the extents that other users have in flight to its site | [12 s more](tasks.md) at 2 MB/s |
 | The first `put` under a rule for a slow site that has no measured rate took 7.9 s instead of 0.6 (seen) | Later ones took at most 0.3 s longer |
 | A rank's first request connects to most managers of a busy group | [It cannot tell that from paused sites](ranks.md#a-busy-group) |
