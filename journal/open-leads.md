@@ -62,7 +62,9 @@ This page lists the rest. Developers and testers (all models) named these leads.
 - `augment` exited 5 for an intact file just after a partition ended (seen once, and not in 100 later calls).
 - With large packets dropped at the leader's site, its replacement took 33 s instead of 10, so 4,462 extents of another lost site were below k after a W of 20 s (`go run ./test/fault -seed 36003 -many-hosts -partial-failures`,
   on a busy machine). The followers lost and found that leader every few seconds. The limit for a blocked stream grows with the measured delay, and its count restarts without a recent echo, so stalls of the heartbeats' own connection are the suspect.
-  An earlier run left 65 extents below k after such faults. Another run of that seed, at a load average of 580, failed because a manager had not caught up within W.
+  An earlier run left 65 extents below k after such faults.
+- **That seed has failed in all four of its runs.** In the other three, the manager whose large packets had been dropped had not caught up 20 s after the fault, while the other five served. On a busy machine it had the whole log,
+  and was applying it with a third of a core or less. On an idle one its log lacked 22,500 of 143,000 entries, and it was receiving them with its cores idle. The cause of that rate was not found. No other check had a violation, but the final ones did not run.
 - A manager with an older Raft log whose uncommitted tail covers the catalog's applied index may never catch up.
 - One silent depot delays relayed heartbeats for its own site, and a leader with slow syncs that is elected again stays for W.
 - Beside a late repair on a full link with jumbo frames and a queue of 50 packets, `put` exits 4 (seen in 6 of 7 runs, before users [waited for their turn](late-repair.md); not run again).
