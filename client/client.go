@@ -2,7 +2,8 @@
 //
 // Remote paths are absolute and use "/" as their separator. Errors can be
 // classified with [errors.Is] and the Err variables of this package, and with
-// [errors.As] and [MissingExtentsError].
+// [errors.As] and [MissingExtentsError]. Package [transferapi] documents the fields of the
+// options and results of transfers.
 //
 // # Symlinks
 //

@@ -42,9 +42,7 @@ func (c *Client) CopyTree(ctx context.Context, source Entry, remotePath, tempora
 		return PutResult{}, err
 	}
 	return c.runUpload(root, options, func(destination upload.Destination) (upload.Result, error) {
-		uploadOptions := options.toInternal()
-		uploadOptions.CopyRecords = copyRecords
-		return c.uploads.Import(ctx, portable, destination, uploadOptions)
+		return c.uploads.Import(ctx, portable, destination, upload.Options(options), copyRecords)
 	})
 }
 

@@ -95,11 +95,11 @@ func (d *diagnosis) findRemoteLimits(ctx context.Context, earlier, later speedSa
 	var saturatedRate float64
 	var saturatedTime time.Duration
 	for _, limit := range found.limits {
-		saturatedRate += float64(limit.byteCount) / period.Seconds() * float64(len(depots)) / float64(askedCount)
+		saturatedRate += float64(limit.Bytes) / period.Seconds() * float64(len(depots)) / float64(askedCount)
 		saturatedTime += limit.Duration
 	}
 	if saturatedRate >= limitingRateShare*rate && saturatedTime.Seconds() >= limitingTimeShare*period.Seconds() {
-		found.bottleneck = slices.MaxFunc(found.limits, func(a, b Limit) int { return int(a.byteCount - b.byteCount) }).String()
+		found.bottleneck = slices.MaxFunc(found.limits, func(a, b Limit) int { return int(a.Bytes - b.Bytes) }).String()
 		if len(found.limits) > 1 {
 			found.bottleneck += fmt.Sprintf(" and %d more", len(found.limits)-1)
 		}

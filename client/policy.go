@@ -29,12 +29,6 @@ type PolicyOptions struct {
 	OnProgress func(PolicyProgress)
 }
 
-// PolicyProgress is the state of an augment or trim. The totals grow while the files are counted.
-type PolicyProgress struct {
-	Files, TotalFiles int64 // Files have the new policy
-	Bytes, TotalBytes int64 // of the replicas to copy or to remove
-}
-
 // PolicyResult describes an augment or trim. With NoWait, only TaskID is final.
 type PolicyResult struct {
 	TaskID       uint64

@@ -26,7 +26,7 @@ func (c *Client) Put(ctx context.Context, localPath, remotePath string, options 
 // it ended in "/". It fails with [ErrInvalid] if two files would have the same remote path.
 func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath string, options PutOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
-		return c.uploads.Put(ctx, localPaths, destination, options.toInternal())
+		return c.uploads.Put(ctx, localPaths, destination, upload.Options(options))
 	})
 }
 
@@ -38,7 +38,10 @@ func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath str
 // in progress, so a caller whose input can block should close that in a [context.AfterFunc].
 func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath string, options PutStreamOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options.Options, func(destination upload.Destination) (upload.Result, error) {
-		return c.uploads.PutStream(ctx, input, destination.Path, options.toInternal())
+		return c.uploads.PutStream(ctx, input, destination.Path, upload.StreamOptions{
+			Options: upload.Options(options.Options), SizeHint: options.SizeHint,
+			FailsFollowers: options.FailsFollowers, SkipMD5: options.SkipMD5, GetAttributes: options.GetAttributes,
+		})
 	})
 }
 
@@ -47,7 +50,7 @@ func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath stri
 func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, options PutOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
 		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, source))
-		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
+		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, upload.Options(options))
 	})
 }
 
@@ -55,7 +58,7 @@ func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, opti
 // The bytes go from depot to depot, into new allocations.
 func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePath string, options PutOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
-		return c.uploads.Import(ctx, portable, destination, options.toInternal())
+		return c.uploads.Import(ctx, portable, destination, upload.Options(options), nil)
 	})
 }
 
@@ -95,4 +98,40 @@ func (c *Client) runUpload(remotePath string, options PutOptions, run func(uploa
 	defer c.startSpeedReports(c.depots.network.Send, options.OnSpeedReport)()
 	result, err := run(upload.Destination{Path: cleaned, IsDirectory: strings.HasSuffix(remotePath, "/")})
 	return PutResult(result), classifyError(err)
+}
+
+// Options is the field name under which [PutStreamOptions] embeds [PutOptions].
+type Options = PutOptions
+
+// PutStreamOptions are the options of [Client.PutStream].
+type PutStreamOptions struct {
+	Options
+	// SizeHint, if set, is the expected length. An upload that cannot fit is then refused early.
+	SizeHint int64
+	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
+	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
+	FailsFollowers bool
+	// SkipMD5 skips computing the MD5 that is stored with a stream, for a caller that keeps its own.
+	SkipMD5 bool
+	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
+	// modification time and metadata, or an error that aborts the upload, which may be a [*Diversion].
+	GetAttributes func() (exnode.Attributes, error)
+}
+
+// Diversion is an error of [PutStreamOptions.GetAttributes]. PutStream then leaves its own path unchanged, saves the input at the
+// canonical Path instead, and returns the Diversion, or the error of that save.
+type Diversion = upload.Diversion
+
+// RunUploadBatch keeps directories unfinished while runUploads saves into them with several calls, which must use its context.
+// If it fails or the process is killed, they stay so until a batch with the same identity succeeds.
+// directories must not be empty. Those below their common ancestor must exist.
+func (c *Client) RunUploadBatch(ctx context.Context, directories []string, identity string, runUploads func(context.Context) error) error {
+	cleaned := make([]string, len(directories))
+	for index, directory := range directories {
+		var err error
+		if cleaned[index], err = cleanPath(directory); err != nil {
+			return classifyError(err)
+		}
+	}
+	return classifyError(c.uploads.RunBatch(ctx, cleaned, identity, upload.Options{}, runUploads))
 }

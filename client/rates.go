@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -55,40 +56,6 @@ type DepotRates struct {
 	exnode.Depot
 	Name string
 	Rates
-}
-
-// Resource is a kind of link or disk.
-type Resource string
-
-// These are the resources.
-const (
-	ResourceSiteLink  Resource = "site_link"
-	ResourceDepotLink Resource = "depot_link" // or the lender's rate limit
-	ResourceDepotDisk Resource = "depot_disk"
-)
-
-// Limit is a resource for which work has waited.
-type Limit struct {
-	Resource Resource
-	Site     exnode.Site
-	Depot    string        // its name; empty for a site's link
-	Duration time.Duration // for which it was saturated
-	Rate     int64         // in that time; for a link, that of its busier direction
-	Age      time.Duration // since it was last saturated, rounded down to steps
-
-	byteCount int64
-}
-
-// String names the resource.
-func (l Limit) String() string {
-	switch l.Resource {
-	case ResourceDepotLink:
-		return fmt.Sprintf("the link of depot %s at %s", l.Depot, l.Site)
-	case ResourceDepotDisk:
-		return fmt.Sprintf("the disk of depot %s at %s", l.Depot, l.Site)
-	default:
-		return "the link of " + string(l.Site)
-	}
 }
 
 // GetRateHistory asks every online depot for its rates in the last period, which is from one second to [MaxRatePeriod].
@@ -153,8 +120,8 @@ func (h *RateHistory) addSite(name exnode.Site, answers []depotSamples) {
 	site, samplesByStep := SiteRates{Site: name, Rates: h.newRates()}, make([][]*pb.RateSample, h.StepCount)
 	for _, answer := range answers {
 		depot := DepotRates{answer.Depot, answer.Name, h.newRates()}
-		link := Limit{Resource: ResourceDepotLink, Site: name, Depot: answer.Name}
-		disk := Limit{Resource: ResourceDepotDisk, Site: name, Depot: answer.Name}
+		link := Limit{Resource: transferapi.ResourceDepotLink, Site: name, Depot: answer.Name}
+		disk := Limit{Resource: transferapi.ResourceDepotDisk, Site: name, Depot: answer.Name}
 		for _, sample := range answer.samples {
 			if index := int(sample.GetIndex()); index < h.StepCount {
 				h.addBytes(depot.Rates, index, sample.GetReceivedBytes(), sample.GetSentBytes(), sample.GetDiskBytes())
@@ -168,7 +135,7 @@ func (h *RateHistory) addSite(name exnode.Site, answers []depotSamples) {
 		h.addLimit(link, minDepotLinkTime)
 		h.addLimit(disk, minSaturatedTime)
 	}
-	siteLink := Limit{Resource: ResourceSiteLink, Site: name}
+	siteLink := Limit{Resource: transferapi.ResourceSiteLink, Site: name}
 	for index, samples := range samplesByStep {
 		h.addSaturation(&siteLink, index, h.combineSiteLink(samples))
 	}
@@ -213,13 +180,13 @@ func (h *RateHistory) addBytes(rates Rates, index int, inboundBytes, outboundByt
 func (h *RateHistory) addSaturation(limit *Limit, index int, saturation *pb.Saturation) {
 	if saturation.GetMillis() > 0 {
 		limit.Duration += time.Duration(saturation.GetMillis()) * time.Millisecond
-		limit.byteCount, limit.Age = limit.byteCount+saturation.GetBytes(), time.Duration(h.StepCount-1-index)*h.Step
+		limit.Bytes, limit.Age = limit.Bytes+saturation.GetBytes(), time.Duration(h.StepCount-1-index)*h.Step
 	}
 }
 
 func (h *RateHistory) addLimit(limit Limit, minTime time.Duration) {
-	if limit.Duration >= minTime && limit.byteCount > 0 { // what moves nothing has failed
-		limit.Rate, limit.Duration = int64(statistics.ComputeRate(limit.byteCount, limit.Duration)), limit.Duration.Round(time.Second)
+	if limit.Duration >= minTime && limit.Bytes > 0 { // what moves nothing has failed
+		limit.Rate, limit.Duration = int64(statistics.ComputeRate(limit.Bytes, limit.Duration)), limit.Duration.Round(time.Second)
 		h.Limits = append(h.Limits, limit)
 	}
 }

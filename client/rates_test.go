@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -40,9 +41,9 @@ func TestSlowSiteRanksBeforeBusyOnesAndOneWitnessNamesNoSite(t *testing.T) {
 		{},
 	})
 	require.Equal(t, []Limit{
-		{ResourceSiteLink, "slow", "", 10 * time.Second, 10, time.Minute, 100},
-		{ResourceDepotDisk, "busy", "c", 30 * time.Second, 200, 0, 6000},
-		{ResourceSiteLink, "busy", "", 30 * time.Second, 1000, time.Minute, 30_000},
+		{Resource: transferapi.ResourceSiteLink, Site: "slow", Depot: "", Duration: 10 * time.Second, Rate: 10, Age: time.Minute, Bytes: 100},
+		{Resource: transferapi.ResourceDepotDisk, Site: "busy", Depot: "c", Duration: 30 * time.Second, Rate: 200, Age: 0, Bytes: 6000},
+		{Resource: transferapi.ResourceSiteLink, Site: "busy", Depot: "", Duration: 30 * time.Second, Rate: 1000, Age: time.Minute, Bytes: 30_000},
 	}, history.Limits)
 	require.Equal(t, Rates{[]int64{0, 1000, 0, 0}, []int64{0, 0, 0, 0}, []int64{0, 0, 0, 200}}, history.Sites[0].Rates)
 	require.Equal(t, 1, history.MissingDepots)

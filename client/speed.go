@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -25,19 +26,6 @@ const (
 	// queueTimeShare is that share for a queue on the links of this host, which the stream limit drains from time to time.
 	queueTimeShare = 0.4
 )
-
-// SpeedReport says how fast the transfers of one direction went. It covers all of a client's concurrent transfers.
-type SpeedReport struct {
-	// Bottleneck is "--bwlimit" or "this host's CPU" if that was used up. With Config.DiagnosesLimits it may also be
-	// "this host's link", "this host's disk" or the description of a [Limit]. Otherwise it is empty.
-	Bottleneck string
-	// Limits, with Config.DiagnosesLimits, are the saturated links and disks at the sites in use, also those that the transfer avoids.
-	Limits []Limit
-	// SiteRates are the bytes per second that went to, or came from, the depots of each site.
-	SiteRates map[exnode.Site]float64
-	// IsFinal marks the last report, which covers the whole call. The others cover the last five seconds.
-	IsFinal bool
-}
 
 // speedSample has the totals of a flow and of the process at one time.
 type speedSample struct {
@@ -84,7 +72,7 @@ func (m speedMonitor) buildReport(earlier, later speedSample, remote remoteLimit
 	case hasFullLink && hostTime >= siteTime:
 		report.Bottleneck = "this host's link"
 	case hasFullLink:
-		report.Bottleneck = Limit{Resource: ResourceSiteLink, Site: m.site}.String()
+		report.Bottleneck = Limit{Resource: transferapi.ResourceSiteLink, Site: m.site}.String()
 	case m.diagnosis != nil && (later.fileTime-earlier.fileTime).Seconds() >= fileWaitShare*elapsed.Seconds():
 		report.Bottleneck = cmp.Or(remote.bottleneck, "this host's disk")
 	default:

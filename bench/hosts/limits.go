@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/bench/internal/harddisk"
 	"github.com/suvela/depotfs/bench/internal/wan"
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
@@ -145,12 +146,12 @@ func (t *trial) listBusyTimes(step interval) map[string]time.Duration {
 	times := map[string]time.Duration{}
 	for siteIndex, site := range t.Sites() {
 		for _, kind := range []string{wan.Uplink, wan.Downlink} {
-			name := client.Limit{Resource: client.ResourceSiteLink, Site: site}.String()
+			name := client.Limit{Resource: transferapi.ResourceSiteLink, Site: site}.String()
 			times[name] = max(times[name], step.usage[wan.FormatSiteResource(siteIndex, kind)].BusyTime)
 		}
 		for index, member := range t.depots[siteIndex] {
-			for kind, resource := range map[string]client.Resource{
-				wan.Uplink: client.ResourceDepotLink, wan.Downlink: client.ResourceDepotLink, wan.HardDisk: client.ResourceDepotDisk,
+			for kind, resource := range map[string]transferapi.Resource{
+				wan.Uplink: transferapi.ResourceDepotLink, wan.Downlink: transferapi.ResourceDepotLink, wan.HardDisk: transferapi.ResourceDepotDisk,
 			} {
 				name := client.Limit{Resource: resource, Site: site, Depot: member.Name}.String()
 				times[name] = max(times[name], step.usage[wan.FormatHostResource(getDepotAddress(siteIndex, index), kind)].BusyTime)

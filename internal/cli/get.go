@@ -148,7 +148,7 @@ func (a *app) reportDownload(options client.GetOptions, download func(client.Get
 	}
 	startedAt, bar := time.Now(), a.startProgressBar("get")
 	if !a.quiet {
-		options.OnProgress = func(progress client.GetProgress) { bar.Update(terminal.Progress(progress)) }
+		options.OnProgress = bar.Update
 	}
 	var bottleneck bottleneckField
 	options.OnNotice, options.OnSpeedReport = bar.PrintMessage, a.newSpeedHandler(bar, &bottleneck)

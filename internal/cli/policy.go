@@ -72,7 +72,7 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 			Replicas:   *replicaCount,
 			Sites:      pbconv.ConvertStrings[exnode.Site](*sites),
 			NoWait:     *noWait,
-			OnProgress: func(progress client.PolicyProgress) { bar.Update(terminal.Progress(progress)) },
+			OnProgress: bar.Update,
 		}
 		if flags.Changed("if-version") {
 			options.IfVersion = (*exnode.Version)(ifVersion)

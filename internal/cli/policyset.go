@@ -66,7 +66,7 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 		return a.printResult(policySetReport{pathReport: newPathReport(entry.Path)}, "%s: a symlink has no policy", entry.Path)
 	}
 	bar := a.startProgressBar("policy set")
-	options.OnProgress = func(progress client.PolicyProgress) { bar.Update(terminal.Progress(progress)) }
+	options.OnProgress = bar.Update
 	task, err := c.SetPolicy(ctx, remotePath, options)
 	bar.Stop()
 	if err == nil && options.Retention != nil && *options.Retention == 0 {

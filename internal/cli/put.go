@@ -226,7 +226,7 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 	startedAt, bar := time.Now(), a.startProgressBar(flags.command.Name())
 	var bottleneck bottleneckField
 	options.OnNotice, options.OnSpeedReport = bar.PrintMessage, a.newSpeedHandler(bar, &bottleneck)
-	options.OnProgress = func(progress client.PutProgress) { bar.Update(terminal.Progress(progress)) }
+	options.OnProgress = bar.Update
 	if options.Watch != nil {
 		// A watch has no total, and is idle for most of the days that it runs, so it logs its files instead.
 		bar.Hide()

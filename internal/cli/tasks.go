@@ -80,7 +80,7 @@ func (a *app) waitForTask(c *client.Client, ctx context.Context, id uint64) (cli
 	defer bar.Stop()
 	var waitReason string
 	return c.WaitForTask(ctx, id, func(task client.Task) {
-		bar.Update(terminal.Progress(task.GetProgress()))
+		bar.Update(task.GetProgress())
 		if task.WaitReason != waitReason && task.WaitReason != "" {
 			a.printProgress("Waiting: %s", task.WaitReason)
 		}

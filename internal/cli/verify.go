@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
@@ -58,7 +59,7 @@ func (a *app) newCheckCommand(checkFiles checkFunc, resultVerb string, command *
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 		bar := a.startProgressBar(command.Name())
 		result, err := checkFiles(c, ctx, arguments[0], func(totals client.CheckResult) {
-			bar.Update(terminal.Progress{Files: totals.Files, Bytes: totals.Bytes})
+			bar.Update(transferapi.Progress{Files: totals.Files, Bytes: totals.Bytes})
 		})
 		bar.Stop()
 		var names depotNames

@@ -119,7 +119,7 @@ func TestImportResumesSkipsAndNamesEveryMissingExtent(t *testing.T) {
 	}
 	interruptImport := func(portable *exnode.Portable) {
 		engine := newInterceptedEngine(t, cluster, func(func() error) error { return errInjectedOutage })
-		_, err := engine.Import(t.Context(), portable, upload.Destination{Path: "/copy"}, upload.Options{})
+		_, err := engine.Import(t.Context(), portable, upload.Destination{Path: "/copy"}, upload.Options{}, nil)
 		require.ErrorIs(t, err, errInjectedOutage)
 	}
 	requireImport := func(portable *exnode.Portable, expected []byte, expectedSkippedBytes int) {

@@ -29,7 +29,7 @@ type layer struct {
 }
 
 var layers = []layer{
-	{"base", []string{"exnode", "base", "rpc"}, nil},
+	{"base", []string{"exnode", "client/transferapi", "base", "rpc"}, nil},
 	{"policy", []string{"link", "placement", "manager/admission"}, []string{"base"}},
 	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/compression", "depot/depoterr", "fetch"}, []string{"base", "policy"}},
 	{"depot", []string{"depot"}, []string{"base", "policy", "depot protocol"}},

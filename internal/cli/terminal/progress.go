@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
@@ -19,12 +20,6 @@ const (
 	clearLine       = "\r\x1b[K"
 )
 
-// Progress is the state of a transfer. A total of zero means that it is unknown.
-type Progress struct {
-	Files, TotalFiles int64
-	Bytes, TotalBytes int64
-}
-
 // ProgressBar shows a transfer's progress, rate and ETA. On a terminal it redraws one line;
 // on any other output it appends a line every ten seconds. It is safe for concurrent use.
 type ProgressBar struct {
@@ -34,7 +29,7 @@ type ProgressBar struct {
 	stopDrawing func()
 
 	mutex      sync.Mutex // guards the fields below, and writes to output
-	progress   Progress
+	progress   transferapi.Progress
 	bottleneck string
 	isHidden   bool
 	samples    []rateSample // of the last redraws, oldest first
@@ -57,7 +52,7 @@ func StartProgressBar(output io.Writer, label string) *ProgressBar {
 }
 
 // Update sets the state shown by the next redraw.
-func (b *ProgressBar) Update(progress Progress) {
+func (b *ProgressBar) Update(progress transferapi.Progress) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.progress = progress
@@ -121,7 +116,7 @@ func (b *ProgressBar) drawLine() {
 	}
 }
 
-func formatProgress(progress Progress, bytesPerSecond float64) string {
+func formatProgress(progress transferapi.Progress, bytesPerSecond float64) string {
 	var line strings.Builder
 	if progress.TotalBytes > 0 {
 		fraction := min(1, float64(progress.Bytes)/float64(progress.TotalBytes))

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client/transferapi"
 )
 
 func TestEscapeText(t *testing.T) {
@@ -37,7 +39,7 @@ func TestProgressBarLogsRateAndETA(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
 		bar := StartProgressBar(&output, "put")
-		bar.Update(Progress{Files: 1, TotalFiles: 4, Bytes: 100 << 20, TotalBytes: 400 << 20})
+		bar.Update(transferapi.Progress{Files: 1, TotalFiles: 4, Bytes: 100 << 20, TotalBytes: 400 << 20})
 		time.Sleep(logInterval + time.Second)
 		bar.Stop()
 		require.Equal(t, "put [====            ]  25% 100 MiB / 400 MiB, 10 MiB/s, ETA 30s, 1/4 files\n", output.String())
@@ -45,7 +47,7 @@ func TestProgressBarLogsRateAndETA(t *testing.T) {
 }
 
 func TestProgressWithUnknownTotalHasNoETA(t *testing.T) {
-	require.Equal(t, "2.0 KiB, 0 B/s", formatProgress(Progress{Bytes: 2048}, 0))
+	require.Equal(t, "2.0 KiB, 0 B/s", formatProgress(transferapi.Progress{Bytes: 2048}, 0))
 }
 
 func TestOrdinaryTextIsNotEscaped(t *testing.T) {

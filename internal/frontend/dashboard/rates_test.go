@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
 )
 
@@ -29,7 +30,7 @@ func TestPlotsShareOneScaleAndNamesStayText(t *testing.T) {
 				{Site: "fast", Rates: newRates(1e9)},
 				{Site: "slow", Rates: newRates(1e7), Depots: []client.DepotRates{{Name: "<marquee>", Rates: newRates(1e7)}}},
 			},
-			Limits: []client.Limit{{Resource: client.ResourceDepotDisk, Site: "slow", Depot: "<marquee>"}},
+			Limits: []client.Limit{{Resource: transferapi.ResourceDepotDisk, Site: "slow", Depot: "<marquee>"}},
 		},
 	}
 	body := cluster.getPage(t, "", http.StatusOK)

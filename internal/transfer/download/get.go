@@ -12,8 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -26,50 +26,17 @@ const (
 	countDelay = time.Second
 )
 
-// Options selects what a download fetches.
-type Options struct {
-	// Include and Exclude are the patterns of package pattern.
-	Include, Exclude []string
-	// Follow downloads files while they are being uploaded, and returns once
-	// everything is delivered and no upload has been open for Linger.
-	Follow bool
-	Linger time.Duration
-	// Partial accepts a tree that an upload has not finished, and also downloads its unpublished outputs.
-	Partial bool
-	// SkipSync returns without waiting for the disk, which mostly speeds up small files
-	// (journal/download-writes.md). It is off because a power cut can then leave wrong
-	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
-	SkipSync bool
-	// InPlace is as in [destination.Options]. FollowLocalLinks skips [destination.CheckLocalLinks].
-	InPlace, FollowLocalLinks bool
-	// Shard selects a share of the bytes, or of the outputs in FollowOutputs.
-	Shard shard.Shard
-	// OnProgress, if set, is called often, never concurrently. It must not block.
-	OnProgress func(Progress)
-	// OnNotice, if set, is told what the download waits for, and what the destination did not allow.
-	OnNotice func(message string)
-	// OnDryRun, if set, is called for each file and symlink that would be written, and nothing is. It excludes Follow.
-	OnDryRun func(remotePath string, size int64)
-}
+type (
+	// Options selects what a download fetches. The caller acts on OnSpeedReport. In FollowOutputs, Shard selects a share of the outputs.
+	Options = transferapi.GetOptions
+	// Progress is the state of a download.
+	Progress = transferapi.Progress
+	// Result counts the regular files that a download delivered.
+	Result = transferapi.GetResult
+)
 
 // FormatWaitNotice describes the argument of a handler of [fetch.WithWaitHandler].
 func FormatWaitNotice(reason error) string { return "Waiting for depots: " + reason.Error() }
-
-// Progress is the state of a download. A total is zero while it is unknown.
-type Progress struct {
-	Files, TotalFiles int64
-	Bytes, TotalBytes int64
-}
-
-// Result counts the regular files that a download delivered.
-type Result struct {
-	Files int64 `json:"files"`
-	Bytes int64 `json:"bytes"`
-	// TransferredBytes leaves out what the destination already had.
-	TransferredBytes int64 `json:"transferred_bytes"`
-	// AwaitsShards means that a shard has its share, and that others have yet to deliver theirs.
-	AwaitsShards bool `json:"awaits_shards,omitempty"`
-}
 
 // Get downloads the file or tree at the canonical remotePath. A directory goes into a localPath
 // that ends in "/" under its own name; otherwise its contents go into localPath. A file that fails

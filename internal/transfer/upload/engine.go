@@ -10,12 +10,11 @@ import (
 	"fmt"
 	"path"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/shard"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -23,75 +22,11 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// Options apply to every file of an upload. The zero value selects the defaults.
-type Options struct {
-	// Replicas is k, the least number of sites that hold each extent.
-	Replicas int
-	// Sites each get one replica.
-	Sites []exnode.Site
-	// Retention, if set, removes the files that long after they are saved.
-	Retention time.Duration
-	// ExtentSize, if set, replaces the automatic choice. Copies keep the extents of their source.
-	ExtentSize int64
-	// IfVersion, if set, fails the upload of a single file if the destination's content or policy
-	// has changed after that version. Version zero requires that the destination does not exist.
-	IfVersion *exnode.Version
-	// RequiredDirectory, if set, is a canonical path. A file is saved only if a directory exists there at its commit.
-	RequiredDirectory string
-	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
-	KeepMode bool
-	// Checksum makes Put compare the content of every file, whatever its times say.
-	Checksum bool
-	// SkipExisting makes Put skip a file whose status is unchanged, without a read of its source or its replicas.
-	SkipExisting bool
-	// Include and Exclude select what Put saves; see package pattern.
-	Include, Exclude []string
-	// Watch, if set, makes Put follow its sources, through outages of any length.
-	Watch *WatchOptions
-	// Outputs have the form SIGNAL:PATTERN, and say which entries Put publishes as a whole, and when.
-	Outputs []string
-	// Atomic makes the source of Put one output.
-	Atomic bool
-	// The source is part number Part, from 0, if PartCount is set. All parts of one job have the same Attempt.
-	Part, PartCount int
-	Attempt         string
-	// Shard makes Put send only its share of a source that several hosts read.
-	Shard shard.Shard
-	// RemoveSource makes Put remove each local file once exactly that version is saved and its output is published.
-	RemoveSource bool
-	// Partial makes Put leave the destination unfinished, and Import save the export of an unfinished tree as a finished one.
-	Partial bool
-	// CopyRecords has, by exported path, the results of fingerprint.RecordCopy that Import saves. A portable exNode has no content IDs.
-	CopyRecords map[string][]byte
-	// DryRun makes Put only report its actions.
-	DryRun bool
-	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
-	// A notice says why the upload is waiting, or that it left out a special file.
-	OnAction   func(Action)
-	OnProgress func(Progress)
-	OnNotice   func(message string)
-}
+// Options apply to every file of an upload. The caller acts on OnSpeedReport.
+type Options transferapi.PutOptions
 
 // Result counts the regular files that are saved, whether or not they had to be sent.
-type Result struct {
-	Files int64 `json:"files"`
-	Bytes int64 `json:"bytes"`
-	// TransferredBytes is what this client sent to depots, repeats included.
-	TransferredBytes int64 `json:"transferred_bytes"`
-	// RepeatedBytes is the part of TransferredBytes that was sent again because a depot failed or was slow.
-	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
-	// ExpiringFiles is the part of Files that has a retention.
-	ExpiringFiles int64 `json:"expiring_files,omitempty"`
-	// FilesMadePermanent is the part of Files that has no retention, at a path whose file had one.
-	FilesMadePermanent int64 `json:"files_made_permanent,omitempty"`
-	// UncheckedFiles is the part of Files that SkipExisting has skipped without a read of their replicas.
-	UncheckedFiles int64 `json:"unchecked_files,omitempty"`
-	// Version and Content are set if the source is a single file.
-	Version exnode.Version   `json:"version,omitempty"`
-	Content exnode.ContentID `json:"-"`
-	// AwaitsShards means that a shard has saved its share, and has left the completion of the transfer to another.
-	AwaitsShards bool `json:"awaits_shards,omitempty"`
-}
+type Result transferapi.PutResult
 
 // Destination is where an upload goes.
 type Destination struct {

@@ -24,9 +24,10 @@ import (
 // treeImport is the state of one Import.
 type treeImport struct {
 	*operation
-	portable *exnode.Portable
-	modes    localsource.DirectoryModes
-	entries  []*importedEntry // in the order of the exNodes, which are too large to keep
+	portable    *exnode.Portable
+	copyRecords map[string][]byte
+	modes       localsource.DirectoryModes
+	entries     []*importedEntry // in the order of the exNodes, which are too large to keep
 }
 
 type importedEntry struct {
@@ -42,8 +43,11 @@ type importedEntry struct {
 }
 
 // Import is Copy for the file or tree in a portable exNode. Like Put, it copies only what the
-// destination lacks, and continues an interrupted Import.
-func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destination Destination, options Options) (Result, error) {
+// destination lacks, and continues an interrupted Import. copyRecords has, by exported
+// path, the results of fingerprint.RecordCopy to save, since a portable exNode has no content IDs.
+func (e *Engine) Import(
+	ctx context.Context, portable *exnode.Portable, destination Destination, options Options, copyRecords map[string][]byte,
+) (Result, error) {
 	var name string // the contents of a tree go to the destination, however that is spelled
 	if !portable.IsTree {
 		name = path.Base(portable.Root)
@@ -53,7 +57,7 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 		return Result{}, err
 	}
 	source := sha256.Sum256([]byte(portable.Root))
-	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable}
+	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable, copyRecords: copyRecords}
 	defer u.cancel(nil)
 	u.setRoot(root)
 	if err := u.openSession(session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree), GetClosedBits: u.getClosedBits}); err != nil {
@@ -142,7 +146,7 @@ func (u *treeImport) listEntries(readErr *error) iter.Seq[exportedEntry] {
 
 func (u *treeImport) newSourceFile(e exportedEntry) *sourceFile {
 	source := newCopiedFile(e.node, e.path)
-	source.comparison, source.attributes.SourceFingerprint = e.comparison, u.options.CopyRecords[e.node.Path]
+	source.comparison, source.attributes.SourceFingerprint = e.comparison, u.copyRecords[e.node.Path]
 	if e.saved != nil {
 		source.extents, source.skippedBytes = nil, source.size
 	} else if e.unsent != nil {

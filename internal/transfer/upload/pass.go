@@ -277,7 +277,7 @@ func (p *pass) recordUnchanged(t task) {
 	source := &sourceFile{path: p.getTaskPath(t), size: piece.GetLength(), comparison: t.comparison}
 	if t.Mode().IsRegular() {
 		source.attributes = exnode.Attributes{Type: exnode.TypeFile, Mode: t.Mode().Perm()}
-		p.unchanged.add(Progress{Files: 1, TotalFiles: 1, Bytes: source.size, TotalBytes: source.size})
+		p.unchanged.Add(Progress{Files: 1, TotalFiles: 1, Bytes: source.size, TotalBytes: source.size})
 		if t.MayHaveWriter() {
 			p.warnOfWriter(t.Entry)
 		}

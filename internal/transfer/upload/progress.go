@@ -7,18 +7,12 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// Progress is the state of an upload. A total is zero while it is unknown.
-type Progress struct {
-	Files, TotalFiles int64
-	Bytes, TotalBytes int64
-}
-
-func (p *Progress) add(change Progress) {
-	*p = Progress{p.Files + change.Files, p.TotalFiles + change.TotalFiles, p.Bytes + change.Bytes, p.TotalBytes + change.TotalBytes}
-}
+// Progress is the state of an upload.
+type Progress = transferapi.Progress
 
 // The kinds of action.
 const (
@@ -28,11 +22,7 @@ const (
 )
 
 // Action is something that an upload has done to a regular file, or would do in a dry run.
-type Action struct {
-	Kind                  string
-	LocalPath, RemotePath string
-	Size                  int64
-}
+type Action = transferapi.PutAction
 
 // reporter serialises the callbacks of one upload.
 type reporter struct {
@@ -61,7 +51,7 @@ func (r *reporter) reportAction(action Action) { invokeCallback(r, r.options.OnA
 
 func (r *reporter) addProgress(change Progress) {
 	r.progressMutex.Lock()
-	r.progress.add(change)
+	r.progress.Add(change)
 	if r.progressMutex.Unlock(); r.options.OnProgress != nil {
 		invokeCallback(r, func(r *reporter) { r.options.OnProgress(r.getProgress()) }, r)
 	}

@@ -44,7 +44,7 @@ func (p *pipeline) reserveTasks(tasks []task, progress Progress, reserve func(co
 	for _, t := range tasks {
 		if t.Mode().IsRegular() {
 			unsentBytes := p.findRemainder(t).getUnsentBytes()
-			progress.add(Progress{TotalFiles: 1, TotalBytes: t.getSentSize(), Bytes: t.getSentSize() - unsentBytes})
+			progress.Add(Progress{TotalFiles: 1, TotalBytes: t.getSentSize(), Bytes: t.getSentSize() - unsentBytes})
 			reservedBytes += p.scaleReservation(t.comparison, unsentBytes)
 		}
 	}

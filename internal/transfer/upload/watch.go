@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/client/transferapi"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
@@ -26,18 +27,7 @@ const (
 )
 
 // WatchOptions make Put follow its sources.
-type WatchOptions struct {
-	// MinAge is how long an entry must stay unchanged before it is saved, unless a rename or a marker has completed its output.
-	MinAge time.Duration
-	// UntilFile, if set, is a local path. Once it holds a status, Put saves the rest and returns. Only 0, or a directory, is a success.
-	UntilFile string
-	// ByAge makes each file that no element of [Options.Outputs] matches an output, which MinAge completes.
-	ByAge bool
-	// KeepLast, if set, replaces defaultKeepLast.
-	KeepLast *int
-	// StartTime, if set, is when the attempt began. The default is the call of Put.
-	StartTime time.Time
-}
+type WatchOptions = transferapi.WatchOptions
 
 // isOutage reports whether a watch should open its upload again after err.
 func isOutage(err error) bool {

@@ -1,11 +1,10 @@
-package client
+package transferapi
 
 import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/shard"
-	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
 // PutOptions selects how files are saved. The zero value selects the cluster's defaults.
@@ -19,7 +18,7 @@ type PutOptions struct {
 	Retention time.Duration
 	// ExtentSize, if set, replaces the automatic choice. Copies keep the extents of their source.
 	ExtentSize int64
-	// IfVersion and RequiredDirectory are conditions; see the package documentation. IfVersion needs a single file.
+	// IfVersion and RequiredDirectory are conditions; see package client. IfVersion needs a single file.
 	IfVersion         *exnode.Version
 	RequiredDirectory string
 	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
@@ -31,7 +30,7 @@ type PutOptions struct {
 	// [PutResult.UncheckedFiles]. Silent damage is then left to the audit. It excludes Checksum and RemoveSource.
 	SkipExisting bool
 	// Include and Exclude select what Put saves. They are patterns as in [GetOptions], relative to each local directory.
-	// Put fails with [ErrNotFound] if an include matches nothing.
+	// Put fails with client.ErrNotFound if an include matches nothing.
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources. It then waits out outages of any length.
 	Watch *WatchOptions
@@ -45,30 +44,27 @@ type PutOptions struct {
 	Part, PartCount int
 	Attempt         string
 	// Shard makes Put send only its share of a source that several hosts read; see docs/shards.md. The result then counts that share.
-	Shard Shard
+	Shard shard.Shard
 	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved, and each output as a whole once it
 	// is published. A watch removes only outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or
 	// is known to have a writer. Where it cannot detect writers, as on a shared file system, only a signal other than age lets a file go.
 	RemoveSource bool
 	// Partial makes Put leave the destination directory unfinished, for a later Put to continue and finish.
 	// It makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
-	// that the export has, leaves the same directories unfinished, and fails with [ErrConflict] and an [UnfinishedError].
+	// that the export has, leaves the same directories unfinished, and fails with client.ErrConflict and an client.UnfinishedError.
 	Partial bool
 	// DryRun makes Put change nothing. It reports the files that it would send to OnAction, and counts only those.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
 	// A notice says why the upload is waiting, or names a file that it left out or that may be incomplete.
 	OnAction   func(PutAction)
-	OnProgress func(PutProgress)
+	OnProgress func(Progress)
 	OnNotice   func(message string)
 	// OnSpeedReport, if set, is told every second, and once at the end, what limits the rate. It must not block.
 	OnSpeedReport func(SpeedReport)
 }
 
-// Shard is number Index, from 0, of Count hosts that divide the bytes of one transfer. The zero value moves all of them.
-type Shard = shard.Shard
-
-// WatchOptions make [Client.Put] save the entries of its sources as they appear.
+// WatchOptions make Client.Put save the entries of its sources as they appear.
 type WatchOptions struct {
 	// MinAge is how long an entry must stay unchanged before it is saved, unless a rename or a marker has completed
 	// its output. A file also waits while a process of this host has it open for writing.
@@ -84,49 +80,6 @@ type WatchOptions struct {
 	StartTime time.Time
 }
 
-func (o PutOptions) toInternal() upload.Options {
-	options := upload.Options{
-		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
-		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, OnNotice: o.OnNotice,
-		Checksum: o.Checksum, SkipExisting: o.SkipExisting, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
-		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
-		Outputs: o.Outputs, Atomic: o.Atomic, Part: o.Part, PartCount: o.PartCount, Attempt: o.Attempt, Shard: o.Shard,
-	}
-	if o.OnAction != nil {
-		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }
-	}
-	if o.OnProgress != nil {
-		options.OnProgress = func(progress upload.Progress) { o.OnProgress(PutProgress(progress)) }
-	}
-	return options
-}
-
-// Options is the field name under which [PutStreamOptions] embeds [PutOptions].
-type Options = PutOptions
-
-// PutStreamOptions are the options of [Client.PutStream].
-type PutStreamOptions struct {
-	Options
-	// SizeHint, if set, is the expected length. An upload that cannot fit is then refused early.
-	SizeHint int64
-	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
-	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
-	FailsFollowers bool
-	// SkipMD5 skips computing the MD5 that is stored with a stream, for a caller that keeps its own.
-	SkipMD5 bool
-	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
-	// modification time and metadata, or an error that aborts the upload, which may be a [*Diversion].
-	GetAttributes func() (exnode.Attributes, error)
-}
-
-// Diversion is an error of [PutStreamOptions.GetAttributes]. PutStream then leaves its own path unchanged, saves the input at the
-// canonical Path instead, and returns the Diversion, or the error of that save.
-type Diversion = upload.Diversion
-
-func (o PutStreamOptions) toInternal() upload.StreamOptions {
-	return upload.StreamOptions{Options: o.Options.toInternal(), SizeHint: o.SizeHint, FailsFollowers: o.FailsFollowers, SkipMD5: o.SkipMD5, GetAttributes: o.GetAttributes}
-}
-
 // PutAction is something that Put has done to a regular file, or would do in a dry run.
 type PutAction struct {
 	// Kind is "save", "remove" for the removal of the local file, or "publish" for an output, which may be a directory.
@@ -134,12 +87,6 @@ type PutAction struct {
 	LocalPath  string `json:"local_path"`
 	RemotePath string `json:"path"`
 	Size       int64  `json:"size"`
-}
-
-// PutProgress is the state of an upload. The totals grow while the source is scanned.
-type PutProgress struct {
-	Files, TotalFiles int64
-	Bytes, TotalBytes int64
 }
 
 // PutResult counts the regular files that are saved, whether or not they had to be sent.
