@@ -119,17 +119,16 @@ func (t *trial) planReads(readerCount int) (reads []siteRead, remoteBytes int64,
 		return nil, 0, nil
 	}
 	earlier, placements := make([]run, len(fortyWriterSites)), make([]placement, len(fortyWriterSites))
-	err = t.runUnmeasured(func() error {
-		return runParts(run{partCount: len(earlier)}, func(index int) (err error) {
-			size := t.network.sumLinkRates() * runDuration.Seconds() / float64(readerCount) * 0.8
-			if earlier[index], err = t.generateRun(fmt.Sprint("earlier-", index), 1, size); err == nil {
-				err = t.putRun(earlier[index], index)
-			}
-			if err == nil {
-				placements[index], err = t.readPlacement(earlier[index])
-			}
-			return err
-		})
+	// On faster links the depots would measure rates that they then report for minutes.
+	err = runParts(run{partCount: len(earlier)}, func(index int) (err error) {
+		size := t.network.sumLinkRates() * runDuration.Seconds() / float64(readerCount) * 0.8
+		if earlier[index], err = t.generateRun(fmt.Sprint("earlier-", index), 1, size); err == nil {
+			err = t.putRun(earlier[index], index)
+		}
+		if err == nil {
+			placements[index], err = t.readPlacement(earlier[index])
+		}
+		return err
 	})
 	for siteIndex, s := range t.network {
 		isRead := map[int]bool{}
