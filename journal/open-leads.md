@@ -1,6 +1,6 @@
 # Open bugs and leads
 
-The [README](../README.md#known-issues) lists the open bugs that have been reproduced, and the files in [bugs](bugs) and [suspected bugs](suspected-bugs.md) say why each is open.
+[Known issues](../docs/known-issues.md) lists the open bugs that have been reproduced, and the files in [bugs](bugs) and [suspected bugs](suspected-bugs.md) say why each is open.
 What other programs do by themselves is in [a table of its own](../docs/analysis.md#other-programs).
 
 This page lists the rest. Developers and testers (all models) named these leads. None has a test, and each comes from reading the code unless it says otherwise.

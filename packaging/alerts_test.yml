@@ -12,7 +12,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Renewal is behind. A lease has 25% of its depot's maximum lease left."}
+            exp_annotations: {summary: "Renewal is behind. A lease has 25% of its depot's maximum lease left.", action: "Find the depot with depotfs depots, and check its disk and the managers' logs."}
 
   - name: lapses during an outage of all managers fire, and replayed ones do not
     interval: 1m
@@ -25,7 +25,7 @@ tests:
         eval_time: 305m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Replicas were lost to expired leases in the last hour."}
+            exp_annotations: {summary: "Replicas were lost to expired leases in the last hour.", action: "Run depotfs verify /, and find out why no manager reached the depot."}
       - {alertname: DepotfsLeasesLapsed, eval_time: 380m}
 
   - name: only the leader's lost extents count
@@ -41,7 +41,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "3 extents have no reachable replica. Run depotfs status."}
+            exp_annotations: {summary: "3 extents have no reachable replica. Run depotfs status.", action: "depotfs status --files names the files. Restart their depots before the leases end."}
 
   - name: under-replication is timed across a leader election
     interval: 1m
@@ -56,13 +56,13 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "7 extents are at fewer than k sites."}
+            exp_annotations: {summary: "7 extents are at fewer than k sites.", action: "Check that the repair backlog falls."}
       - {alertname: DepotfsRepairWindowExceeded, eval_time: 235m}
       - alertname: DepotfsRepairWindowExceeded
         eval_time: 245m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Extents have been at fewer than k sites for longer than the repair window."}
+            exp_annotations: {summary: "Extents have been at fewer than k sites for longer than the repair window.", action: "Add space or sites."}
       - {alertname: DepotfsRepairWindowExceeded, eval_time: 255m}
 
   - name: five voters fail one by one
@@ -78,24 +78,24 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The catalog loses its quorum if one more voter fails. Run depotfs manager list."}
+            exp_annotations: {summary: "The catalog loses its quorum if one more voter fails. Run depotfs manager list.", action: "Restart a voter, or add a manager."}
       - {alertname: DepotfsNoQuorum, eval_time: 41m}
       - alertname: DepotfsNoQuorum
         eval_time: 45m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops."}
+            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops.", action: "Restart the managers, or recover the group (docs/recovery.md#recovering-from-a-lost-majority)."}
       - alertname: DepotfsNoQuorum
         eval_time: 70m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops."}
+            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops.", action: "Restart the managers, or recover the group (docs/recovery.md#recovering-from-a-lost-majority)."}
       - {alertname: DepotfsManagerDown, eval_time: 55m}
       - alertname: DepotfsManagerDown
         eval_time: 70m
         exp_alerts:
           - exp_labels: {severity: warning, job: depotfs, instance: a}
-            exp_annotations: {summary: "Manager a cannot be scraped."}
+            exp_annotations: {summary: "Manager a cannot be scraped.", action: "Restart the manager. If all fail, check Prometheus's certificate."}
 
   - name: a site fails and the other is nearly full
     interval: 1m
@@ -116,12 +116,12 @@ tests:
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: warning, site: 'y'}
-            exp_annotations: {summary: "No depot is online at y."}
+            exp_annotations: {summary: "No depot is online at y.", action: "Contact the site. If it has left, depotfs drain SITE ends the alert."}
       - alertname: DepotfsFreeSpaceLow
         eval_time: 40m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Only 10% of the online capacity is free."}
+            exp_annotations: {summary: "Only 10% of the online capacity is free.", action: "Remove or trim files, or add depots."}
 
   - name: a restored catalog is not released
     interval: 1m
@@ -134,7 +134,7 @@ tests:
         eval_time: 70m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "No space is freed until an admin runs depotfs catalog release."}
+            exp_annotations: {summary: "No space is freed until an admin runs depotfs catalog release.", action: "Release the hold (docs/recovery.md#the-hold)."}
 
   - name: a small manager disk fills, and a large one with the same ratio has room
     interval: 1m
@@ -149,7 +149,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "Manager a has 1GiB of disk space left."}
+            exp_annotations: {summary: "Manager a has 1GiB of disk space left.", action: "Free space before uploads are refused (docs/recovery.md#a-managers-disk), or lower the capacity of a depot on that disk."}
 
   - name: the leader and one other manager report new faults, of which only the leader's view of the cluster counts
     interval: 1m
@@ -169,37 +169,37 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical, instance: b}
-            exp_annotations: {summary: "Manager b only renews leases, because its disk is full or failing, or its catalog is damaged."}
+            exp_annotations: {summary: "Manager b only renews leases, because its disk is full or failing, or its catalog is damaged.", action: "Free space on its disk, or repair the disk."}
       - {alertname: DepotfsCatalogFull, eval_time: 9m}
       - alertname: DepotfsCatalogFull
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Uploads are refused, because managers are short of disk space. Run depotfs doctor."}
+            exp_annotations: {summary: "Uploads are refused, because managers are short of disk space. Run depotfs doctor.", action: "Free space there (docs/recovery.md#a-managers-disk)."}
       - {alertname: DepotfsManagerBlocked, eval_time: 9m}
       - alertname: DepotfsManagerBlocked
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: warning, instance: b}
-            exp_annotations: {summary: "Manager b and a site's depots cannot connect in both directions. Run depotfs doctor."}
+            exp_annotations: {summary: "Manager b and a site's depots cannot connect in both directions. Run depotfs doctor.", action: "depotfs doctor names the site and the direction."}
       - {alertname: DepotfsDepotUnusable, eval_time: 9m}
       - alertname: DepotfsDepotUnusable
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: warning, site: x}
-            exp_annotations: {summary: "2 running depots at x cannot take uploads. Run depotfs depots."}
+            exp_annotations: {summary: "2 running depots at x cannot take uploads. Run depotfs depots.", action: "depotfs depots says why."}
       - {alertname: DepotfsNoRoomForRepair, eval_time: 9m}
       - alertname: DepotfsNoRoomForRepair
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "The next loss of sites could not be repaired. Run depotfs status."}
+            exp_annotations: {summary: "The next loss of sites could not be repaired. Run depotfs status.", action: "Bring sites back, add depots, or remove files."}
       - {alertname: DepotfsUploadsRefused, eval_time: 9m}
       - alertname: DepotfsUploadsRefused
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Uploads are refused for lack of depot space or sites. Run depotfs status."}
+            exp_annotations: {summary: "Uploads are refused for lack of depot space or sites. Run depotfs status.", action: "Add depots, or remove files."}
 
   - name: an upgrade of the managers is left unfinished
     interval: 1m
@@ -212,4 +212,4 @@ tests:
         eval_time: 25h
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The managers run 2 different versions."}
+            exp_annotations: {summary: "The managers run 2 different versions.", action: "Finish the upgrade."}
