@@ -23,8 +23,8 @@ const (
 type displacer struct {
 	*dispatcher
 	purger trashPurger
-	// unresolved has the shortages of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
-	unresolved    []scanResult
+	// excesses has the shortages of the depots above their capacity, if the last pass could displace nothing.
+	excesses      []scanResult
 	entries       map[catalog.ExtentID][]runningDisplacement
 	finished      releaseLedger // of the displacements that have delisted their replica
 	reservedSites map[exnode.Site]bool
@@ -59,9 +59,9 @@ func (m *displacer) runPass(ctx context.Context) error {
 	}
 	slices.SortFunc(shortages, compareShortages)
 	// The trash gives way first. Replicas are displaced only for what its space will not cover.
-	purgeErr := m.purger.purgeForSpace(ctx, current, append(selectShortages(results, true), m.unresolved...))
+	purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(results, m.excesses))
 	purgeErr = cmp.Or(purgeErr, m.purger.purgeForDrain(ctx, current, &m.shortages))
-	m.unresolved = nil // only a new plan proves that they remain
+	m.excesses = nil // only a new plan proves that they remain
 	isShort := isRepairShort(shortages)
 	tasks, err := m.updateEntries(current, isShort)
 	if err != nil {
@@ -85,7 +85,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 		}
 		m.plannedVersion, m.nextPlanAt, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		if len(m.entries)+len(m.finished)+len(planner.planned) == 0 {
-			m.unresolved = append(selectShortages(results, false), scanResult{space: current.space, shortages: listExcesses(current.space)})
+			m.excesses = []scanResult{{space: current.space, shortages: listExcesses(current.space)}}
 		}
 	}
 

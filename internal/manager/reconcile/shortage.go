@@ -126,11 +126,3 @@ func (t *shortageTable) readResults(sites []exnode.Site) (results []scanResult, 
 	return results, hasEssentialWork, t.version
 }
 
-// selectShortages returns results with only the essential shortages, or only the others.
-func selectShortages(results []scanResult, isEssential bool) (selected []scanResult) {
-	for _, result := range results {
-		result.shortages = slices.DeleteFunc(slices.Clone(result.shortages), func(next shortage) bool { return next.isEssential != isEssential })
-		selected = append(selected, result)
-	}
-	return selected
-}

@@ -15,15 +15,11 @@ import (
 // siteBytes is an amount of depot space at each site.
 type siteBytes = map[exnode.Site]int64
 
-// spaceNeed is a reason to purge trash.
-type spaceNeed struct {
-	// countMissing returns the bytes that would still be missing if freed were free too.
-	countMissing func(freed siteBytes) int64
-	// isDivisible means that meeting a part of the need is worth a purge.
-	isDivisible bool
-}
+// spaceNeed is a reason to purge trash. It returns the bytes that would still be missing if freed were free too.
+type spaceNeed func(freed siteBytes) int64
 
-// trashPurger purges the oldest items of the trash that have replicas where uploads and copies lack space.
+// trashPurger purges the oldest items of the trash that have replicas where uploads and essential copies lack space.
+// A copy above k purges nothing: it waits, or one user's pins would take the trash of all others.
 type trashPurger struct {
 	*Reconciler
 	releases          releaseLedger
@@ -99,31 +95,25 @@ func (p *trashPurger) purgeItems(ctx context.Context, current *snapshot, items [
 func selectTrash(current *snapshot, needs []spaceNeed) (selected []catalog.TrashSpace, isExhausted bool, _ error) {
 	readNext, stop := iter.Pull2(current.view.ScanTrashSpace())
 	defer stop()
-	var unselected []catalog.TrashSpace // of the items that were read
+	var items []catalog.TrashSpace // that were read; a selected one has no BytesByDepot, so no later need counts it again
 	freed := siteBytes{}
-	for _, need := range needs {
-		missingBytes, tentative := need.countMissing(freed), freed
-		var useful, others []catalog.TrashSpace
+	for _, countMissing := range needs {
+		missingBytes := countMissing(freed)
 		for index := 0; missingBytes > 0; index++ {
-			if index == len(unselected) {
+			if index == len(items) {
 				item, err, found := readNext()
 				if err != nil {
 					return nil, false, err
 				} else if isExhausted = !found; isExhausted {
 					break
 				}
-				unselected = append(unselected, item)
+				items = append(items, item)
 			}
-			item := unselected[index]
-			next := current.addFreedBytes(tentative, item)
-			if nextMissingBytes := need.countMissing(next); nextMissingBytes < missingBytes {
-				missingBytes, tentative, useful = nextMissingBytes, next, append(useful, item)
-			} else {
-				others = append(others, item)
+			next := current.addFreedBytes(freed, items[index])
+			if nextMissingBytes := countMissing(next); nextMissingBytes < missingBytes {
+				selected = append(selected, items[index])
+				missingBytes, freed, items[index].BytesByDepot = nextMissingBytes, next, nil
 			}
-		}
-		if len(useful) > 0 && (missingBytes == 0 || need.isDivisible) {
-			freed, selected, unselected = tentative, append(selected, useful...), append(others, unselected[len(useful)+len(others):]...)
 		}
 	}
 	return selected, isExhausted, nil
@@ -143,37 +133,31 @@ func (s *snapshot) addFreedBytes(freed siteBytes, item catalog.TrashSpace) siteB
 }
 
 // newSiteNeed returns the need for missingBytes at any of sites, toward which pending counts.
-func newSiteNeed(sites []exnode.Site, missingBytes int64, pending siteBytes, isDivisible bool) spaceNeed {
-	return spaceNeed{isDivisible: isDivisible, countMissing: func(freed siteBytes) int64 {
+func newSiteNeed(sites []exnode.Site, missingBytes int64, pending siteBytes) spaceNeed {
+	return func(freed siteBytes) int64 {
 		remainingBytes := missingBytes
 		for _, site := range sites {
 			remainingBytes -= pending[site] + freed[site]
 		}
 		return max(0, remainingBytes)
-	}}
+	}
 }
 
-// listCopyNeeds returns a need for each set of sites in shortages. The last is that of all essential
-// copies together, because sets that overlap would otherwise each count the same freed bytes.
+// listCopyNeeds returns a need for each set of sites in the essential shortages. The last is that of
+// all of them together, because sets that overlap would otherwise each count the same freed bytes.
 func listCopyNeeds(shortages []shortage, pending siteBytes) (needs []spaceNeed) {
-	var essentialBytes int64
-	isEssentialSite, missingBytes := map[exnode.Site]bool{}, map[shortageKey]int64{}
+	shortages = slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return !next.isEssential || next.missingBytes == 0 })
+	var allSites []exnode.Site
+	var totalBytes int64
+	missingBytes := map[shortageKey]int64{}
 	for _, next := range shortages {
-		missingBytes[newShortageKey(next.sites, next.isEssential, 0)] += next.missingBytes
+		missingBytes[newShortageKey(next.sites, true, 0)] += next.missingBytes
+		allSites, totalBytes = append(allSites, next.sites...), totalBytes+next.missingBytes
 	}
 	for _, next := range shortages {
-		if next.missingBytes == 0 {
-			continue
-		}
-		needs = append(needs, newSiteNeed(next.sites, missingBytes[newShortageKey(next.sites, next.isEssential, 0)], pending, next.isEssential))
-		if next.isEssential {
-			essentialBytes += next.missingBytes
-			for _, site := range next.sites {
-				isEssentialSite[site] = true
-			}
-		}
+		needs = append(needs, newSiteNeed(next.sites, missingBytes[newShortageKey(next.sites, true, 0)], pending))
 	}
-	return append(needs, newSiteNeed(slices.Collect(maps.Keys(isEssentialSite)), essentialBytes, pending, true))
+	return append(needs, newSiteNeed(listDistinctSites(allSites), totalBytes, pending))
 }
 
 // hasUnreportedDepot reports whether a depot has neither sent this manager a heartbeat nor timed out, as just

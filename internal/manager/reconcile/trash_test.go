@@ -94,7 +94,7 @@ func TestPurgedSpaceCountsUntilItsDepotReportsIt(t *testing.T) {
 	f.addTrash("/newer", 1, 2, 3)
 	f.SaveFile("/unrelated", 1, 2, 3)
 	f.SendHeartbeat(1)
-	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, missingBytes: 1}
+	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, isEssential: true, missingBytes: 1}
 	firstScan, expected := f.newScanResult(missing), []string{"/newer"}
 
 	require.Equal(t, expected, f.runPurger(purger, firstScan))
@@ -146,8 +146,8 @@ func TestOnlyTrashThatFreesTheMissingSpaceIsPurged(t *testing.T) {
 		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
 	}
 	sites := []exnode.Site{f.Catalog.GetView().Depots().List()[3].Site}
-	require.Equal(t, paths, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1 << 30}), "the pin would still not fit")
-	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1}))
+	require.Equal(t, paths, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1}), "the copy is above k")
+	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1, isEssential: true}))
 	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1 << 30, isEssential: true}), "any repair is worth a purge")
 }
 
@@ -186,4 +186,26 @@ func TestReplicasAreEvictedAtOnceForWhatAPurgeDoesNotCover(t *testing.T) {
 
 	runPass(2 * audittest.ExtentLength)
 	require.Len(t, runner.entries, 1)
+}
+
+func TestPinToAFullSitePurgesNoTrash(t *testing.T) {
+	f := newSizedFixture(t, 2, 2*audittest.ExtentLength)
+	f.addTrash("/first", 1, 2)
+	f.SaveFile("/file", 1, 1)
+	f.fillDepot(2, 0)
+	f.SendHeartbeat(1)
+	f.SendHeartbeat(2)
+	f.changePolicy("/file", &pb.PolicyChange{Sites: []string{"site-02"}})
+	d := newDispatcher(f.reconciler)
+	f.planRound(d)
+	require.Positive(t, d.shortages.results[unsettledScanner].shortages[0].missingBytes)
+
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	for range 3 {
+		require.NoError(t, runner.runPass(t.Context()))
+	}
+
+	hasTrash, err := f.Catalog.GetView().HasTrash()
+	require.NoError(t, err)
+	require.True(t, hasTrash)
 }

@@ -75,16 +75,16 @@ func (p *trashPurger) listUploadNeeds(current *snapshot) (needs []spaceNeed, _ e
 	pool.Sites = current.addAwaitedSpace(pool.Sites, isBlocked)
 	for _, site := range pool.Sites {
 		if pinnedBytes := pool.Reserved.Pins[site.Site]; pinnedBytes > 0 {
-			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending, true))
+			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending))
 		}
 	}
-	return append(needs, spaceNeed{isDivisible: true, countMissing: func(freed siteBytes) int64 {
+	return append(needs, func(freed siteBytes) int64 {
 		purged := admission.Pool{Sites: slices.Clone(pool.Sites), Reserved: admission.Demand{Classes: pool.Reserved.Classes}}
 		for index, site := range pool.Sites {
 			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + freed[site.Site]
 		}
 		return purged.CountMissingUploadBytes()
-	}}), err
+	}), err
 }
 
 // hasBlockedUpload reports whether too few sites can take an extent of some open upload.

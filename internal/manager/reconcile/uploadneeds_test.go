@@ -17,7 +17,7 @@ func TestHeartbeatFromBeforeAFreeDoesNotEndItsRelease(t *testing.T) {
 	f.addTrash("/older", 1)
 	f.addTrash("/newer", 1)
 	f.SendHeartbeat(1)
-	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, missingBytes: 1}
+	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, isEssential: true, missingBytes: 1}
 	require.Equal(t, []string{"/newer"}, f.runPurger(purger, f.newScanResult(missing)))
 	deliverDelayed := f.PrepareHeartbeat(1)
 	f.delistGarbage()

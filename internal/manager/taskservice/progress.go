@@ -188,7 +188,8 @@ func explainShortage(candidates []placement.Candidate, needed placement.Request)
 		if isAtSite := func(candidate placement.Candidate) bool { return candidate.Site == site }; !slices.ContainsFunc(candidates, isAtSite) {
 			return fmt.Sprintf("site %q is down: it has no reachable depot that takes replicas", site)
 		} else if !slices.ContainsFunc(chosen, isAtSite) {
-			return fmt.Sprintf("site %q is full: no depot there has %d bytes free", site, needed.Length)
+			return fmt.Sprintf("site %q is full: no depot there has %d bytes free, and the trash is not purged for a replica above k",
+				site, needed.Length)
 		}
 	}
 	if err != nil {
