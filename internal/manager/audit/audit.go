@@ -80,8 +80,8 @@ func (a *Auditor) Run(ctx context.Context) {
 
 // VerifyExtents has each replica of the extents re-read on its depot. It returns
 // the extents, in order, with the state and lease that each depot reported.
-func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, background bool) []exnode.Extent {
-	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{Background: background}))
+func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{}))
 }
 
 // VerifyUnlessStalled is like VerifyExtents in the background, but does not wait

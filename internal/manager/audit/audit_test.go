@@ -35,7 +35,7 @@ func listStoredStates(c *audittest.Cluster) []exnode.ReplicaState {
 
 func verifyFile(t *testing.T, c *audittest.Cluster) []exnode.ReplicaState {
 	var states []exnode.ReplicaState
-	for _, replica := range c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), c.ListExtents("/file"), false)[0].Replicas {
+	for _, replica := range c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), c.ListExtents("/file"))[0].Replicas {
 		states = append(states, replica.State)
 	}
 	return states
@@ -140,7 +140,7 @@ func TestOneCorruptReplicaStartsACheckOfItsDepot(t *testing.T) {
 	for _, extent := range extents {
 		c.Depots[1].Corrupt(extent.Replicas[0].Key.ReadKey())
 	}
-	c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), extents[:1], false)
+	c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), extents[:1])
 	waitUntilCorrupt(c)
 }
 
@@ -176,7 +176,7 @@ func TestReplicaTrimmedDuringItsAuditIsNotReportedAsLost(t *testing.T) {
 	scanned := c.ListExtents("/file")
 	freeAndAudit := func(replica catalog.Replica) []exnode.Replica {
 		require.NoError(t, c.DepotClient.Free(t.Context(), c.Depots[replica.Depot].Depot, []exnode.ManageKey{replica.Key}))
-		return auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), scanned, true)[0].Replicas
+		return auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), scanned)[0].Replicas
 	}
 
 	delisted := scanned[0].Replicas[0]

@@ -32,7 +32,7 @@ func (s *Service) VerifyFiles(ctx context.Context, request *pb.CheckFilesRequest
 	}
 	return s.observePage(ctx, page, func(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent) []exnode.Extent {
 		if len(request.GetPath()) > 0 {
-			return s.config.Auditor.VerifyExtents(ctx, depots, extents, false)
+			return s.config.Auditor.VerifyExtents(ctx, depots, extents)
 		}
 		return s.config.Auditor.VerifyOrReplace(ctx, depots, extents, s.config.ReplaceReplicas)
 	})

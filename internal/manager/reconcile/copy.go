@@ -139,7 +139,7 @@ func (r *Reconciler) completeBatch(ctx, confirmCtx context.Context, batch *copyB
 		confirmErr, commitErr = r.listCopies(ctx, confirmCtx, batch, outcome.copied)
 		outcome.targetErr = cmp.Or(confirmErr, outcome.targetErr)
 	}
-	r.config.Auditor.VerifyExtents(ctx, depots, outcome.unreadable, false)
+	r.config.Auditor.VerifyExtents(ctx, depots, outcome.unreadable)
 	if sourceErr := errors.Join(slices.Collect(maps.Values(outcome.sourceErrs))...); cmp.Or(sourceErr, outcome.targetErr, commitErr) != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("copy failed", "target", batch.target.ID, "extent_count", len(batch.items), "copied_count", len(outcome.copied),
 			"source_error", sourceErr, "target_error", outcome.targetErr, "commit_error", commitErr)

@@ -162,7 +162,8 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 		d.postEvent(ctx, func() {
 			d.removalJobCounts[batch.class]--
 			for depot := range unreachable {
-				d.peers.get(depot).asSource.unansweredAt = time.Now()
+				stalled := d.peers.get(depot)
+				stalled.asSource.unansweredAt, stalled.rereadTimeout = time.Now(), min(2*batch.stallTimeout, maxRereadStallTimeout)
 				if entry := d.config.Resolver.Directory.Get(depot); entry.Online {
 					d.peers.setSiteUnanswered(entry.Site, time.Now())
 				}

@@ -128,7 +128,7 @@ func TestCorruptReplicasGiveWayToTheirReplacements(t *testing.T) {
 	for _, extent := range extents {
 		f.Depots[1].Corrupt(extent.Replicas[0].Key.ReadKey())
 	}
-	f.Auditor.VerifyExtents(t.Context(), f.Catalog.GetView().Depots(), extents, true)
+	f.Auditor.VerifyExtents(t.Context(), f.Catalog.GetView().Depots(), extents)
 	require.EqualValues(t, 4, f.surveyDamage().UnderReplicatedExtents)
 
 	f.startReconciler()

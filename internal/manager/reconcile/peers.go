@@ -24,6 +24,7 @@ const (
 type peer struct {
 	asSource, asTarget roleRecord
 	trial              sourceTrial
+	rereadTimeout      time.Duration // zero unless a re-read has stalled; see rereadStallTimeout
 }
 
 // roleRecord holds a depot's recent failures as a source or as a target.

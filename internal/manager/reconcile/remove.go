@@ -16,8 +16,9 @@ const (
 	maxRemovalJobs    = 8 // of each removalClass
 	maxRemovalExtents = 1024
 	maxRemovalBytes   = 1 << 30
-	// rereadStallTimeout is how long one depot may delay a batch before it gets a penalty.
-	rereadStallTimeout = 5 * time.Second
+	// rereadStallTimeout is how long one depot may delay a batch before it gets a penalty. Each stall doubles that depot's
+	// timeout. So a slow survivor is read in the end, and one that hangs gives way to a substitute that has only stalled before.
+	rereadStallTimeout, maxRereadStallTimeout = 5 * time.Second, 160 * time.Second
 	// removalValidity bounds the time from the last probe of the survivors to the removal.
 	removalValidity = 2 * rereadStallTimeout
 )
@@ -28,7 +29,7 @@ type removalClass int
 const (
 	removalNormal removalClass = iota
 	removalUrgent              // it makes room for a repair
-	removalSlow                // a survivor has a penalty and no substitute, so the batch waits for it
+	removalSlow                // a survivor has a penalty, and so has any substitute
 	removalIdle                // it only delists replicas on offline depots, so it takes the audit's share of the disks
 	removalClassCount
 )
@@ -38,6 +39,8 @@ type removalBatch struct {
 	class     removalClass
 	items     []removalItem
 	byteCount int64
+	// stallTimeout is the longest of the survivors' depots.
+	stallTimeout time.Duration
 }
 
 type removalItem struct {
@@ -76,10 +79,7 @@ func (r *Reconciler) rereadSurvivors(ctx context.Context, batch *removalBatch, d
 	for index, item := range batch.items {
 		extents[index] = item.survivors
 	}
-	if batch.class == removalSlow {
-		return r.config.Auditor.VerifyExtents(ctx, depots, extents, true)
-	}
-	return r.config.Auditor.VerifyUnlessStalled(ctx, depots, extents, rereadStallTimeout, batch.class == removalIdle)
+	return r.config.Auditor.VerifyUnlessStalled(ctx, depots, extents, batch.stallTimeout, batch.class == removalIdle)
 }
 
 // confirmSurvivors updates the re-read survivors with a probe and the directory, because a

@@ -2,9 +2,11 @@ package reconcile
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -52,4 +54,28 @@ func TestOnlyRemovalsThatFreeNoSpaceTakeTheIdleShareOfTheDisks(t *testing.T) {
 
 	require.Equal(t, removalIdle, f.planRound(newDispatcher(f.reconciler)).removals[0].class)
 	f.runRoundsUntilReplicaCount(newDispatcher(f.reconciler), 3)
+}
+
+func TestRemovalAfterAStallOfAllSurvivorsTriesAnotherThanTheOneThatStallsAgain(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
+	d := newDispatcher(f.reconciler)
+	f.runRoundsUntilReplicaCount(d, 4)
+	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
+	for number := catalog.DepotNumber(1); number <= 3; number++ { // the oldest penalty is that of depot 1
+		stalled := d.peers.get(f.Depots[number].ID)
+		stalled.asSource.unansweredAt, stalled.rereadTimeout = time.Now(), rereadStallTimeout+time.Second
+	}
+	f.Depots[1].Pause()
+
+	first := f.planRound(d).removals[0]
+	require.Equal(t, removalSlow, first.class)
+	require.Equal(t, rereadStallTimeout+time.Second, first.stallTimeout)
+	d.startRemovalJob(t.Context(), first, f.Catalog.GetView().Depots())
+	(<-d.events)()
+
+	require.Equal(t, 2*first.stallTimeout, d.peers.get(f.Depots[1].ID).rereadTimeout)
+	f.runRoundsUntilReplicaCount(d, 3)
+	f.waitForReplicas("/file", 3, 1)
 }

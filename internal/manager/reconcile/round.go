@@ -188,7 +188,7 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		if r.removalJobCounts[class] >= maxRemovalJobs {
 			return false
 		}
-		batch = &removalBatch{class: class}
+		batch = &removalBatch{class: class, stallTimeout: rereadStallTimeout}
 		r.openRemovals[class], r.removals = batch, append(r.removals, batch)
 		r.removalJobCounts[class]++
 	}
@@ -200,6 +200,11 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		isDisplaced:   extent.isDisplaced(),
 	})
 	batch.byteCount += extent.Length
+	for _, index := range work.survivors {
+		if id := extent.resolved[index].Depot.ID; r.currentPenalties[id] > 0 {
+			batch.stallTimeout = max(batch.stallTimeout, r.peers.get(id).rereadTimeout)
+		}
+	}
 	r.hasRemoval[extent.ExtentID] = true
 	return true
 }

@@ -125,4 +125,3 @@ func (t *shortageTable) readResults(sites []exnode.Site) (results []scanResult, 
 	}
 	return results, hasEssentialWork, t.version
 }
-
