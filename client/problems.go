@@ -154,7 +154,7 @@ func listDepotProblems(depots []DepotStatus) (problems problemList) {
 	}
 	for _, depot := range depots {
 		switch state := depot.GetState(); {
-		case depot.Draining:
+		case depot.Draining, depot.Revoked:
 		case state == DepotUnusable:
 			cause, remedy, _ := strings.Cut(depot.Problem, "; ")
 			problems.addProblem(CheckDepots, "On its host, "+cmp.Or(remedy, "read its log")+".", "%s at %s is unusable: %s", depot.Name, depot.Site, cause)

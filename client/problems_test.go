@@ -48,6 +48,10 @@ func TestRunningNodeWithANewDiskIsNotOffline(t *testing.T) {
 	require.NotContains(t, problems[1].Remedy, "revoke")
 }
 
+func TestRevokedDepotIsNotReportedAsOffline(t *testing.T) {
+	require.Equal(t, []string{"offline: b"}, listDescriptions(listDepotProblems([]DepotStatus{{Name: "a", Revoked: true}, {Name: "b"}})))
+}
+
 func TestManagerProblems(t *testing.T) {
 	for expected, manager := range map[string]ManagerStatus{
 		"a is recovering": {State: ManagerRecovering},

@@ -137,6 +137,7 @@ type DepotStatus struct {
 	// If it is Online, its replicas can still be read.
 	Problem           string
 	Online, Draining  bool
+	Revoked           bool
 	CapacityBytes     int64 // lent by its owner
 	UsedBytes         int64
 	FreeBytes         int64 // less than CapacityBytes - UsedBytes if other programs fill the disk
@@ -196,6 +197,7 @@ func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
 			Problem:            info.GetProblem(),
 			Online:             info.GetOnline(),
 			Draining:           info.GetDraining(),
+			Revoked:            info.GetRevoked(),
 			CapacityBytes:      info.GetCapacityBytes(),
 			UsedBytes:          info.GetUsedBytes(),
 			FreeBytes:          info.GetFreeBytes(),

@@ -1,9 +1,7 @@
 package maintenanceservice
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +66,6 @@ type checkPage struct {
 	minLease         time.Duration
 	maxBytesPerDepot int64
 	bytesByDepot     map[catalog.DepotNumber]int64
-	remainingBytes   int64
 	isFull           bool
 
 	extents  []catalog.Extent
@@ -85,7 +82,6 @@ func (s *Service) readCheckPage(ctx context.Context, request *pb.CheckFilesReque
 	page := &checkPage{
 		depots: view.Depots(), minLease: view.Settings().MinLease, maxBytesPerDepot: maxBytesPerDepot,
 		bytesByDepot: map[catalog.DepotNumber]int64{}, response: &pb.CheckFilesResponse{},
-		remainingBytes: cmp.Or(request.GetMaxBytes(), math.MaxInt64),
 	}
 	access := view.NewAccess(catalog.GetCaller(ctx))
 	files := page.scanContents(access, request)
@@ -128,8 +124,6 @@ func (p *checkPage) visitExtent(file *catalog.File, extent catalog.Extent) bool 
 		return false
 	}
 	p.extents, p.files = append(p.extents, extent), append(p.files, file)
-	p.remainingBytes -= extent.Length
-	p.isFull = p.remainingBytes <= 0
 	for _, replica := range extent.Replicas {
 		p.bytesByDepot[replica.Depot] += extent.Length
 		p.isFull = p.isFull || p.bytesByDepot[replica.Depot] >= p.maxBytesPerDepot
@@ -155,7 +149,7 @@ func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesRespon
 		}
 		response.Extents++
 		response.Bytes += extent.Length
-		if !health.Satisfies(file.Policy.MinReplicas) {
+		if !health.Satisfies(file.GetRepairThreshold(p.extents[index])) { // as in the status, copies for a raise of k are no damage
 			response.UnderReplicatedExtents++
 		}
 		if health.IsLost() {

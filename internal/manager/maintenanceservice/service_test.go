@@ -137,3 +137,45 @@ func TestExtensiveDamageIsCountedInTheBackground(t *testing.T) {
 	service.refreshSurvey(t.Context())
 	requireDamage(5, false)
 }
+
+// startTask starts a task on path, applies its one page, and stores that it has remainingBytes left.
+func startTask(t *testing.T, c *audittest.Cluster, kind pb.TaskKind, path string, change *pb.PolicyChange, remainingBytes int64) {
+	request := &pb.StartTaskRequest{Kind: kind, Path: []byte(path), Change: change}
+	id := c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_StartTask{StartTask: request}}).GetTaskId()
+	advance := &pb.AdvanceTaskCommand{Id: id}
+	for _, depot := range c.Depots {
+		advance.OnlineSites = append(advance.OnlineSites, string(depot.Site))
+	}
+	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_AdvanceTask{AdvanceTask: advance}})
+	update := &pb.UpdateTaskCommand{Id: id, ExpectedState: pb.TaskState_TASK_STATE_RUNNING, Progress: &pb.TaskProgress{RemainingBytes: remainingBytes}}
+	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_UpdateTask{UpdateTask: update}})
+}
+
+func TestVerifyReportsOnlyDamageWhileARaiseOfKIsCopied(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	startTask(t, c, pb.TaskKind_TASK_KIND_POLICY, "/run/a", &pb.PolicyChange{MinReplicas: 4}, 3*audittest.ExtentLength)
+	request := &pb.CheckFilesRequest{Path: []byte("/run/a")}
+
+	verified, err := service.VerifyFiles(t.Context(), request)
+	require.NoError(t, err)
+	require.Zero(t, verified.GetUnderReplicatedExtents())
+	require.Len(t, verified.GetUnsavedContentIds(), 1, "a source must not be removed before the new k is met")
+
+	c.Depots[1].Corrupt(c.ListExtents("/run/a")[0].Replicas[0].Key.ReadKey())
+	verified, err = service.VerifyFiles(t.Context(), request)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, verified.GetUnderReplicatedExtents())
+}
+
+func TestStatusCountsTheCopiesOfOverlappingTasksOnce(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	for path, extentCount := range map[string]int64{"/run": 5, "/run/a": 3} {
+		startTask(t, c, pb.TaskKind_TASK_KIND_AUGMENT, path, &pb.PolicyChange{Sites: []string{"site-05"}}, extentCount*audittest.ExtentLength)
+	}
+
+	status, err := service.GetStatus(t.Context(), &pb.GetStatusRequest{})
+
+	require.NoError(t, err)
+	require.EqualValues(t, 2, status.GetOpenTasks())
+	require.EqualValues(t, 5*audittest.ExtentLength, status.GetTaskBacklogBytes())
+}

@@ -69,6 +69,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 			status.TaskBacklogBytes += task.GetProgress().GetRemainingBytes()
 		}
 	}
+	if age == 0 && !survey.IsPartial { // the survey counts a copy once, however many tasks wait for it
+		status.TaskBacklogBytes = min(status.GetTaskBacklogBytes(), survey.MissingBytes)
+	}
 	if status.Held, err = view.IsHeld(); err != nil {
 		return nil, err
 	}

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -57,9 +55,6 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, option
 	}
 	request.StartedIdleTimeout = 2 * getLongestObservation(batch.repairWindow) // a hedge starts sooner, and discards nothing
 	results, err := r.config.Depots.Fill(ctx, request)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		results, err = pushItems(ctx, r.config.Depots, request), nil
-	}
 	outcome := copyOutcome{targetErr: err, sourceErrs: map[exnode.DepotID]error{}}
 	for index, result := range results {
 		outcome.addResult(batch.items[index], result)
@@ -90,39 +85,6 @@ func (o *copyOutcome) addResult(item copyItem, result depotclient.FillResult) {
 			o.unreadable = append(o.unreadable, suspect)
 		}
 	}
-}
-
-// pushItems is Fill for a target that does not have it yet: one source of each item sends it.
-func pushItems(ctx context.Context, depots *depotclient.Client, request depotclient.FillRequest) []depotclient.FillResult {
-	results, itemsBySource, draw := make([]depotclient.FillResult, len(request.Items)), map[exnode.Depot][]int{}, rand.Int()
-	for index, item := range request.Items {
-		source := item.Sources[draw%len(item.Sources)].Depot
-		itemsBySource[source] = append(itemsBySource[source], index)
-	}
-	options := depotclient.CallOptions{Background: request.Background, StallTimeout: request.StallTimeout}
-	var pushes sync.WaitGroup
-	for source, indexes := range itemsBySource {
-		push := depotclient.CopyRequest{Source: source, Target: request.Target, Lease: request.Lease, Tag: request.Tag, CallOptions: options}
-		for _, index := range indexes {
-			item := request.Items[index]
-			push.Items = append(push.Items, depotclient.CopyItem{SourceKey: item.Sources[draw%len(item.Sources)].ReadKey, TargetKey: item.Key, Digest: item.Digest})
-		}
-		pushes.Go(func() {
-			pushed, err := depots.Copy(ctx, push)
-			for position, index := range indexes {
-				result, sourceErr := &results[index], err
-				if err == nil {
-					result.Err, sourceErr = pushed[position].TargetErr, pushed[position].SourceErr
-				}
-				if sourceErr != nil {
-					result.Err, result.SourceErrs = depotclient.ErrIncomplete, make([]error, len(request.Items[index].Sources))
-					result.SourceErrs[draw%len(result.SourceErrs)] = sourceErr
-				}
-			}
-		})
-	}
-	pushes.Wait()
-	return results
 }
 
 // completeBatch lists the copies that the target itself confirms, and has

@@ -51,23 +51,6 @@ func TestSilentSourceCostsOneRetryAndNoPenaltyOfTheTarget(t *testing.T) {
 	require.Equal(t, audittest.ExtentLength, f.readMetric("copied_bytes_total"))
 }
 
-func TestTargetWithoutFillGetsItsCopiesFromTheSources(t *testing.T) {
-	f := newFixture(t, 3)
-	f.SaveFile("/a", 2, 1)
-	f.SaveFile("/b", 1, 2)
-	request := depotclient.FillRequest{Target: f.Depots[3].Depot}
-	for _, extent := range append(f.ListExtents("/a"), f.ListExtents("/b")...) {
-		source := exnode.Replica{Depot: f.Depots[extent.Replicas[0].Depot].Depot, ReadKey: extent.Replicas[0].Key.ReadKey()}
-		request.Items = append(request.Items, depotclient.FillItem{Key: exnode.NewManageKey().WriteKey(), Digest: extent.Digest, Sources: []exnode.Replica{source}})
-	}
-	f.Depots[1].Corrupt(request.Items[1].Sources[0].ReadKey)
-
-	results := pushItems(t.Context(), f.DepotClient, request)
-
-	require.Equal(t, []depotclient.FillResult{{}, {Err: depotclient.ErrIncomplete, SourceErrs: []error{depotclient.ErrCorrupt}}, {}}, results)
-	require.EqualValues(t, 2, f.Depots[3].GetStatus().AllocationCount)
-}
-
 func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SaveFile("/file", 4, 1, 2, 3)

@@ -20,7 +20,7 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.StopDepot(2)
 	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
 	ranking := []DamagedContent{{f.ListExtents("/file")[0].Content, damage}}
-	require.Equal(t, Survey{Damage: damage, FileCount: 1, Ranking: ranking}, f.surveyDamage())
+	require.Equal(t, Survey{Damage: damage, FileCount: 1, MissingBytes: damage.BacklogBytes, Ranking: ranking}, f.surveyDamage())
 
 	f.startReconciler()
 

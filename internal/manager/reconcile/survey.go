@@ -40,6 +40,8 @@ type DamagedContent struct {
 type Survey struct {
 	Damage
 	FileCount int64
+	// MissingBytes must be copied until all extents follow their policies, so it includes replicas above k.
+	MissingBytes int64
 	// Ranking has the worst files, by lost extents and then by under-replicated ones, apart from the first SkippedCount.
 	Ranking      []DamagedContent
 	SkippedCount int64
@@ -155,13 +157,15 @@ func (s *snapshot) surveyExtents(ids []catalog.ExtentID) (part Survey, err error
 		} else if extent == nil {
 			continue
 		}
+		work := s.space.planWithinSpace(extent)
+		part.MissingBytes += extent.Length * int64(max(work.missingCount, len(work.missingPins)))
 		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
 		// Removal is the remedy for a file that is lost for good, and must end its report.
 		isDiscarded := extent.isRemoved && health.IsLost() && health.Uncertain == 0
 		if extent.content.IsPending() || isDiscarded || health.Satisfies(minReplicas) {
 			continue
 		}
-		if reason, isDelayed := getDelayReason(s.space.planWithinSpace(extent)); isDelayed {
+		if reason, isDelayed := getDelayReason(work); isDelayed {
 			part.Delays[reason].ExtentCount++
 			part.Delays[reason].ByteCount += extent.Length
 		}
@@ -174,6 +178,7 @@ func (s *snapshot) surveyExtents(ids []catalog.ExtentID) (part Survey, err error
 }
 
 func (s *Survey) addPart(part Survey, limits SurveyLimits) {
+	s.MissingBytes += part.MissingBytes
 	for reason, delay := range part.Delays {
 		s.Delays[reason].ExtentCount += delay.ExtentCount
 		s.Delays[reason].ByteCount += delay.ByteCount

@@ -109,6 +109,7 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			Depot:           depot.Encode(),
 			Online:          entry.Online,
 			Draining:        depot.Draining,
+			Revoked:         r.Directory.IsRevoked(depot.NodeName),
 			CapacityBytes:   entry.CapacityBytes,
 			FreeBytes:       entry.FreeBytes,
 			MaxLeaseNanos:   int64(depot.MaxLease),

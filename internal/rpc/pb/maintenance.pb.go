@@ -341,9 +341,8 @@ func (x *DamagedFile) GetContentId() uint64 {
 
 // ListDamagedFilesRequest selects a page of the files below k, ranked by lost and then by under-replicated extents.
 type ListDamagedFilesRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // of the second release; refused unless it is zero
-	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The page starts after the rank of this file, whose path is ignored. Repair only
 	// lowers a file's rank, so it may repeat a file on a later page, but skips none.
 	After *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
@@ -382,13 +381,6 @@ func (x *ListDamagedFilesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListDamagedFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListDamagedFilesRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ListDamagedFilesRequest) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
 }
 
 func (x *ListDamagedFilesRequest) GetLimit() uint32 {
@@ -643,7 +635,6 @@ type CheckFilesRequest struct {
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	ContentIds     []uint64               `protobuf:"varint,2,rep,packed,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	Cursor         *ExtentCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	MaxBytes       int64                  `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`                   // if set, the page ends once its extents have this total length
 	IncludePending bool                   `protobuf:"varint,6,opt,name=include_pending,json=includePending,proto3" json:"include_pending,omitempty"` // content_ids may name the files of an open upload
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -698,13 +689,6 @@ func (x *CheckFilesRequest) GetCursor() *ExtentCursor {
 		return x.Cursor
 	}
 	return nil
-}
-
-func (x *CheckFilesRequest) GetMaxBytes() int64 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
 }
 
 func (x *CheckFilesRequest) GetIncludePending() bool {
@@ -1723,12 +1707,11 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x18under_replicated_extents\x18\x02 \x01(\x03R\x16underReplicatedExtents\x12!\n" +
 	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x04 \x01(\x04R\tcontentId\"\x9a\x01\n" +
-	"\x17ListDamagedFilesRequest\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
+	"content_id\x18\x04 \x01(\x04R\tcontentId\"\x88\x01\n" +
+	"\x17ListDamagedFilesRequest\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
 	"\x05after\x18\x03 \x01(\v2\x17.depotfs.v1.DamagedFileR\x05after\x12\"\n" +
-	"\fsummed_paths\x18\xbe\x01 \x03(\fR\vsummedPaths\"\xb2\x01\n" +
+	"\fsummed_paths\x18\xbe\x01 \x03(\fR\vsummedPathsJ\x04\b\x01\x10\x02\"\xb2\x01\n" +
 	"\x18ListDamagedFilesResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.depotfs.v1.DamagedFileR\x05files\x12\x1f\n" +
 	"\vtotal_files\x18\x02 \x01(\x03R\n" +
@@ -1745,14 +1728,13 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xc6\x01\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xaf\x01\n" +
 	"\x11CheckFilesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vcontent_ids\x18\x02 \x03(\x04R\n" +
 	"contentIds\x120\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12'\n" +
-	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePendingJ\x04\b\x04\x10\x05\"\x93\x04\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12'\n" +
+	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePendingJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x93\x04\n" +
 	"\x12CheckFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

@@ -334,6 +334,7 @@ type DepotInfo struct {
 	InboundRate      int64 `protobuf:"varint,40,opt,name=inbound_rate,json=inboundRate,proto3" json:"inbound_rate,omitempty"`
 	OutboundRate     int64 `protobuf:"varint,41,opt,name=outbound_rate,json=outboundRate,proto3" json:"outbound_rate,omitempty"`
 	ReclaimableBytes int64 `protobuf:"varint,200,opt,name=reclaimable_bytes,json=reclaimableBytes,proto3" json:"reclaimable_bytes,omitempty"` // as in HeartbeatRequest
+	Revoked          bool  `protobuf:"varint,400,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -506,6 +507,13 @@ func (x *DepotInfo) GetReclaimableBytes() int64 {
 		return x.ReclaimableBytes
 	}
 	return 0
+}
+
+func (x *DepotInfo) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 // CacheStatus describes a depot's part of its site's cache. The counters start with the process.
@@ -1421,7 +1429,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xa0\x06\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xbb\x06\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1445,7 +1453,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\x12!\n" +
 	"\finbound_rate\x18( \x01(\x03R\vinboundRate\x12#\n" +
 	"\routbound_rate\x18) \x01(\x03R\foutboundRate\x12,\n" +
-	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytesB\x1c\n" +
+	"\x11reclaimable_bytes\x18\xc8\x01 \x01(\x03R\x10reclaimableBytes\x12\x19\n" +
+	"\arevoked\x18\x90\x03 \x01(\bR\arevokedB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"h\n" +
 	"\vCacheStatus\x12\x1d\n" +
 	"\n" +
