@@ -115,9 +115,14 @@ func (p *peer) hasFailed(tick int) bool {
 	return p.failedTickCount > maxStallTicks || (!p.detector.hasRecentEcho(tick) && p.failedTickCount > replacementFactor*p.detector.getTimeoutTicks())
 }
 
-// isBulkBlocked reports whether heartbeats reach the peer but entries do not, as on a path that drops large packets.
-// The limit exceeds the time that a broken stream takes to be replaced.
-func (p *peer) isBulkBlocked() bool { return p.bulkStallTickCount > 3*p.detector.getLivenessTicks() }
+// getStreamTimeoutTicks returns the silence or stall after which a stream to the peer is replaced.
+func (d *failureDetector) getStreamTimeoutTicks() int {
+	return d.getLivenessTicks() + 2*d.roundTripTicks
+}
+
+// isBlocked reports whether the peer is live but a stream to it delivers nothing, as on a path that drops large packets.
+// The limit exceeds the time that a stalled stream takes to be replaced.
+func (p *peer) isBlocked() bool { return p.stallTickCount > 2*p.detector.getStreamTimeoutTicks() }
 
 // tickPeers holds time against a peer only while this node hears a quorum, since the fault may otherwise be its own.
 func (l *eventLoop) tickPeers() {
@@ -132,10 +137,11 @@ func (l *eventLoop) tickPeers() {
 		if !hearsQuorum || (peer.isCaughtUp(l.tick) && peer.detector.hasRecentEcho(l.tick)) {
 			peer.failedTickCount = 0
 		}
-		if peer.bulkStallTickCount++; !peer.bulk.sender.IsStalled() || !peer.detector.hasRecentEcho(l.tick) {
-			peer.bulkStallTickCount = 0
+		peer.stallTickCount++
+		if isStalled := peer.bulk.sender.IsStalled() || peer.control.sender.IsStalled(); !isStalled || !peer.isLive(l.tick) {
+			peer.stallTickCount = 0
 		}
-		idleTimeout := convertTicks(peer.detector.getLivenessTicks() + 2*peer.detector.roundTripTicks)
+		idleTimeout := convertTicks(peer.detector.getStreamTimeoutTicks())
 		peer.control.sender.SetIdleTimeout(idleTimeout)
 		peer.bulk.sender.SetIdleTimeout(idleTimeout)
 		peer.control.isDue = peer.control.isDue || l.tick%heartbeatTicks == 0 || l.missedTickCount > 0

@@ -44,7 +44,7 @@ func (l *eventLoop) tickElection() {
 		l.waitForCampaign()
 	}
 	l.election.readyTickCount++
-	if l.tick < l.election.retryTick || !l.isReadyToVote() || !l.formsQuorum(func(peer *peer) bool { return peer.isReadyToVote(l.tick) && !peer.isBulkBlocked() }) {
+	if l.tick < l.election.retryTick || !l.isReadyToVote() || !l.formsQuorum(func(peer *peer) bool { return peer.isReadyToVote(l.tick) && !peer.isBlocked() }) {
 		l.election.readyTickCount = 0
 	} else if !l.isRecovering() && l.election.readyTickCount > l.computeStaggerTicks() {
 		l.startCampaign()

@@ -113,7 +113,7 @@ func (g *testGroup) stopAll() {
 	for _, member := range g.listRunning() {
 		member.cutPower()
 	}
-	time.Sleep(testOutage) // lets the relays drain
+	time.Sleep(testOutage + maxRetransmissionTimeout) // lets the relays drain
 }
 
 func (m *testMember) getNode() *Node { return m.node.Load() }
@@ -173,7 +173,7 @@ func (m *testMember) restartWithDisk(disk testDisk) {
 
 func (m *testMember) commitCommand(command string) (result Result) {
 	m.group.t.Helper()
-	m.group.waitUntil("command "+command+" is committed", func(ctx context.Context) bool {
+	m.group.waitUntil(fmt.Sprintf("command %.40s is committed", command), func(ctx context.Context) bool {
 		var err error
 		result, err = m.getNode().Propose(ctx, []byte(command))
 		return err == nil

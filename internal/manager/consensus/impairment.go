@@ -7,7 +7,7 @@ package consensus
 func (l *eventLoop) updateImpairment() {
 	hasStalledRead := l.config.HasStalledRead != nil && l.config.HasStalledRead()
 	l.isImpaired = hasStalledRead || !l.hasCaughtUp || !l.formsQuorum(func(peer *peer) bool {
-		return peer.isLive(l.tick) && !peer.isBulkBlocked() && !peer.isInboundBlocked
+		return peer.isLive(l.tick) && !peer.isBlocked() && !peer.isInboundBlocked
 	})
 }
 

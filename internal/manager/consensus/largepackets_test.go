@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -36,5 +37,39 @@ func TestFollowerThatCannotForwardProposalsIsUnavailable(t *testing.T) {
 		group.network.dropsLargePackets.store(nil)
 		follower.commitCommand("after")
 		require.True(t, leader.getNode().IsLeader())
+	})
+}
+
+func TestFollowerCatchesUpWithoutWaitingForRetransmissionBackoff(t *testing.T) {
+	// With the shorter retention, the follower needs a snapshot.
+	for _, retainedLogBytes := range []int64{1 << 20, 1} {
+		runGroupWithRetention(t, 3, 3, retainedLogBytes, func(t *testing.T, group *testGroup) {
+			leader, follower := group.findLeader(), group.listFollowers()[0]
+			group.network.dropsLargePackets.store(func(_, to string) bool { return to == follower.config.Self.Address })
+			defer group.network.dropsLargePackets.store(nil)
+			index := leader.commitCommand(largeCommand).Index
+			time.Sleep(55 * time.Second) // the first connection's next retransmission is 47 s later
+
+			group.network.dropsLargePackets.store(nil)
+			time.Sleep(snapshotIdleTimeout + 3*time.Second)
+			require.GreaterOrEqual(t, follower.getNode().Status().AppliedIndex, index)
+		})
+	}
+}
+
+// A burst of heartbeats is a large packet too. The followers that still receive them are a majority with the leader, and the others cannot elect one.
+func TestLeaderIsReplacedIfSomeOfItsHeartbeatStreamsStallToo(t *testing.T) {
+	runGroup(t, 5, 5, func(t *testing.T, group *testGroup) {
+		leader, followers := group.findLeader(), group.listFollowers()
+		address := leader.config.Self.Address
+		group.network.dropsLargePackets.store(func(from, _ string) bool { return from == address })
+		defer group.network.dropsLargePackets.store(nil)
+		group.network.isBlocked.store(func(from, to string) bool {
+			return from == address && (to == followers[0].config.Self.Address || to == followers[1].config.Self.Address)
+		})
+		startedAt := time.Now()
+		followers[2].commitCommand(largeCommand)
+		require.Less(t, time.Since(startedAt), testOutage)
+		require.False(t, leader.getNode().IsLeader())
 	})
 }

@@ -11,7 +11,10 @@ import (
 	"time"
 )
 
-const testPacketBytes = 4 << 10
+const (
+	testPacketBytes                                    = 4 << 10
+	minRetransmissionTimeout, maxRetransmissionTimeout = 200 * time.Millisecond, 2 * time.Minute
+)
 
 // testNetwork connects nodes in memory. Like TCP, it holds back the bytes of a
 // blocked direction without an error, and delivers them late if it is unblocked.
@@ -19,7 +22,7 @@ type testNetwork struct {
 	oneWayDelay time.Duration
 	queueDelay  atomic.Int64 // nanoseconds added to oneWayDelay
 	isBlocked   observable[func(from, to string) bool]
-	// dropsLargePackets blocks a connection from its first segment over testPacketBytes on.
+	// dropsLargePackets blocks a connection at a segment over testPacketBytes, which is retransmitted with TCP's backoff.
 	dropsLargePackets observable[func(from, to string) bool]
 	sentBytes         atomic.Int64
 
@@ -102,12 +105,18 @@ func (n *testNetwork) relayBytes(from, to string, source, destination net.Conn) 
 	defer destination.Close()
 	for segment := range segments {
 		time.Sleep(time.Until(segment.arrivalTime))
-		if len(segment.data) > testPacketBytes {
-			waitUntilUnblocked(&n.dropsLargePackets, from, to)
+		for timeout := minRetransmissionTimeout; len(segment.data) > testPacketBytes && n.isLargePacketDropped(from, to); {
+			time.Sleep(timeout)
+			timeout = min(2*timeout, maxRetransmissionTimeout)
 		}
 		waitUntilUnblocked(&n.isBlocked, from, to)
 		_, _ = destination.Write(segment.data) // a closed destination discards the rest
 	}
+}
+
+func (n *testNetwork) isLargePacketDropped(from, to string) bool {
+	isDropped := n.dropsLargePackets.load()
+	return isDropped != nil && isDropped(from, to)
 }
 
 func waitUntilUnblocked(rule *observable[func(from, to string) bool], from, to string) {

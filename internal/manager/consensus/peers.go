@@ -27,9 +27,9 @@ type peer struct {
 	clock           validity.RemoteClock // with the term in which the peer leads as its ID
 	// failedTickCount is the time for which the peer has been disconnected, or behind without progress.
 	failedTickCount int
-	// bulkStallTickCount is the time for which the peer has heard this node while the bulk stream to it was stalled.
-	bulkStallTickCount int
-	// isInboundBlocked is the peer's isBulkBlocked for this node, from the same envelope as status.
+	// stallTickCount is the time for which the peer has been live while a stream to it was stalled.
+	stallTickCount int
+	// isInboundBlocked is the peer's isBlocked for this node, from the same envelope as status.
 	isInboundBlocked bool
 	// nextProbeTick is when this node, as the leader, may repeat its search for the end of the peer's log.
 	nextProbeTick int
@@ -200,6 +200,6 @@ func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
 		Membership:    membership,
 		Tick:          int64(l.tick),
 		EchoedTick:    int64(peer.detector.peerTick),
-		IsBulkBlocked: peer.isBulkBlocked(),
+		IsBulkBlocked: peer.isBlocked(),
 	}
 }

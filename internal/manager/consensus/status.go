@@ -169,7 +169,7 @@ func (l *eventLoop) isElectionOverdue() bool {
 // isLeaderBlocked reports whether this node cannot forward proposals, so that its clients must use another.
 func (l *eventLoop) isLeaderBlocked() bool {
 	leader := l.peers[l.raft.BasicStatus().Lead]
-	return leader != nil && leader.isBulkBlocked()
+	return leader != nil && leader.isBlocked()
 }
 
 func (l *eventLoop) publishLeadership() {

@@ -9,7 +9,7 @@ func (l *eventLoop) tickLeader() {
 	l.election = electionTimer{term: status.GetTerm(), leaderTerm: status.GetTerm()}
 	// The heartbeats of a leader that can only send would prevent an election.
 	if !l.formsQuorum(func(peer *peer) bool {
-		return l.tick-peer.detector.heardTick < 2*peer.detector.getTimeoutTicks() && !peer.isBulkBlocked()
+		return l.tick-peer.detector.heardTick < 2*peer.detector.getTimeoutTicks() && !peer.isBlocked()
 	}) {
 		l.config.Logger.Warn("giving up leadership because no quorum answers and receives entries")
 		l.advanceTerm(status.GetTerm() + 1)

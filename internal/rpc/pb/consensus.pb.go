@@ -681,7 +681,8 @@ type RaftEnvelope struct {
 	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                                           // of the sender's event loop
 	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"`             // the receiver's newest tick that the sender has seen
 	ReceiverName   string               `protobuf:"bytes,10,opt,name=receiver_name,json=receiverName,proto3" json:"receiver_name,omitempty"`       // a replacement may listen at the address of a lost member
-	IsBulkBlocked  bool                 `protobuf:"varint,11,opt,name=is_bulk_blocked,json=isBulkBlocked,proto3" json:"is_bulk_blocked,omitempty"` // the sender's heartbeats reach the receiver, but its entries and proposals do not
+	IsBulkBlocked  bool                 `protobuf:"varint,11,opt,name=is_bulk_blocked,json=isBulkBlocked,proto3" json:"is_bulk_blocked,omitempty"` // the sender hears the receiver, but one of its streams to it delivers nothing
+	Padding        []byte               `protobuf:"bytes,400,opt,name=padding,proto3" json:"padding,omitempty"`                                    // an envelope with this field only tests the path, and is discarded
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -791,6 +792,13 @@ func (x *RaftEnvelope) GetIsBulkBlocked() bool {
 		return x.IsBulkBlocked
 	}
 	return false
+}
+
+func (x *RaftEnvelope) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // RaftSnapshotHeader precedes the bytes of one part of a snapshot.
@@ -940,7 +948,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"clockNanos\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xdf\x03\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xfa\x03\n" +
 	"\fRaftEnvelope\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12%\n" +
@@ -957,7 +965,8 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"echoedTick\x12#\n" +
 	"\rreceiver_name\x18\n" +
 	" \x01(\tR\freceiverName\x12&\n" +
-	"\x0fis_bulk_blocked\x18\v \x01(\bR\risBulkBlocked\"\xe7\x01\n" +
+	"\x0fis_bulk_blocked\x18\v \x01(\bR\risBulkBlocked\x12\x19\n" +
+	"\apadding\x18\x90\x03 \x01(\fR\apadding\"\xe7\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +

@@ -25,6 +25,8 @@ const (
 	bufferBytes      = 64 << 10
 	reconnectDelay   = 100 * time.Millisecond
 	failureLogPeriod = time.Minute
+	// paddingBytes is enough for TLS, whose first records are small, to fill a jumbo frame.
+	paddingBytes = 64 << 10
 )
 
 // Sender delivers envelopes to one URL in order, at most once each.
@@ -63,16 +65,15 @@ func (s *Sender) IsRefused() bool { return s.isRefused.Load() }
 // IsStalled reports whether the stream is down, or has delivered none of its pending bytes between the last two keepalives.
 func (s *Sender) IsStalled() bool { return s.isStalled.Load() }
 
-// SetIdleTimeout sets the receiver's silence after which the stream is replaced. It is at least IdleTimeout.
+// SetIdleTimeout sets the duration of a silence or stall after which the stream is replaced. It is at least IdleTimeout.
 func (s *Sender) SetIdleTimeout(timeout time.Duration) { s.idleTimeout.Store(int64(timeout)) }
 
 // Run keeps a stream open until ctx ends. It fails only with ErrExpelled.
 func (s *Sender) Run(ctx context.Context, logger *slog.Logger) error {
-	timeoutFactor := time.Duration(1)
 	var loggedAt time.Time
-	for {
-		getIdleTimeout := func() time.Duration { return timeoutFactor * max(IdleTimeout, time.Duration(s.idleTimeout.Load())) }
-		err := sendMonitored(ctx, s.client, s.url, getIdleTimeout, s.writeEnvelopes, s.isStalled.Store)
+	for hasTimedOut := false; ; {
+		err := s.runStream(ctx, hasTimedOut)
+		hasTimedOut = errors.Is(err, errIdle)
 		s.isStalled.Store(true)
 		s.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 		if errors.Is(err, ErrExpelled) {
@@ -85,15 +86,32 @@ func (s *Sender) Run(ctx context.Context, logger *slog.Logger) error {
 			loggedAt = time.Now()
 			logger.Info("stream to manager failed", "error", err)
 		}
-		timeoutFactor = 1
-		if errors.Is(err, errIdle) {
-			timeoutFactor = 2 // the handshake may be slow
-		}
 		for len(s.Queue) > 0 {
 			<-s.Queue // stale; Raft retransmits what still matters
 		}
 		s.lossCount.Add(1)
 	}
+}
+
+// runStream allows for a slow handshake if the last stream has timed out. It then also starts with padding,
+// so that a path which drops large packets counts as stalled even while only small envelopes are pending.
+func (s *Sender) runStream(ctx context.Context, hasTimedOut bool) error {
+	timeoutFactor, padding := time.Duration(1), []byte(nil)
+	if hasTimedOut {
+		timeoutFactor, padding = 2, make([]byte, paddingBytes)
+	}
+	getIdleTimeout := func() time.Duration { return timeoutFactor * max(IdleTimeout, time.Duration(s.idleTimeout.Load())) }
+	produce := func(ctx context.Context, destination io.Writer) error {
+		if hasTimedOut {
+			if _, err := protodelim.MarshalTo(destination, &pb.RaftEnvelope{Padding: padding}); err != nil {
+				return err
+			}
+		}
+		return s.writeEnvelopes(ctx, destination)
+	}
+	return sendMonitored(ctx, s.client, s.url, getIdleTimeout, produce, func(isStalled bool, receivedBytes int64) {
+		s.isStalled.Store(isStalled || receivedBytes != unreportedCount && receivedBytes < int64(len(padding)))
+	})
 }
 
 func (s *Sender) writeEnvelopes(ctx context.Context, destination io.Writer) error {
@@ -124,6 +142,9 @@ func ReadEnvelopes(source io.Reader, deliver func(*pb.RaftEnvelope) error) error
 		envelope := &pb.RaftEnvelope{}
 		if err := (protodelim.UnmarshalOptions{MaxSize: MaxEnvelopeBytes}).UnmarshalFrom(reader, envelope); err != nil {
 			return err
+		}
+		if len(envelope.GetPadding()) > 0 {
+			continue
 		}
 		if err := deliver(envelope); err != nil {
 			return err

@@ -26,18 +26,20 @@ const (
 // ErrExpelled means that the sender must stop. A receiver reports it by returning it from consume, or by refusing a revoked certificate.
 var ErrExpelled = errors.New("this manager has been revoked or removed from the group, or another restore or recovery has replaced its own, and its catalog is out of date; join again under a new name")
 
-var errIdle = errors.New("the receiver sent no keepalive")
+var errIdle = errors.New("the receiver sent no keepalive, or received none of the pending bytes")
 
 // Send posts what produce writes to url. It returns nil only if the receiver
-// consumed the stream successfully, and fails if the receiver is silent for
+// consumed the stream successfully, and fails if the receiver is silent or the stream is stalled for
 // the result of getIdleTimeout. produce must return when its context ends.
 func Send(ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration, produce func(context.Context, io.Writer) error) error {
-	return sendMonitored(ctx, client, url, getIdleTimeout, produce, func(bool) {})
+	return sendMonitored(ctx, client, url, getIdleTimeout, produce, func(bool, int64) {})
 }
 
-// sendMonitored is Send, and at each keepalive reports whether the receiver has waited in vain, since the last one, for bytes that were sent.
+// sendMonitored is Send, and at each keepalive reports the receiver's byte count, and whether the stream is stalled:
+// the receiver has waited, since the last keepalive, for bytes that were sent.
 func sendMonitored(
-	ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration, produce func(context.Context, io.Writer) error, setStalled func(bool),
+	ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration,
+	produce func(context.Context, io.Writer) error, onKeepalive func(isStalled bool, receivedBytes int64),
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	reader, writer := io.Pipe()
@@ -55,8 +57,12 @@ func sendMonitored(
 	defer idleTimer.Stop()
 
 	err := postStream(ctx, client, url, reader, func(receivedBytes int64) {
-		idleTimer.Reset(getIdleTimeout())
-		setStalled(destination.recordKeepalive(receivedBytes))
+		// A stalled connection resumes only at TCP's next retransmission, which can be 2 minutes after the path has recovered.
+		isStalled := destination.recordKeepalive(receivedBytes)
+		if !isStalled {
+			idleTimer.Reset(getIdleTimeout())
+		}
+		onKeepalive(isStalled, receivedBytes)
 	})
 	cancel(err)
 	<-produced
@@ -83,21 +89,22 @@ func postStream(ctx context.Context, client *http.Client, url string, body io.Re
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("HTTP status %s", response.Status)
 	}
-	for reply, receivedBytes := []byte{keepaliveByte}, unreportedCount; reply[0] != successByte; {
-		if reply[0] == keepaliveByte {
-			onKeepalive(receivedBytes)
-			receivedBytes = unreportedCount
-		} else {
-			receivedBytes = 10*max(0, receivedBytes) + int64(reply[0]-'0')
-		}
+	for reply, receivedBytes := make([]byte, 1), unreportedCount; ; {
 		if _, err := io.ReadFull(response.Body, reply); err != nil {
 			return fmt.Errorf("the receiver ended the stream: %w", err)
 		}
-		if reply[0] == expulsionByte {
+		switch reply[0] {
+		case successByte:
+			return nil
+		case expulsionByte:
 			return ErrExpelled
+		case keepaliveByte:
+			onKeepalive(receivedBytes)
+			receivedBytes = unreportedCount
+		default:
+			receivedBytes = 10*max(0, receivedBytes) + int64(reply[0]-'0')
 		}
 	}
-	return nil
 }
 
 // Receive passes the body of a request made by Send to consume, and returns
