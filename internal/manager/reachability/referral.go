@@ -16,6 +16,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -43,15 +44,25 @@ func (r *Referrer) Run(ctx context.Context) {
 	for wait.Sleep(ctx, referralInterval) == nil {
 		blockedSites := r.listLastingBlocks(blockedSince)
 		var reason *string
-		if len(blockedSites) > 0 && slices.ContainsFunc(r.SurveyManagers(ctx), func(reply survey.Reply) bool {
-			status := reply.Status
-			isServing := status.GetLeader() != "" && !status.GetRecovering() && status.GetHealth() != nil
-			return isServing && len(status.GetHealth().GetOutboundBlockedSites()) < len(blockedSites)
-		}) {
+		isBetter := func(reply survey.Reply) bool { return missesFewerSites(reply.Status, blockedSites) }
+		if len(blockedSites) > 0 && slices.ContainsFunc(r.SurveyManagers(ctx), isBetter) {
 			reason = new(fmt.Sprintf("this manager cannot connect to the depots at %s, and another one connects to more sites", strings.Join(blockedSites, ", ")))
 		}
 		r.reason.Store(reason)
 	}
+}
+
+// missesFewerSites reports whether the manager with status serves, and misses fewer sites than blockedSites. Its own site does not
+// count for it: if no other manager reaches that, the site's link is congested or cut, and clients must not be sent across it.
+func missesFewerSites(status *pb.GetGroupStatusResponse, blockedSites []string) bool {
+	missedCount := len(status.GetHealth().GetOutboundBlockedSites())
+	for _, member := range status.GetMembers() {
+		if member.GetName() == status.GetName() && slices.Contains(blockedSites, member.GetSite()) &&
+			!slices.Contains(status.GetHealth().GetOutboundBlockedSites(), member.GetSite()) {
+			missedCount++
+		}
+	}
+	return status.GetLeader() != "" && !status.GetRecovering() && missedCount < len(blockedSites)
 }
 
 // listLastingBlocks updates blockedSince, and returns the sites that have been blocked for longer than load explains.

@@ -17,17 +17,21 @@ import (
 
 func TestClientsAreReferredOnlyToAServingManagerThatMissesFewerSites(t *testing.T) {
 	missing := func(sites ...string) *pb.ManagerHealth { return &pb.ManagerHealth{OutboundBlockedSites: sites} }
+	atSite := func(site string) *pb.GetGroupStatusResponse {
+		return &pb.GetGroupStatusResponse{Name: "b", Leader: "a", Health: missing(), Members: []*pb.RaftMember{{Name: "a", Site: "x"}, {Name: "b", Site: site}}}
+	}
 	for name, test := range map[string]struct {
 		peer       *pb.GetGroupStatusResponse
 		isRepeated bool
 		expected   int
 	}{
-		"a better peer":      {&pb.GetGroupStatusResponse{Leader: "a", Health: missing()}, false, http.StatusServiceUnavailable},
-		"a repeated attempt": {&pb.GetGroupStatusResponse{Leader: "a", Health: missing()}, true, http.StatusOK},
-		"an equal peer":      {&pb.GetGroupStatusResponse{Leader: "a", Health: missing("y")}, false, http.StatusOK},
-		"a leaderless peer":  {&pb.GetGroupStatusResponse{Health: missing()}, false, http.StatusOK},
-		"an older release":   {&pb.GetGroupStatusResponse{Leader: "a"}, false, http.StatusOK},
-		"a silent peer":      {nil, false, http.StatusOK},
+		"a better peer":             {&pb.GetGroupStatusResponse{Leader: "a", Health: missing()}, false, http.StatusServiceUnavailable},
+		"a repeated attempt":        {&pb.GetGroupStatusResponse{Leader: "a", Health: missing()}, true, http.StatusOK},
+		"an equal peer":             {&pb.GetGroupStatusResponse{Leader: "a", Health: missing("y")}, false, http.StatusOK},
+		"a leaderless peer":         {&pb.GetGroupStatusResponse{Health: missing()}, false, http.StatusOK},
+		"a peer at the missed site": {atSite("x"), false, http.StatusOK},
+		"a peer at another site":    {atSite("y"), false, http.StatusServiceUnavailable},
+		"a silent peer":             {nil, false, http.StatusOK},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			referrer := Referrer{
