@@ -33,6 +33,8 @@ func TestAPI(t *testing.T) {
 		"conditional-reads":  testConditionalReads,
 		"conditional-writes": testConditionalWrites,
 		"copy":               testCopy,
+		"empty-append":       testEmptyAppend,
+		"head-without-md5":   testFirstHeadReadsNoContent,
 		"copy-onto-itself":   testCopyOntoItself,
 		"delete-last-key":    testDeletionKeepsOtherDirectories,
 		"delete-unfinished":  testDeletionKeepsUnfinishedTree,

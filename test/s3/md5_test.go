@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/testutil/knownbug"
 )
 
 func testMD5OfOtherFiles(t *testing.T, f fixture) {
@@ -84,4 +85,16 @@ func testMD5ForAUserWhoMayNotStoreIt(t *testing.T, f fixture) {
 		require.Equal(t, c.listPage("").Contents[0].ETag, header.Get("ETag"))
 		skipping.mustSend("GET", "data", "", "If-Match", header.Get("ETag"))
 	}
+}
+
+// Only a read of the whole object can have stored its MD5.
+func testFirstHeadReadsNoContent(t *testing.T, f fixture) {
+	remotePath := "/" + f.plain.bucket + "/checkpoint"
+	content := strings.NewReader(strings.Repeat("x", 9<<20))
+	_, err := f.client.PutStream(t.Context(), content, remotePath, client.PutStreamOptions{SkipMD5: true})
+	require.NoError(t, err)
+	f.plain.mustSend("HEAD", "checkpoint", "")
+	entry, err := f.client.Stat(t.Context(), remotePath)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, entry.Checksums.MD5 == "", "the first HEAD of an object without an MD5 waits for a read of all of it")
 }

@@ -48,3 +48,14 @@ func testMoveOntoItselfWithMetadataKeepsObject(t *testing.T, f fixture) {
 		require.Empty(t, c.listAllPages(url.Values{}), earlierRequest)
 	}
 }
+
+// The requests are those of s3fs for a large object that is opened for appending, and closed.
+func testEmptyAppend(_ *testing.T, f fixture) {
+	c := f.plain
+	c.mustSend("PUT", "key", "content")
+	_, target := c.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32")
+	c.mustSend("PUT", target+"&partNumber=1", "", "X-Amz-Copy-Source", c.bucket+"/key")
+	c.completeUpload(target, formatPart(1, "content")).requireSuccess()
+	c.send("DELETE", "key", "").requireError(400, "InvalidRequest") // it would end a move onto the same key
+	c.requireContent("key", "content")
+}

@@ -101,7 +101,7 @@ func (c *call) copyPart(upload objectstore.Upload, number int) error {
 		}
 	}
 	return c.response.sendSlowDocument("CopyPartResult", func() (any, error) {
-		saved, err := c.store.CopyPart(c.ctx, upload, number, source, byteRange)
+		saved, err := c.store.CopyPart(c.ctx, upload, number, source, byteRange, text != "")
 		return encodeProperties(saved), err
 	})
 }

@@ -17,6 +17,10 @@ import (
 // sourcePositionHeader is stored with a part that was copied from its upload's own key.
 const sourcePositionHeader = "source-position"
 
+// rangelessPosition is the position of a part that was copied without a range. That is how an append begins, and one that
+// adds no bytes must succeed. The gateway still refuses a deletion that follows at once.
+const rangelessPosition = "whole"
+
 func formatSourcePosition(source Object, offset int64) string {
 	return fmt.Sprintf("%d:%d", source.entry.Content, offset)
 }
@@ -46,7 +50,7 @@ func (d Destination) CheckPlainCopy(source Object, algorithm checksum.Algorithm)
 	return newSelfCopyError(d.Name)
 }
 
-// checkMultipartCopy rejects parts that are the whole current object of upload, in order, unless upload sets a new header value.
+// checkMultipartCopy rejects ranges that are the whole current object of upload, in order, unless upload sets a new header value.
 func (s Store) checkMultipartCopy(ctx context.Context, upload Upload, parts []Part) error {
 	if parts[0].Headers[sourcePositionHeader] == "" {
 		return nil

@@ -178,14 +178,17 @@ func choosePartExtentSize(number int, partSize int64) int64 {
 }
 
 // CopyPart saves a range of source as a part. The bytes pass through the gateway, which must compute their MD5.
-func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source Object, byteRange Range) (Properties, error) {
+// hasRange means that the request states byteRange.
+func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source Object, byteRange Range, hasRange bool) (Properties, error) {
 	mode, err := s.Client.GetCopyMode(ctx, source.entry, upload.getPath())
 	if err != nil {
 		return Properties{}, err
 	}
 	headers := Headers{sourceModeHeader: strconv.FormatUint(uint64(mode.Perm()), 8)}
-	if source.entry.Path == upload.getPath() {
+	if isSelfCopy := source.entry.Path == upload.getPath(); isSelfCopy && hasRange {
 		headers[sourcePositionHeader] = formatSourcePosition(source, byteRange.Offset)
+	} else if isSelfCopy {
+		headers[sourcePositionHeader] = rangelessPosition
 	}
 	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
 		return s.withOriginal(source).savePart(ctx, upload, number, content, headers)
