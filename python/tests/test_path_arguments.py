@@ -152,3 +152,20 @@ def test_put_saves_the_files_below_a_symlink_to_a_directory(source: Path, destin
     (source / "latest").symlink_to("plt2")
     DepotFileSystem().put(source, destination, recursive=True)
     assert DepotFileSystem().cat_file(destination / "latest/Header") == b"2"
+
+
+def test_open_file_stands_for_its_path(file_url: str, tmp_path: Path) -> None:
+    filesystem = DepotFileSystem()
+    filesystem.get(file_url, fsspec.open(f"{tmp_path}/copy", "wb"))
+    assert (tmp_path / "copy").read_bytes() == b"old"
+    filesystem.put(fsspec.open(f"{tmp_path}/copy"), f"{file_url}.copy")
+    assert filesystem.cat_file(f"{file_url}.copy") == b"old"
+
+
+@pytest.mark.parametrize(("protocol", "compression"), [("memory", None), ("file", "gzip")])
+def test_open_file_that_a_path_cannot_replace_is_refused(
+    file_url: str, tmp_path: Path, protocol: str, compression: str | None
+) -> None:
+    with pytest.raises(TypeError, match="expected a path or an uncompressed local file"):
+        DepotFileSystem().get(file_url, fsspec.open(f"{protocol}://{tmp_path}/copy", "wb", compression=compression))
+    assert not (tmp_path / "copy").exists()

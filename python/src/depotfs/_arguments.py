@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from glob import has_magic
 from typing import Any
 
+from fsspec.core import OpenFile
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import common_prefix, stringify_path
 
@@ -56,6 +57,15 @@ def is_single_path(argument: Any) -> bool:
 
 def to_path_list(argument: Any) -> list[str]:
     return [stringify_path(path) for path in ([argument] if is_single_path(argument) else argument)]
+
+
+def unwrap_local_file(argument: Any) -> Any:
+    """As in fsspec, an ``OpenFile`` stands for its path. That path must mean the same file locally."""
+    if not isinstance(argument, OpenFile):
+        return argument
+    if not isinstance(argument.fs, LocalFileSystem) or argument.compression:
+        raise TypeError(f"lpath is {argument!r}, expected a path or an uncompressed local file")
+    return argument.path
 
 
 async def is_pattern(filesystem: Any, path: str) -> bool:

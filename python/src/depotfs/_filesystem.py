@@ -32,6 +32,7 @@ from depotfs._arguments import (
     order_parents_first,
     pair_paths,
     to_path_list,
+    unwrap_local_file,
 )
 from depotfs._cachedwrites import check_cached_files_complete
 from depotfs._cancellation import cancel_on_error, defer_cancellation, run_in_thread
@@ -173,7 +174,7 @@ class DepotFileSystem(AsyncFileSystem):
         for file in self._list_deferred_writes(path, recursive):
             file.discard()
 
-    async def _list_superseded_writes(self, source_fs: Any, pair: Pair) -> list[FileWriter]:
+    async def _list_replaced_writes(self, source_fs: Any, pair: Pair) -> list[FileWriter]:
         """Return the complete files of the transaction that the copy of a tree is going to replace."""
         files = []
         for file in self._list_deferred_writes(pair.destination, recursive=True):
@@ -431,14 +432,14 @@ class DepotFileSystem(AsyncFileSystem):
     async def _transfer_trees(self, operation: str, pairs: list[Pair], callback: Callback, **arguments: Any) -> None:
         if not pairs:
             return
-        superseded: list[FileWriter] = []
+        replaced: list[FileWriter] = []
         if operation != "get":
             self._check_transaction()
             for pair in pairs if self._intrans else ():
-                superseded += await self._list_superseded_writes(LocalPaths() if operation == "put" else self, pair)
+                replaced += await self._list_replaced_writes(LocalPaths() if operation == "put" else self, pair)
         jobs = encode_jobs(pairs, merges_siblings=operation == "put")
         await run_in_thread(lambda: self.client.transfer_trees(f"{operation}-trees", jobs, callback, **arguments))
-        for file in superseded:
+        for file in replaced:
             file.discard()
         for pair in pairs if operation != "get" else ():
             self._record_immediate_write(pair.destination)
@@ -468,7 +469,7 @@ class DepotFileSystem(AsyncFileSystem):
         inplace: bool = False,
         **_: Any,
     ) -> None:
-        pairs = await pair_paths(self, rpath, LocalPaths(), lpath, recursive, maxdepth)
+        pairs = await pair_paths(self, rpath, LocalPaths(), unwrap_local_file(lpath), recursive, maxdepth)
         get_entry = bind(self._get_file, follow_local_links=follow_local_links)
         trees = [pair for pair in pairs if (recursive or len(pairs) > 1) and pair.maxdepth != 0]
         await self._transfer_entries(get_entry, list_parents(pairs))
@@ -496,6 +497,7 @@ class DepotFileSystem(AsyncFileSystem):
         mode: str = "overwrite",
         **_: Any,
     ) -> None:
+        lpath = unwrap_local_file(lpath)
         is_str_to_path = isinstance(lpath, str) and isinstance(rpath, os.PathLike)
         if is_str_to_path and os.path.isdir(LocalPaths._strip_protocol(lpath)):
             lpath += "/"  # as in fsspec, the Path is the directory's copy, even if it exists
