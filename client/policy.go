@@ -38,7 +38,7 @@ type PolicyResult struct {
 }
 
 // Augment adds replicas to a file or tree by depot-to-depot copy, and waits for them. It fails with [ErrRefused] if there are too
-// few sites or too little space, and with [ErrConflict] if a concurrent change supersedes it. It runs as a [Task], which continues
+// few sites or too little space, and with [ErrConflict] if a concurrent change overrides it. It runs as a [Task], which continues
 // even if the call stops waiting. A [*MissingExtentsError] names the first extents with no readable replica, after the others are done.
 func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
 	if options.Lifetime != 0 {
@@ -48,7 +48,7 @@ func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyO
 }
 
 // Trim removes replicas from a file or tree, and waits until they are gone. A replica that is needed for k is moved to
-// another site instead. It fails with [ErrConflict] if the target is below k or a concurrent change supersedes it.
+// another site instead. It fails with [ErrConflict] if the target is below k or a concurrent change overrides it.
 func (c *Client) Trim(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
 	return c.changeReplicas(ctx, pb.TaskKind_TASK_KIND_TRIM, remotePath, options)
 }

@@ -81,9 +81,9 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 	}
 }
 
-// HoldDirectory returns for how long the caller may assume that the directory of an entry still exists, without
+// GetDirectoryCacheTime returns for how long the caller may assume that the directory of an entry still exists, without
 // asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.
-func (t *TreeCache) HoldDirectory(entry Entry) time.Duration {
+func (t *TreeCache) GetDirectoryCacheTime(entry Entry) time.Duration {
 	return t.cache.HoldDirectory(entry.Path)
 }
 

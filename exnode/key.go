@@ -52,9 +52,9 @@ func NewDepotID() DepotID { return generateRandomKey() }
 
 // DeriveManageKey binds a seed to one extent of one upload. Uploads register
 // seeds, not keys, so one allocation cannot be listed under two extents.
-func (s KeySeed) DeriveManageKey(uploadEpoch uint64, path string, offset int64) ManageKey {
+func (s KeySeed) DeriveManageKey(uploadGeneration uint64, path string, offset int64) ManageKey {
 	input := append(make([]byte, 0, 256), s[:]...)
-	input = binary.BigEndian.AppendUint64(input, uploadEpoch)
+	input = binary.BigEndian.AppendUint64(input, uploadGeneration)
 	input = binary.BigEndian.AppendUint64(input, uint64(offset))
 	return hashToKey(append(input, path...))
 }

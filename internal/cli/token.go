@@ -23,7 +23,7 @@ type tokenFlags struct {
 
 func addTokenFlags(command *cobra.Command) *tokenFlags {
 	f := &tokenFlags{grant: &pb.Grant{UseCount: 1}, validity: defaultTokenValidity}
-	command.Flags().StringVar(&f.grant.Site, "site", "", "site of the token's holder")
+	command.Flags().StringVar(&f.grant.Site, "site", "", "site of the user or node that redeems the token")
 	command.Flags().Var(&f.validity, "expires", "time after which the token is invalid")
 	requireFlags(command, "site")
 	return f
@@ -62,6 +62,6 @@ func (a *app) printNewToken(ctx context.Context, connection *access.Connection, 
 	if token.IsNewSite {
 		fmt.Fprintf(a.stderr, "depotfs: %s is a new site, which counts as a failure domain of its own. Discard the token if that name is a mistake.\n", flags.grant.GetSite())
 	}
-	a.printProgress("Pass this token privately. Within %v, its holder runs: %s", flags.validity, usage)
+	a.printProgress("Pass this token privately. Within %v, its recipient runs: %s", flags.validity, usage)
 	return a.printResult(jsonObject{"token": text}, "%s", text)
 }

@@ -16,7 +16,7 @@ from support import ProgressHook, block_reads, read_unclosed_files, wait_until
 
 from depotfs import DepotFileSystem
 
-HOLDER = "import depotfs, sys; depotfs.DepotFileSystem(config=sys.argv[1]).ls('/'); print(flush=True); sys.stdin.read()"
+SCRIPT = "import depotfs, sys; depotfs.DepotFileSystem(config=sys.argv[1]).ls('/'); print(flush=True); sys.stdin.read()"
 
 
 def get_agent_pid(filesystem: DepotFileSystem) -> int:
@@ -36,15 +36,15 @@ def count_agents(config: Path) -> int:
 
 def test_processes_share_one_private_agent_until_the_last_is_killed(config: Path) -> None:
     with ExitStack() as stack:
-        command = [sys.executable, "-c", HOLDER, config]
-        holders = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for _ in range(6)]
-        for holder in holders:
-            assert stack.enter_context(holder).stdout.readline() == b"\n"
+        command = [sys.executable, "-c", SCRIPT, config]
+        processes = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for _ in range(6)]
+        for process in processes:
+            assert stack.enter_context(process).stdout.readline() == b"\n"
         filesystem = DepotFileSystem(config=config, skip_instance_cache=True)
         wait_until(lambda: count_agents(config) == 1)
         agent_pid, socket_path = get_agent_pid(filesystem), Path(filesystem.client.agent.socket_path)
-        for holder in holders:
-            holder.kill()
+        for process in processes:
+            process.kill()
     assert stat.S_IMODE(socket_path.parent.stat().st_mode) == 0o700
     assert get_agent_pid(filesystem) == agent_pid
     del filesystem.client
@@ -53,14 +53,14 @@ def test_processes_share_one_private_agent_until_the_last_is_killed(config: Path
 
 
 def test_suspended_process_group_does_not_stop_its_agent(config: Path) -> None:
-    command = [sys.executable, "-c", HOLDER, config]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) as holder:
-        assert holder.stdout.readline() == b"\n"
-        os.killpg(holder.pid, signal.SIGSTOP)
+    command = [sys.executable, "-c", SCRIPT, config]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) as process:
+        assert process.stdout.readline() == b"\n"
+        os.killpg(process.pid, signal.SIGSTOP)
         try:
             subprocess.run(command, input=b"", check=True, timeout=60)
         finally:
-            holder.kill()
+            process.kill()
 
 
 def test_file_that_is_garbage_collected_during_a_request_is_kept(run_url: str) -> None:

@@ -136,15 +136,15 @@ func TestRemovalWaitsForAHeldDirectory(t *testing.T) {
 	require.NoError(t, err)
 	defer cache.Close()
 	var entry client.Entry
-	var heldUntil time.Time
+	var cachedUntil time.Time
 	harness.WaitUntil(t, "the directory is held", func() bool {
 		entry, err = cache.Stat(t.Context(), "/run/output")
 		require.NoError(t, err)
 		startedAt := time.Now()
-		heldUntil = startedAt.Add(cache.HoldDirectory(entry))
-		return heldUntil.After(startedAt)
+		cachedUntil = startedAt.Add(cache.GetDirectoryCacheTime(entry))
+		return cachedUntil.After(startedAt)
 	})
 	require.NoError(t, discardResult(writer.Remove(t.Context(), "/run/output", client.RemoveOptions{})))
-	require.True(t, time.Now().After(heldUntil), "the removal returned during the hold")
-	require.Zero(t, cache.HoldDirectory(entry))
+	require.True(t, time.Now().After(cachedUntil), "the removal returned while the directory was cached")
+	require.Zero(t, cache.GetDirectoryCacheTime(entry))
 }

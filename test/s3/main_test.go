@@ -61,7 +61,7 @@ func TestAPI(t *testing.T) {
 		"sizes":              testSizes,
 		"stale-md5":          testStaleMD5IsDropped,
 		"symlinks":           testSymlinksAreListedInKeyOrder,
-		"symlink-object":     testSymlinkIsAnObjectThatHoldsItsTarget,
+		"symlink-object":     testSymlinkIsAnObjectThatContainsItsTarget,
 		"too-few-sites":      testTooFewSites,
 		"truncated":          testTruncatedBody,
 		"unsupported":        testUnsupported,

@@ -40,7 +40,7 @@ func testSymlinksAreListedInKeyOrder(t *testing.T, f fixture) {
 	f.plain.mustSend("DELETE", "", "")
 }
 
-func testSymlinkIsAnObjectThatHoldsItsTarget(t *testing.T, f fixture) {
+func testSymlinkIsAnObjectThatContainsItsTarget(t *testing.T, f fixture) {
 	const key, target = "latest.rclonelink", "../chk_1"
 	c, source := f.plain, t.TempDir()
 	require.NoError(t, os.Symlink(target, source+"/latest"))

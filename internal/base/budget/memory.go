@@ -32,10 +32,10 @@ func (m *Memory) getCapacity() int64 {
 	return min(max(m.demand.Load()+m.uploadDemand.Load(), m.minCapacity), m.maxCapacity)
 }
 
-// GetAllowance returns how many more bytes a consumer that holds heldBytes may charge.
-func (m *Memory) GetAllowance(heldBytes int64) int64 {
+// GetAllowance returns how many more bytes a consumer that has chargedBytes may charge.
+func (m *Memory) GetAllowance(chargedBytes int64) int64 {
 	freeBytes := m.getCapacity() - m.used.Load()
-	return max(0, (shareFactor*freeBytes-heldBytes)/(shareFactor+1))
+	return max(0, (shareFactor*freeBytes-chargedBytes)/(shareFactor+1))
 }
 
 // IsScarce reports whether more than half of the capacity is in use.

@@ -28,16 +28,16 @@ type Queue[Key comparable] struct {
 
 	mutex        sync.Mutex
 	flows        map[Key]*flow // those that hold or wait
-	heldCost     int64
+	grantedCost  int64
 	waiterCount  int
 	arrivalCount int64
 	virtualTime  int64 // the highest finishTime that has been granted
 }
 
 type flow struct {
-	heldCost   int64
-	finishTime int64 // of its last request
-	waiters    []*request
+	grantedCost int64
+	finishTime  int64 // of its last request
+	waiters     []*request
 }
 
 type request struct {
@@ -126,14 +126,14 @@ func (q *Queue[Key]) removeRequest(key Key, removed *request) {
 	owner := q.flows[key]
 	select {
 	case <-removed.granted:
-		owner.heldCost -= removed.cost
-		q.heldCost -= removed.cost
+		owner.grantedCost -= removed.cost
+		q.grantedCost -= removed.cost
 	default:
 		owner.waiters = slices.DeleteFunc(owner.waiters, func(other *request) bool { return other == removed })
 		owner.finishTime -= removed.charge
 		q.waiterCount--
 	}
-	if owner.heldCost == 0 && len(owner.waiters) == 0 {
+	if owner.grantedCost == 0 && len(owner.waiters) == 0 {
 		delete(q.flows, key)
 	}
 	q.grantRequests()
@@ -143,13 +143,13 @@ func (q *Queue[Key]) removeRequest(key Key, removed *request) {
 func (q *Queue[Key]) grantRequests() {
 	for q.waiterCount > 0 {
 		next := q.findNextFlow()
-		if next == nil || q.heldCost > 0 && q.heldCost+next.waiters[0].cost > q.limits.Capacity {
+		if next == nil || q.grantedCost > 0 && q.grantedCost+next.waiters[0].cost > q.limits.Capacity {
 			return
 		}
 		granted := next.waiters[0]
 		next.waiters = next.waiters[1:]
-		next.heldCost += granted.cost
-		q.heldCost += granted.cost
+		next.grantedCost += granted.cost
+		q.grantedCost += granted.cost
 		q.waiterCount--
 		q.virtualTime = max(q.virtualTime, granted.finishTime)
 		close(granted.granted)
@@ -159,7 +159,7 @@ func (q *Queue[Key]) grantRequests() {
 // findNextFlow returns, among the flows with room for their first waiter, the one whose waiter finishes first, or nil.
 func (q *Queue[Key]) findNextFlow() (next *flow) {
 	for _, candidate := range q.flows {
-		if len(candidate.waiters) == 0 || candidate.heldCost+candidate.waiters[0].cost > q.limits.FlowCapacity {
+		if len(candidate.waiters) == 0 || candidate.grantedCost+candidate.waiters[0].cost > q.limits.FlowCapacity {
 			continue
 		}
 		if next == nil || compareRequests(candidate.waiters[0], next.waiters[0]) < 0 {

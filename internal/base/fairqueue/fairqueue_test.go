@@ -23,19 +23,19 @@ func TestOverloadedServerStaysBusyAndIsSharedEqually(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()
 			var servedCosts [flowCount]atomic.Int64
-			var heldCost atomic.Int64
+			var grantedCost atomic.Int64
 			var clients sync.WaitGroup
 			for key := range flowCount {
 				cost := 1 + random.Int64N(20)
 				for range 100 + random.IntN(500) {
 					clients.Go(func() {
 						for release, err := queue.Acquire(ctx, key, cost); err == nil; release, err = queue.Acquire(ctx, key, cost) {
-							assert.LessOrEqual(t, heldCost.Add(cost), limits.Capacity)
+							assert.LessOrEqual(t, grantedCost.Add(cost), limits.Capacity)
 							server <- struct{}{}
 							time.Sleep(time.Duration(cost) * time.Millisecond)
 							<-server
 							servedCosts[key].Add(cost)
-							heldCost.Add(-cost)
+							grantedCost.Add(-cost)
 							release()
 						}
 					})
@@ -46,7 +46,7 @@ func TestOverloadedServerStaysBusyAndIsSharedEqually(t *testing.T) {
 				require.InEpsilon(t, duration.Milliseconds()/flowCount, servedCosts[key].Load(), 0.05, "seed %d", seed)
 			}
 			require.Empty(t, queue.flows)
-			require.Zero(t, queue.heldCost)
+			require.Zero(t, queue.grantedCost)
 		})
 	}
 }

@@ -158,7 +158,7 @@ func (f *fileSystem) fillLookupReply(out *fuse.EntryOut, entry *client.Entry) {
 	out.SetEntryTimeout(f.kernelCacheTime)
 	if entry.Type == exnode.TypeDirectory && f.kernelCacheTime == 0 {
 		// This spares a request for each component of a path. The directory's attributes and entries are still asked for.
-		out.SetEntryTimeout(f.names.HoldDirectory(*entry))
+		out.SetEntryTimeout(f.names.GetDirectoryCacheTime(*entry))
 	}
 }
 

@@ -69,9 +69,9 @@ def restore_removals(
     failures, skipped = [], []
     for removal in reversed(removals):
         path = PurePosixPath(decode_name(removal["path"]))
-        is_superseded = path.parent in changed_directories or not saved.isdisjoint(path.parents)
+        is_replaced = path.parent in changed_directories or not saved.isdisjoint(path.parents)
         try:
-            if is_superseded or not client.call_once("restore", str(path), id=removal["trash_id"]):
+            if is_replaced or not client.call_once("restore", str(path), id=removal["trash_id"]):
                 saved.add(path)
                 skipped.append(str(path))
         except OSError as error:

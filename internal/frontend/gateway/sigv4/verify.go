@@ -100,7 +100,7 @@ func (a authorization) checkTime(now time.Time) error {
 	return nil
 }
 
-// checkSignedHeaders keeps the holder of a presigned URL from adding a header such as X-Amz-Copy-Source.
+// checkSignedHeaders keeps the recipient of a presigned URL from adding a header such as X-Amz-Copy-Source.
 func checkSignedHeaders(header http.Header, signedHeaders []string) error {
 	required := []string{"host"}
 	for name := range header {
