@@ -89,3 +89,18 @@ There, the writers' site received data from other sites. So the clients seem to 
 
 `TestShardedPutsFollowTheirModel` and `TestShardedGetsFollowTheirModel` run shards late, twice, interrupted and with other counts while the source changes.
 `TestWatchedRunsKeepTheirInvariants` runs its job chains with two and three shards too. No run used NFS or Lustre.
+
+## Numbered files
+
+The hash left eight shares of a run of 1.15 GB between 120 and 166 MB, and the largest share sets the time. These figures are from a simulation of the rule alone: the largest share over the mean,
+as a median of 20 to 60 seeds. The run is that of `bench/hosts`, and the series has 100 files of 6 MiB on eight shards.
+
+| Rule | Run, 4 shards | Run, 8 shards | Series with strides 1, 2, 5, 10, 20, 50, 100, 200, 500 and 1,000 | Worst stride below 400 |
+|---|---|---|---|---|
+| A hash of the path | 1.07 | 1.14 | 1.28 to 1.52 | 1.76 |
+| The same, with pieces from 2 MiB; from 1 MiB | 1.06; 1.03 | 1.07; 1.03 | | |
+| The last number turns the hash of the rest by the golden ratio | 1.05 | 1.08 | 1.04 to 1.28 | 6.5 |
+| **The same, with the digits read in base 11** | 1.03 | 1.08 | 1.12 to 1.20 | 2.4 |
+
+Smaller pieces balance this small run best, but each file of a few MiB in a large one would pay for them with more extents, a join and its MD5. In base 10, a stride of 144 is nearly a whole
+turn, and puts long series on one shard. Carries in another base break that up. The transfer itself was not timed again.

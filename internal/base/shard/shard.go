@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -20,6 +21,11 @@ const (
 	MaxCount = 1 << 10
 	// minPieceSize is the least size of an automatic extent. Smaller pieces would cost rows in the catalog.
 	minPieceSize = 4 << 20
+
+	digits      = "0123456789"
+	goldenRatio = 0x9e3779b97f4a7c15 // its fraction, times 2^64
+	// counterBase is not 10, so that each carry moves a series whose stride is close to a whole turn, as 144 is.
+	counterBase = 11
 )
 
 // Shard is number Index, from 0, of Count hosts. With a Count below 2, it owns everything.
@@ -60,12 +66,25 @@ func (s Shard) JoinDirectory(localDirectory string) string {
 // Owns reports whether the shard does what only one may do for path. That one has the first piece of a file.
 func (s Shard) Owns(path string) bool { return s.getPieceIndex(path) == 0 }
 
+// getPieceIndex places a path on a circle by a hash, and turns it by the golden ratio for each step of its last number. Files that differ only
+// in that number, as outputs and ranks do, then spread more evenly than by a hash alone (journal/shards.md).
 func (s Shard) getPieceIndex(path string) int64 {
 	if !s.IsDivided() {
 		return 0
 	}
-	sum := sha256.Sum256([]byte(path))
-	return int64((binary.BigEndian.Uint64(sum[:])>>1 + uint64(s.Index)) % uint64(s.Count))
+	end := len(path)
+	if extension := filepath.Ext(path); strings.Trim(extension, "."+digits) != "" { // the digit of ".h5" is no counter
+		end -= len(extension)
+	}
+	end = strings.LastIndexAny(path[:end], digits) + 1
+	start := len(strings.TrimRight(path[:end], digits))
+	sum := sha256.Sum256([]byte(path[:start] + path[end:]))
+	var steps uint64
+	for _, digit := range []byte(path[start:end]) {
+		steps = steps*counterBase + uint64(digit-'0')
+	}
+	first, _ := bits.Mul64(binary.BigEndian.Uint64(sum[:])+steps*goldenRatio, uint64(s.Count))
+	return int64((first + uint64(s.Index)) % uint64(s.Count))
 }
 
 // Piece is the bytes in [Start, End) of a file that is cut into Count pieces, of which this is number Index, from 0.

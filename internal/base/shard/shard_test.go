@@ -62,3 +62,22 @@ func TestParseRejectsBadShards(t *testing.T) {
 		}
 	}
 }
+
+func TestFewNumberedFilesSpreadEvenly(t *testing.T) {
+	const shardCount, fileCount = 8, 96
+	for _, format := range []string{"/runs/42/plt%05d", "/runs/43/out.%d.h5", "/runs/44/blast.out1.%05d.athdf", "/runs/45/rank.%d"} {
+		for _, stride := range []int{1, 2, 5, 10, 50, 100, 1000} {
+			for index := range shardCount {
+				ownedCount := 0
+				for number := range fileCount {
+					if (Shard{index, shardCount}).Owns(fmt.Sprintf(format, number*stride)) {
+						ownedCount++
+					}
+				}
+				if ownedCount > fileCount/shardCount*4/3 {
+					t.Errorf("shard %d/%d owns %d of %d files %q with stride %d", index, shardCount, ownedCount, fileCount, format, stride)
+				}
+			}
+		}
+	}
+}
