@@ -30,3 +30,8 @@ The slowest repeat then took 30 s. The slow replica stays listed, and the reconc
 `verify` has the larger share but no copies: its purpose is to read every replica.
 
 The maximum age of a verification had no caller left and was deleted. Its field in each entry now holds the record's number, so the index has not grown.
+
+## No source for the copies
+
+With two replicas corrupt and the third on a disk at 0.5%, the copy had no source, was not tried again, and the check waited for that disk. The answer could not change: the extent was below k either way.
+Such an extent is now left out of the copies, so the file is reported as unsaved and sent again. A replacement that fails is repeated, after as long as the re-read has run.

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,6 +57,26 @@ func TestVerifyKeepsAbsentCorruptAndUnreachableApart(t *testing.T) {
 	c.Depots[2].Corrupt(replicas[1].Key.ReadKey()) // inverts the byte back
 	verifyFile(t, c)
 	require.Equal(t, []exnode.ReplicaState{"verified", "verified", "verified"}, listStoredStates(c))
+}
+
+func TestSlowDepotIsNotAwaitedForAnExtentThatIsDamagedOnAllOthers(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 3, 1<<20)
+	c.SaveFile("/file", 2, 1, 2, 3)
+	extents := c.ListExtents("/file")
+	c.Depots[2].Corrupt(extents[0].Replicas[1].Key.ReadKey())
+	c.Depots[3].Corrupt(extents[0].Replicas[2].Key.ReadKey())
+	c.Depots[1].Pause()
+	defer c.Depots[1].Resume()
+
+	var replaced []catalog.ExtentID
+	replace := func(_ context.Context, ids []catalog.ExtentID, _ []catalog.DepotNumber) bool {
+		replaced = ids
+		return !slices.Contains(ids, extents[0].ExtentID) // no copy of it has a source
+	}
+	observed := c.Auditor.VerifyOrReplace(t.Context(), c.Catalog.GetView().Depots(), extents, replace)
+	require.Equal(t, []catalog.ExtentID{extents[1].ExtentID}, replaced)
+	require.Empty(t, exnode.AssessHealth(observed[0].Replicas, 0).Sites)
 }
 
 func TestRevokedDepotCountsAsUnreachable(t *testing.T) {
