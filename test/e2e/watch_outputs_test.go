@@ -33,6 +33,7 @@ func TestOutputs(t *testing.T) {
 		"failed part outlasts the other":           testFailedPartOutlastsTheOther,
 		"staged version is pruned":                 testStagedVersionIsPruned,
 		"interrupted deletion goes on":             testInterruptedDeletionGoesOn,
+		"interrupted deletion of an argument":      testInterruptedDeletionOfAnArgumentGoesOn,
 		"watch without flags suggests some":        testWatchWithoutFlagsSuggestsSome,
 		"bad flags save nothing":                   testBadFlagsSaveNothing,
 		"atomic put":                               testAtomicPut,
@@ -246,6 +247,25 @@ func testInterruptedDeletionGoesOn(t *testing.T, user harness.User) {
 	run.writeFile(".depotfs-deleting-8-chk2/b", "not in the cluster")
 	require.Contains(t, user.MustRun("put", run.source, run.remotePath, "--remove-source").Stderr, "which an interrupted removal has left")
 	run.requireLocalNames(".depotfs-deleting-8-chk2/b")
+	run.requireWhole("chk1", whole)
+}
+
+func testInterruptedDeletionOfAnArgumentGoesOn(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/interrupted-argument")
+	whole := run.writeVersion("chk1", "a b level/c", "state")
+	arguments := []string{"put", run.source + "/chk1", run.remotePath + "/chk1", "--atomic"}
+	user.MustRun(arguments...)
+	run.deleteEntries("chk1/a")
+	run.renameEntry("chk1", ".depotfs-deleting-7-chk1")
+	run.writeFile(".depotfs-deleting-8-chk1/b", "not in the cluster")
+	result := user.Run(append(arguments, "--remove-source")...)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "which an interrupted removal has left")
+	run.requireLocalNames(".depotfs-deleting-8-chk1/b")
+
+	run.deleteEntries(".depotfs-deleting-8-chk1/b")
+	require.Contains(t, user.MustRun(append(arguments, "--remove-source")...).Stderr, "has been saved and removed already")
+	require.NoDirExists(t, run.source+"/.depotfs-deleting-8-chk1")
 	run.requireWhole("chk1", whole)
 }
 

@@ -88,8 +88,17 @@ type pipeline struct {
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
 // interrupted Put of the same sources. The Result is meaningful with an error too.
 func (e *Engine) Put(ctx context.Context, localPaths []string, destination Destination, options Options) (Result, error) {
+	if len(localPaths) == 0 {
+		return Result{}, newInvalidArgumentError("there is no local path to save")
+	} else if err := options.validate(); err != nil {
+		return Result{}, err
+	}
+	wereRemainders := e.removeArgumentRemainders(ctx, localPaths, destination, options)
 	state, err := newPut(localPaths, destination, options)
-	if localsource.IsAbsent(err) && e.isShardRemoved(ctx, localPaths, destination, options) {
+	if localsource.IsAbsent(err) && (wereRemainders || e.isShardRemoved(ctx, localPaths, destination, options)) {
+		if options.OnNotice != nil {
+			options.OnNotice(strings.Join(localPaths, ", ") + " has been saved and removed already")
+		}
 		return Result{}, nil
 	} else if err != nil {
 		return Result{}, err
@@ -145,14 +154,10 @@ func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
 }
 
 func newPut(localPaths []string, destination Destination, options Options) (_ *put, err error) {
-	if len(localPaths) == 0 {
-		return nil, newInvalidArgumentError("there is no local path to save")
-	}
-	if err = options.validate(); err == nil && options.RemoveSource && !options.DryRun {
-		err = localsource.RestoreInterruptedRemovals(localPaths)
-	}
-	if err != nil {
-		return nil, err
+	if options.RemoveSource && !options.DryRun {
+		if err := localsource.RestoreInterruptedRemovals(localPaths); err != nil {
+			return nil, err
+		}
 	}
 	state := &put{
 		marked: map[string]bool{}, isPartial: options.Partial, keepCount: defaultKeepLast,

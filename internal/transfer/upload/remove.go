@@ -2,10 +2,12 @@ package upload
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 // maxConcurrentRemovals is enough for their waits to cost little. Each takes a goroutine.
@@ -74,9 +77,47 @@ func (p *pipeline) removeRemainders() error {
 		removals = append(removals, removal{output: remainder, isSignaled: true})
 	}
 	p.remainders = nil
-	return p.removeSources(removals, func(_ removal, entry *localsource.Entry, err error) {
-		p.sendNotice(fmt.Sprintf("kept %s, which an interrupted removal has left: %v", entry.Path, err))
-	})
+	return p.removeSources(removals, func(_ removal, entry *localsource.Entry, err error) { p.reportKeptRemainder(entry.Path, err) })
+}
+
+// removeArgumentRemainders is removeRemainders for the arguments themselves, whose remainders lie outside the tree. It reports
+// whether each argument had one, and all of those are gone.
+func (e *Engine) removeArgumentRemainders(ctx context.Context, localPaths []string, destination Destination, options Options) (areAllRemoved bool) {
+	if !options.RemoveSource || options.DryRun || options.Shard.IsDivided() { // another shard may be deleting them
+		return false
+	}
+	areAllRemoved, destination.IsDirectory, options.Watch = true, destination.IsDirectory || len(localPaths) > 1, nil
+	for index, remainders := range localsource.ListRemainders(localPaths) {
+		areAllRemoved = areAllRemoved && len(remainders) > 0
+		for _, remainder := range remainders {
+			p := &pipeline{put: &put{remainders: []string{""}}, operation: e.newOperation(ctx, options)}
+			if err := p.removeTree(e, remainder, destination, localsource.GetOwnName(localPaths[index])); err != nil {
+				p.reportKeptRemainder(remainder, err)
+			}
+			_, err := os.Lstat(remainder)
+			areAllRemoved = areAllRemoved && localsource.IsAbsent(err)
+		}
+	}
+	return areAllRemoved
+}
+
+// removeTree removes the directory at localPath if the destination of a source with ownName has all of it.
+func (p *pipeline) removeTree(e *Engine, localPath string, destination Destination, ownName string) error {
+	defer p.cancel(nil)
+	root, err := e.resolveRoot(p.ctx, destination, ownName, true, p.options)
+	if p.root, p.leavesRootOpen = root.Path, true; err != nil {
+		return err
+	} else if p.tree, err = localsource.OpenTree([]string{localPath}, p.options.Include, p.options.Exclude); err != nil {
+		return err
+	} else if err := p.openSession(session.Options{}); err != nil {
+		return err
+	}
+	_, err = p.run(p.removeRemainders)
+	return err
+}
+
+func (p *pipeline) reportKeptRemainder(localPath string, err error) {
+	p.sendNotice(fmt.Sprintf("kept %s, which an interrupted removal has left: %v", localPath, err))
 }
 
 // removeSources relies on nothing that an earlier stage has found. It reads each entry's status and bytes again,

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -70,9 +69,6 @@ func (e *Engine) isShardRemoved(ctx context.Context, localPaths []string, destin
 		if _, err := os.Stat(path.Dir(path.Clean(localPath))); err != nil || !localsource.IsAbsent(statErr) || !e.hasOnlyCopies(ctx, remotePath) {
 			return false
 		}
-	}
-	if options.OnNotice != nil {
-		options.OnNotice(fmt.Sprintf("%s has been saved and removed already", strings.Join(localPaths, ", ")))
 	}
 	return true
 }

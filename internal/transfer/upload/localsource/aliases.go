@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/suvela/depotfs/internal/base/platform"
 )
@@ -51,7 +50,7 @@ func (t *Tree) PrepareRemovals() (remainders []string) {
 		t.hasOverlap, isSeen[getDirectoryID(info)] = t.hasOverlap || isSeen[getDirectoryID(info)], true
 		children, _ := os.ReadDir(localPath)
 		for _, child := range children {
-			if childPath := filepath.Join(relativePath, child.Name()); child.IsDir() && strings.HasPrefix(child.Name(), deletingPrefix) {
+			if childPath := filepath.Join(relativePath, child.Name()); isRemainder(child) {
 				remainders = append(remainders, childPath)
 			} else if child.IsDir() && (s.isSelected(childPath, true) || s.mayContainSelected(childPath)) {
 				visitDirectory(s, childPath)

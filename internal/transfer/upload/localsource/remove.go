@@ -70,6 +70,13 @@ func Remove(entries []*Entry, checkContent func(index int, data io.ReaderAt) err
 	if slices.ContainsFunc(entries, func(e *Entry) bool { return e.source != root.source }) {
 		return errors.New("it is merged from several directories")
 	}
+	for index, entry := range entries[1:] {
+		if parent := entries[index]; GetParent(entry.RelativePath) == parent.RelativePath { // a read-only directory would stop the removal halfway
+			if err := unix.Faccessat(unix.AT_FDCWD, parent.Path, unix.W_OK, unix.AT_EACCESS); err != nil {
+				return &os.PathError{Op: "access", Path: parent.Path, Err: err}
+			}
+		}
+	}
 	parentPath, name := filepath.Split(strings.TrimRight(root.Path, "/"))
 	if info, err := os.Lstat(parentPath + name); root.IsDir() && (err != nil || !info.IsDir() || name == "..") {
 		parentPath, name = root.Path, "."

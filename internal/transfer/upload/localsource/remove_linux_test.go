@@ -5,11 +5,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func acceptContent(io.ReaderAt) error { return nil }
@@ -174,4 +176,20 @@ func TestOnlyAWholeDirectoryIsRestoredAfterAKill(t *testing.T) {
 	require.Equal(t, "plt-2", GetRemovedName(remainders[0]))
 	require.NoError(t, Remove(listEntries(t, tree, remainders[0]), func(int, io.ReaderAt) error { return nil }))
 	require.NoDirExists(t, "run/"+remainders[0])
+}
+
+func TestDirectoryWithAReadOnlySubdirectoryStaysWhole(t *testing.T) {
+	t.Chdir(t.TempDir())
+	createFiles(t, "run/plt1/a", "run/plt1/level/b")
+	tree := openRoot(t, "run").source.tree
+	require.NoError(t, errors.Join(os.Chmod(".", 0o777), os.Chmod("run", 0o777), os.Chmod("run/plt1", 0o777), os.Chmod("run/plt1/level", 0o555)))
+	defer os.Chmod("run/plt1/level", 0o755) //nolint:errcheck // for the cleanup
+	entries, result := listEntries(t, tree, "plt1"), make(chan error)
+	go func() {
+		runtime.LockOSThread()   // the thread ends with the goroutine
+		_ = unix.Setfsuid(65534) // root may write any directory
+		result <- Remove(entries, func(int, io.ReaderAt) error { return nil })
+	}()
+	require.ErrorIs(t, <-result, os.ErrPermission)
+	require.ElementsMatch(t, []string{"", "plt1", "plt1/a", "plt1/level", "plt1/level/b"}, listRelativePaths(t, tree))
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/suvela/depotfs/internal/base/fingerprint"
@@ -80,4 +81,26 @@ func restoreDirectory(directory string) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// ListRemainders returns the directories that a killed [Remove] of one of paths itself has left beside it, by the index of that path.
+func ListRemainders(paths []string) [][]string {
+	remainders, byDirectory := make([][]string, len(paths)), map[string][]fs.DirEntry{}
+	for index, path := range paths {
+		directory, name := filepath.Split(strings.TrimRight(path, "/"))
+		if _, isListed := byDirectory[directory]; !isListed {
+			children, _ := os.ReadDir(directory + ".") // a parent need not be readable
+			byDirectory[directory] = slices.DeleteFunc(children, func(child fs.DirEntry) bool { return !isRemainder(child) })
+		}
+		for _, child := range byDirectory[directory] {
+			if GetRemovedName(child.Name()) == name {
+				remainders[index] = append(remainders[index], directory+child.Name())
+			}
+		}
+	}
+	return remainders
+}
+
+func isRemainder(entry fs.DirEntry) bool {
+	return entry.IsDir() && strings.HasPrefix(entry.Name(), deletingPrefix)
 }
