@@ -77,7 +77,7 @@ func New(config Config) (*Client, error) {
 	c.managers.FollowMembership(config.OnNewManagers)
 	c.depots = config.newDepotLinks(credentials, router)
 	c.loadHints()
-	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))
+	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls))
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
 	c.tasks = managerclient.NewService(c.managers, pbconnect.NewTaskServiceClient)

@@ -42,9 +42,7 @@ func (c *Client) SumDamage(ctx context.Context, remotePaths []string) (sums []Da
 		request.SummedPaths = append(request.SummedPaths, []byte(remotePath))
 	}
 	response, err := c.maintenance.ListDamagedFiles(ctx, request)
-	sums = decodeDamagedFiles(response.GetFiles())
-	isUnanswered := len(sums) < len(remotePaths) && response.GetTotalFiles() > 0 // an older manager sends no sums
-	return sums, response.GetIsPartial() || isUnanswered, classifyError(err)
+	return decodeDamagedFiles(response.GetFiles()), response.GetIsPartial(), classifyError(err)
 }
 
 func decodeDamagedFiles(messages []*pb.DamagedFile) (files []DamagedFile) {

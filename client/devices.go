@@ -71,8 +71,8 @@ func (c *Client) getPrincipal(ctx context.Context, name string) (*pb.Principal, 
 func (c *Client) RevokeDevice(ctx context.Context, user, device string) (revoked []string, _ error) {
 	user = cmp.Or(user, c.dialer.Credentials.Identity.Name)
 	before, err := c.ListDevices(ctx, user)
-	// A manager that knows no devices would revoke the whole user, and so would any for an empty name.
-	if err != nil || len(before) == 0 || device == "" {
+	// For an empty name, the managers would revoke the whole user.
+	if err != nil || device == "" {
 		return nil, cmp.Or(err, fmt.Errorf(`%w: %s has no device named %q; see "depotfs user devices"`, ErrNotFound, user, device))
 	}
 	roles := []string{string(identity.RoleUser), string(identity.RoleAdmin)}

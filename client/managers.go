@@ -37,8 +37,7 @@ const (
 	ManagerUnreachable  ManagerState = "unreachable"
 )
 
-// ManagerStatus describes one manager. The fields after State are zero if it is unreachable,
-// and those from Version on also if its release is too old to report them.
+// ManagerStatus describes one manager. The fields after State are zero if it is unreachable.
 type ManagerStatus struct {
 	Name    string
 	Site    exnode.Site
@@ -160,9 +159,6 @@ func (m *ManagerStatus) applyReply(reply survey.Reply) {
 		m.State = ManagerLeaderless
 	case status.GetLeader() == m.Name:
 		m.Role = RoleLeader
-	}
-	if health == nil {
-		return
 	}
 	m.isDigestUnconfirmed = health.GetIsDigestUnconfirmed()
 	if (m.isDigestUnconfirmed || health.GetIsCatalogUnusable()) && m.State == ManagerReady {

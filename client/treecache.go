@@ -14,7 +14,6 @@ import (
 
 const (
 	maxCachedEntries = 1 << 18
-	maxSmallFileSize = 1 << 20
 	maxLoadedExtents = 1 << 16
 	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
 	cachedEntryBytes = 1 << 10
@@ -85,20 +84,6 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 // asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.
 func (t *TreeCache) GetDirectoryCacheTime(entry Entry) time.Duration {
 	return t.cache.HoldDirectory(entry.Path)
-}
-
-// TakeSmallFile returns the verified content of a small file that the client has cached or is reading ahead.
-// Otherwise it returns nil: the caller then opens the entry, which also reports any failure.
-func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {
-	file, err := t.client.OpenEntry(ctx, entry)
-	if err != nil || entry.Size > maxSmallFileSize || !file.reader.IsCached() {
-		return nil
-	}
-	content := make([]byte, entry.Size)
-	if _, err := file.ReadAt(content, 0); err != nil {
-		return nil
-	}
-	return content
 }
 
 // LoadExtents returns up to the first 65,536 extents of a file. An entry that has them as its FirstExtents stays readable after the file is replaced,

@@ -20,8 +20,7 @@ const (
 	maxPageInterval  = 24 * time.Hour
 )
 
-// lacksMarkerSuffix follows the key in the continuation token of a listing that has had no unfinished marker. No key
-// has that byte, so a gateway of an earlier release continues at the same key.
+// lacksMarkerSuffix follows the key in the continuation token of a listing that has had no unfinished marker. No key has that byte.
 const lacksMarkerSuffix = "\x00"
 
 // listPosition is the start of a page.

@@ -45,14 +45,6 @@ func (r *Reader) getExtentIndex() *extentIndex {
 	return r.cache.useFile(&r.entry).extents
 }
 
-// IsCached reports whether one segment of the cache holds, or is about to hold, the whole file.
-func (r *Reader) IsCached() bool {
-	r.cache.mutex.Lock()
-	defer r.cache.mutex.Unlock()
-	file := r.cache.files[getContentKey(&r.entry)]
-	return file != nil && len(file.segments) == 1 && file.segments[0].getLength() == file.size
-}
-
 // ReadAt has the contract of [io.ReaderAt].
 func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (length int, _ error) {
 	err := r.readRange(fetch.StartOperation(ctx), offset, int64(len(buffer)), func(data []byte) error {
