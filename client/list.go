@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"path"
+	"strings"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -99,6 +101,43 @@ func (c *Client) StatRangeInPlace(ctx context.Context, remotePath string, offset
 	return statPath(ctx, c.exNodesInPlace, remotePath, offset, length)
 }
 
+// LookupOptions selects what [Client.Lookup] returns.
+type LookupOptions struct {
+	// FollowLast also follows a symlink in the last component, as stat(2) does and lstat(2) does not.
+	FollowLast bool
+	// IncludeMarkers is as in [ListOptions].
+	IncludeMarkers bool
+	// IncludeExtents adds the extents that [Client.StatRange] returns for Offset and Length.
+	IncludeExtents bool
+	Offset, Length int64
+}
+
+// Lookup returns the entry that the symlinks in remotePath lead to. An existing path without symlinks takes one request.
+func (c *Client) Lookup(ctx context.Context, remotePath string, options LookupOptions) (Entry, error) {
+	batcher := c.entries
+	switch {
+	case options.IncludeExtents && options.IncludeMarkers:
+		batcher = c.exNodesInPlace
+	case options.IncludeExtents:
+		batcher = c.exNodes
+	case options.IncludeMarkers:
+		batcher = c.entriesInPlace
+	}
+	entry, err := statPath(ctx, batcher, remotePath, options.Offset, options.Length)
+	mayHaveSymlink := errors.Is(err, ErrNotFound) || options.FollowLast && entry.Type == exnode.TypeSymlink || strings.Contains(remotePath, "/..")
+	if !mayHaveSymlink {
+		return entry, err
+	}
+	switch resolved, resolveErr := c.resolvePath(ctx, remotePath, options.FollowLast); {
+	case resolveErr != nil:
+		return Entry{}, resolveErr
+	case resolved == path.Clean(remotePath):
+		return entry, err
+	default:
+		return statPath(ctx, batcher, resolved, options.Offset, options.Length)
+	}
+}
+
 func statPath(ctx context.Context, batcher *listing.StatBatcher, remotePath string, offset, length int64) (Entry, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
@@ -149,18 +188,6 @@ func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		sequence(func(value T, err error) bool { return yield(value, classifyError(err)) })
 	}
-}
-
-// statThroughSymlinks calls stat with the path that remotePath resolves to. A path without symlinks costs no further request.
-func (c *Client) statThroughSymlinks(ctx context.Context, remotePath string, stat func(context.Context, string) (Entry, error)) (Entry, error) {
-	entry, err := stat(ctx, remotePath)
-	if !errors.Is(err, ErrNotFound) && entry.Type != exnode.TypeSymlink {
-		return entry, err
-	}
-	if remotePath, err = c.ResolvePath(ctx, remotePath); err != nil {
-		return Entry{}, err
-	}
-	return stat(ctx, remotePath)
 }
 
 // walkTree calls walk with the canonical path that remotePath resolves to. Every operation that reads a tree

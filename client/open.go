@@ -37,7 +37,7 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 // OpenRange is Open for a caller that expects to read length bytes at offset. If length is positive, it
 // fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
 func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
-	entry, err := c.statTargetRange(ctx, remotePath, offset, length)
+	entry, err := c.Lookup(ctx, remotePath, LookupOptions{FollowLast: true, IncludeExtents: true, Offset: offset, Length: length})
 	if err := cmp.Or(err, CheckFinished(entry)); err != nil {
 		return nil, err
 	}
@@ -46,17 +46,11 @@ func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, lengt
 
 // OpenPartial is Open, but also opens a file that may be half written.
 func (c *Client) OpenPartial(ctx context.Context, remotePath string) (*File, error) {
-	entry, err := c.statTargetRange(ctx, remotePath, 0, 0)
+	entry, err := c.Lookup(ctx, remotePath, LookupOptions{FollowLast: true, IncludeExtents: true})
 	if err != nil {
 		return nil, err
 	}
 	return c.OpenEntry(ctx, entry)
-}
-
-func (c *Client) statTargetRange(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
-	return c.statThroughSymlinks(ctx, remotePath, func(ctx context.Context, resolved string) (Entry, error) {
-		return c.StatRange(ctx, resolved, offset, length)
-	})
 }
 
 // CheckFinished takes a result of [Client.Stat]. It returns an [UnfinishedError] for a file that a stopped upload has marked

@@ -79,7 +79,7 @@ func (c *Client) GetSiteUsage(ctx context.Context, remotePath string) (SiteUsage
 
 // ListUsage returns the usage of remotePath and of the directories up to maxDepth levels below it, each before its subdirectories.
 func (c *Client) ListUsage(ctx context.Context, remotePath string, maxDepth int) ([]DirectoryUsage, error) {
-	root, err := c.statThroughSymlinks(ctx, remotePath, c.Stat)
+	root, err := c.Lookup(ctx, remotePath, LookupOptions{FollowLast: true})
 	if err == nil && root.Unreadable && root.Type == exnode.TypeDirectory {
 		err = classifyError(listing.NewUnreadableError(root.File))
 	}

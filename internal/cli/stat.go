@@ -153,17 +153,7 @@ func statWithExtents(ctx context.Context, c *client.Client, argument string) (cl
 
 // statArgument follows the symlinks in an argument as lstat(2) does: the last component only before a "/".
 func statArgument(ctx context.Context, c *client.Client, argument string) (client.Entry, error) {
-	entry, err := c.Stat(ctx, argument)
-	resolve := c.ResolveParent
-	if isDirectoryArgument(argument) {
-		resolve = c.ResolvePath
-	}
-	if errors.Is(err, client.ErrNotFound) || entry.Type == exnode.TypeSymlink && isDirectoryArgument(argument) {
-		if argument, err = resolve(ctx, argument); err == nil {
-			return c.Stat(ctx, argument)
-		}
-	}
-	return entry, err
+	return c.Lookup(ctx, argument, client.LookupOptions{FollowLast: isDirectoryArgument(argument)})
 }
 
 func isDirectoryArgument(argument string) bool {

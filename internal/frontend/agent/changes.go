@@ -130,7 +130,7 @@ func (c *call) explainTypeConflict(err error, destination string) error {
 }
 
 func (c *call) copyFile() error {
-	source, err := c.findEntry(c.path, true, c.statListed)
+	source, err := c.findListedEntry(c.path, true)
 	if err != nil {
 		return err
 	}
@@ -197,9 +197,9 @@ func (c *call) resolveMoveDestination(source string) (destination string, isImpl
 
 // findSavedEntry returns the entry that a move or removal changes. A name that is only listed, as a result of glob may be, is unfinished.
 func (c *call) findSavedEntry() (client.Entry, error) {
-	entry, err := c.findEntry(c.path, false, c.Client.Stat)
+	entry, err := c.findEntry(c.path, client.LookupOptions{})
 	if errors.Is(err, client.ErrNotFound) {
-		if listed, _ := c.findEntry(c.path, false, c.statListed); listed.IsPlaceholder() {
+		if listed, _ := c.findListedEntry(c.path, false); listed.IsPlaceholder() {
 			return entry, client.CheckFinished(listed)
 		}
 	}
@@ -272,7 +272,7 @@ func (c *call) restrictDirectory(directory string, permissions fs.FileMode) erro
 
 // findTarget returns the entry that remotePath leads to, or a zero one if it leads to none.
 func (c *call) findTarget(remotePath string) (client.Entry, error) {
-	entry, err := c.findEntry(remotePath, true, c.Client.Stat)
+	entry, err := c.findEntry(remotePath, client.LookupOptions{FollowLast: true})
 	if err != nil && (getErrno(err) == syscall.ENOENT || getErrno(err) == syscall.ELOOP) {
 		return client.Entry{}, nil
 	}

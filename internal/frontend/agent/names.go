@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"context"
-	"errors"
 	"io/fs"
 	"path"
 	"strings"
@@ -36,50 +34,26 @@ func (c *call) describeEntry(entry client.Entry) entryReply {
 	}
 }
 
-// resolvePath follows the symlinks in remotePath. The result need not exist.
-func (c *call) resolvePath(remotePath string, followsLast bool) (string, error) {
-	resolve := c.Client.ResolveParent
-	if followsLast {
-		resolve = c.Client.ResolvePath
-	}
-	resolved, err := resolve(c.ctx, remotePath)
-	return resolved, refineError(err, client.ErrPrecondition, syscall.ELOOP)
-}
-
-// resolveDestination is resolvePath for a path that is going to be written.
+// resolveDestination follows the symlinks in a path that is going to be written. The result need not exist.
 func (c *call) resolveDestination(remotePath string, followsLast bool) (string, error) {
 	resolved, err := c.Client.ResolveDestination(c.ctx, remotePath, followsLast)
 	return resolved, refineError(err, client.ErrPrecondition, syscall.ELOOP)
 }
 
-// findEntry calls stat for the entry that remotePath leads to. An existing path without symlinks takes one request.
-func (c *call) findEntry(remotePath string, followsLast bool, stat func(context.Context, string) (client.Entry, error)) (client.Entry, error) {
-	entry, err := stat(c.ctx, remotePath)
-	mayHaveSymlink := errors.Is(err, client.ErrNotFound) || followsLast && entry.Type == exnode.TypeSymlink || strings.Contains(remotePath, "/..")
-	if !mayHaveSymlink {
-		return entry, err
-	}
-	switch resolved, resolveErr := c.resolvePath(remotePath, followsLast); {
-	case resolveErr != nil:
-		return client.Entry{}, resolveErr
-	case resolved == path.Clean(remotePath):
-		return entry, err
-	default:
-		return stat(c.ctx, resolved)
-	}
+// findEntry returns the entry that remotePath leads to.
+func (c *call) findEntry(remotePath string, options client.LookupOptions) (client.Entry, error) {
+	entry, err := c.Client.Lookup(c.ctx, remotePath, options)
+	return entry, refineError(err, client.ErrPrecondition, syscall.ELOOP)
 }
 
-// statListed returns the entry that a listing shows at remotePath.
-func (c *call) statListed(ctx context.Context, remotePath string) (client.Entry, error) {
-	if c.query.Has("partial") {
-		return c.Client.Stat(ctx, remotePath)
-	}
-	return c.Client.StatInPlace(ctx, remotePath)
+// findListedEntry is findEntry for what a listing shows, which can be a placeholder.
+func (c *call) findListedEntry(remotePath string, followsLast bool) (client.Entry, error) {
+	return c.findEntry(remotePath, client.LookupOptions{FollowLast: followsLast, IncludeMarkers: !c.query.Has("partial")})
 }
 
 // statPath does not follow a symlink in the last component, unless the query has "follow".
 func (c *call) statPath() error {
-	entry, err := c.findEntry(c.path, c.query.Has("follow"), c.statListed)
+	entry, err := c.findListedEntry(c.path, c.query.Has("follow"))
 	if err != nil {
 		return err
 	}
@@ -90,8 +64,8 @@ func (c *call) statPath() error {
 func (c *call) listDirectory() (err error) {
 	root := path.Clean(c.path)
 	if strings.Contains(c.path, "/..") {
-		if root, err = c.resolvePath(c.path, false); err != nil {
-			return err
+		if root, err = c.Client.ResolveParent(c.ctx, c.path); err != nil {
+			return refineError(err, client.ErrPrecondition, syscall.ELOOP)
 		}
 	}
 	var replies []entryReply

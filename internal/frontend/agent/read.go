@@ -3,7 +3,6 @@ package agent
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -84,12 +83,8 @@ func (c *call) findFile(offset, length int64) (client.Entry, error) {
 			}
 		}
 	}
-	statRange := c.Client.StatRangeInPlace
-	if c.query.Has("partial") {
-		statRange = c.Client.StatRange
-	}
-	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
-		return statRange(ctx, remotePath, offset, length)
+	return c.findEntry(c.path, client.LookupOptions{
+		FollowLast: true, IncludeMarkers: !c.query.Has("partial"), IncludeExtents: true, Offset: offset, Length: length,
 	})
 }
 

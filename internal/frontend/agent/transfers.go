@@ -202,7 +202,7 @@ func (j *runningJob) putSources() error {
 }
 
 func (j *runningJob) copySource() error {
-	source, err := j.findEntry(string(j.Sources[0]), true, j.statListed)
+	source, err := j.findListedEntry(string(j.Sources[0]), true)
 	if err != nil {
 		return err
 	}
@@ -223,7 +223,7 @@ func (j *runningJob) copySource() error {
 
 func (j *runningJob) getSource() error {
 	source, destination := string(j.Sources[0]), string(j.Destination)
-	if entry, err := j.findEntry(source, true, j.statListed); err != nil || entry.IsPlaceholder() { // a pattern matches those too
+	if entry, err := j.findListedEntry(source, true); err != nil || entry.IsPlaceholder() { // a pattern matches those too
 		return cmp.Or(err, j.checkFinished(entry))
 	}
 	options := client.GetOptions{
@@ -254,13 +254,13 @@ func (c *call) checkLocalLinks() error {
 // selectSymlinkAndTarget takes a source whose copy is a symlink. If it is one too, the result has the patterns that select it and its
 // target in its directory, so that the copy stays a symlink, and leads to the current content.
 func (j *runningJob) selectSymlinkAndTarget(source string) ([]string, error) {
-	link, err := j.findEntry(source, false, j.Client.Stat)
+	link, err := j.findEntry(source, client.LookupOptions{})
 	if err != nil || link.Type != exnode.TypeSymlink {
 		return nil, err
 	}
-	resolved, err := j.resolvePath(link.Path, true)
+	resolved, err := j.Client.ResolvePath(j.ctx, link.Path)
 	if err != nil {
-		return nil, err
+		return nil, refineError(err, client.ErrPrecondition, syscall.ELOOP)
 	} else if resolved != exnode.DirectoryPrefix(path.Dir(link.Path))+strings.TrimSuffix(strings.TrimPrefix(link.LinkTarget, "./"), "/") {
 		err = fmt.Errorf("%q is a symlink to %q, which this download does not cover; get their common parent", source, link.LinkTarget)
 		return nil, errnoError{syscall.EEXIST, err}
