@@ -39,25 +39,28 @@ const (
 
 // ManagerStatus describes one manager. The fields after State are zero if it is unreachable.
 type ManagerStatus struct {
-	Name    string
-	Site    exnode.Site
-	Address string
-	Role    ManagerRole
-	State   ManagerState
+	Name    string       `json:"name"`
+	Site    exnode.Site  `json:"site"`
+	Address string       `json:"address"`
+	Role    ManagerRole  `json:"role"`
+	State   ManagerState `json:"state"`
 
-	LogIndex, AppliedIndex uint64
+	LogIndex     uint64 `json:"log_index"`
+	AppliedIndex uint64 `json:"applied_index"`
 
-	Version      string
-	StorageFault string // the cause of ManagerRenewingOnly
+	Version      string `json:"version,omitempty"`
+	StorageFault string `json:"storage_fault,omitempty"` // the cause of ManagerRenewingOnly
 	// With less free space than DiskReserveBytes, the catalog must not grow on this disk.
-	DiskFreeBytes, DiskSizeBytes, DiskReserveBytes int64
-	DescriptorLimit                                int64
+	DiskFreeBytes    int64 `json:"disk_free_bytes"`
+	DiskSizeBytes    int64 `json:"-"`
+	DiskReserveBytes int64 `json:"-"`
+	DescriptorLimit  int64 `json:"-"`
 	// ClockOffset is how far its wall clock is ahead of this host's, within the network's delay.
-	ClockOffset time.Duration
+	ClockOffset time.Duration `json:"-"`
 	// OutboundBlockedSites have running depots that it cannot connect to. InboundBlockedSites
 	// have running depots that cannot connect to it.
-	OutboundBlockedSites, InboundBlockedSites []string
-	Renewal                                   RenewalStatus
+	OutboundBlockedSites, InboundBlockedSites []string      `json:"-"`
+	Renewal                                   RenewalStatus `json:"-"`
 
 	isDigestUnconfirmed bool
 	activationWait      string

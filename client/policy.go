@@ -31,10 +31,11 @@ type PolicyOptions struct {
 
 // PolicyResult describes an augment or trim. With NoWait, only TaskID is final.
 type PolicyResult struct {
-	TaskID       uint64
-	Files, Bytes int64
+	TaskID uint64 `json:"task"`
+	Files  int64  `json:"files"`
+	Bytes  int64  `json:"bytes"`
 	// Version is the highest version of the files, once their replicas had followed the change.
-	Version exnode.Version
+	Version exnode.Version `json:"version,omitempty"`
 }
 
 // Augment adds replicas to a file or tree by depot-to-depot copy, and waits for them. It fails with [ErrRefused] if there are too

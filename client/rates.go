@@ -42,19 +42,23 @@ type RateHistory struct {
 }
 
 // Rates has the bytes per second in each step, oldest first. Network rates count file bytes, before compression.
-type Rates struct{ Inbound, Outbound, Disk []int64 }
+type Rates struct {
+	Inbound  []int64 `json:"inbound_bytes_per_second"`
+	Outbound []int64 `json:"outbound_bytes_per_second"`
+	Disk     []int64 `json:"disk_bytes_per_second"`
+}
 
 // SiteRates has the traffic between a site's depots and other sites, and the sum of their disks' rates.
 type SiteRates struct {
-	Site exnode.Site
+	Site exnode.Site `json:"site"`
 	Rates
-	Depots []DepotRates
+	Depots []DepotRates `json:"depots,omitempty"`
 }
 
 // DepotRates has all traffic of a depot since it started, that within its site too.
 type DepotRates struct {
-	exnode.Depot
-	Name string
+	exnode.Depot `json:"-"`
+	Name         string `json:"depot"`
 	Rates
 }
 

@@ -17,54 +17,59 @@ const staleStatusTimeout = 3 * time.Second
 
 // ClusterStatus is one manager's summary of the cluster.
 type ClusterStatus struct {
-	DefaultReplicas int           // k
-	MinLease        time.Duration // T
-	RepairWindow    time.Duration // W
+	DefaultReplicas int           `json:"-"` // k
+	MinLease        time.Duration `json:"-"` // T
+	RepairWindow    time.Duration `json:"-"` // W
 
-	Files, Allocations       int64
-	Depots, OnlineDepots     int64
-	CapacityBytes, FreeBytes int64 // of the online depots that are usable
-	UnusableDepots           int64 // see [DepotStatus.Problem]
+	Files          int64 `json:"files"`
+	Allocations    int64 `json:"allocations"`
+	Depots         int64 `json:"depots"`
+	OnlineDepots   int64 `json:"online_depots"`
+	CapacityBytes  int64 `json:"capacity_bytes"`  // of the online depots that are usable
+	FreeBytes      int64 `json:"free_bytes"`      // of the online depots that are usable
+	UnusableDepots int64 `json:"unusable_depots"` // see [DepotStatus.Problem]
 
-	UnderReplicatedExtents int64 // with verified replicas at fewer than k sites, lost ones included
-	LostExtents            int64 // with no verified replica on a reachable depot
-	RepairBacklogBytes     int64 // to copy until every readable extent is at k
-	OpenTasks              int64
-	TaskBacklogBytes       int64 // that the open tasks have left to copy
-	DamagedFileCount       int64
-	DamagedFiles           []DamagedFile // the worst few
+	UnderReplicatedExtents int64         `json:"under_replicated_extents"` // with verified replicas at fewer than k sites, lost ones included
+	LostExtents            int64         `json:"lost_extents"`             // with no verified replica on a reachable depot
+	RepairBacklogBytes     int64         `json:"repair_backlog_bytes"`     // to copy until every readable extent is at k
+	OpenTasks              int64         `json:"open_tasks"`
+	TaskBacklogBytes       int64         `json:"task_backlog_bytes"` // that the open tasks have left to copy
+	DamagedFileCount       int64         `json:"damaged_file_count"`
+	DamagedFiles           []DamagedFile `json:"damaged_files,omitempty"` // the worst few
 	// Extensive damage is counted in the background. The counts above are then DamageAge old,
 	// or, with DamageIsPartial, lower bounds until that count has finished.
-	DamageAge       time.Duration
-	DamageIsPartial bool
-	Repair          RepairStatus
+	DamageAge       time.Duration `json:"-"`
+	DamageIsPartial bool          `json:"damage_is_partial"`
+	Repair          RepairStatus  `json:"-"`
 
-	Held         bool  // the catalog was restored or recovered, and frees no space until an admin releases it
-	LapsedLeases int64 // replicas ever lost to an expired lease
+	Held         bool  `json:"held"`          // the catalog was restored or recovered, and frees no space until an admin releases it
+	LapsedLeases int64 `json:"lapsed_leases"` // replicas ever lost to an expired lease
 	// MinLeaseRemaining is how long every replica on an online depot would last
 	// if all managers stopped. It is zero if no lease is known.
-	MinLeaseRemaining time.Duration
+	MinLeaseRemaining time.Duration `json:"-"`
 
 	// Stale means that the catalog had no quorum, so the figures may be out of date.
-	Stale bool
+	Stale bool `json:"stale"`
 }
 
 // RepairStatus says whether the cluster has room for repair and for uploads, and why repair is not moving.
 type RepairStatus struct {
 	// All data could return to k after the loss of any RepairableSiteLosses sites. Admission
 	// keeps that at RequiredSiteLosses; it is lower only after capacity has been lost.
-	RepairableSiteLosses, RequiredSiteLosses int
-	RoomShortage                             string // why the stored data lacks room for repair; empty if it has room
-	AdmissibleBytes                          int64  // the largest upload that would be admitted at the default k
-	UploadRefusal                            string // why only small uploads would be admitted, if any; otherwise empty
-	Delays                                   []RepairDelay
+	RepairableSiteLosses int           `json:"repairable_site_losses"`
+	RequiredSiteLosses   int           `json:"required_site_losses"`
+	RoomShortage         string        `json:"room_shortage,omitempty"`  // why the stored data lacks room for repair; empty if it has room
+	AdmissibleBytes      int64         `json:"admissible_bytes"`         // the largest upload that would be admitted at the default k
+	UploadRefusal        string        `json:"upload_refusal,omitempty"` // why only small uploads would be admitted, if any; otherwise empty
+	Delays               []RepairDelay `json:"repair_delays,omitempty"`
 }
 
 // RepairDelay counts the extents below k that are not being copied, or not in time, for one reason.
 type RepairDelay struct {
-	Reason         string // "awaiting_depot", "no_space", "no_site", "no_source" or "too_slow"
-	Description    string
-	Extents, Bytes int64
+	Reason      string `json:"reason"` // "awaiting_depot", "no_space", "no_site", "no_source" or "too_slow"
+	Description string `json:"description"`
+	Extents     int64  `json:"extents"`
+	Bytes       int64  `json:"bytes"`
 }
 
 func decodeRepairStatus(message *pb.RepairStatus) RepairStatus {
@@ -81,10 +86,10 @@ func decodeRepairStatus(message *pb.RepairStatus) RepairStatus {
 
 // DamagedFile is a file that has under-replicated extents.
 type DamagedFile struct {
-	Path                   string
-	UnderReplicatedExtents int64
-	LostExtents            int64
-	Content                exnode.ContentID
+	Path                   string           `json:"path"`
+	UnderReplicatedExtents int64            `json:"under_replicated_extents"`
+	LostExtents            int64            `json:"lost_extents"`
+	Content                exnode.ContentID `json:"-"`
 }
 
 // GetStatus summarises the cluster from the catalog and the directory, without
@@ -131,29 +136,31 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 // DepotStatus is a depot's entry in one manager's directory.
 type DepotStatus struct {
 	exnode.Depot
-	Name    string // of its node
-	Version string // empty unless it has reported one to this manager
+	Name    string `json:"name"`              // of its node
+	Version string `json:"version,omitempty"` // empty unless it has reported one to this manager
 	// Problem says why a running depot cannot take uploads, and after any "; " what to do.
 	// If it is Online, its replicas can still be read.
-	Problem           string
-	Online, Draining  bool
-	Revoked           bool
-	CapacityBytes     int64 // lent by its owner
-	UsedBytes         int64
-	FreeBytes         int64 // less than CapacityBytes - UsedBytes if other programs fill the disk
-	Allocations       int64
-	MaxLease          time.Duration // L
-	MinLeaseRemaining time.Duration // over its listed replicas; zero if no lease is known
+	Problem           string        `json:"problem,omitempty"`
+	Online            bool          `json:"online"`
+	Draining          bool          `json:"draining"`
+	Revoked           bool          `json:"revoked"`
+	CapacityBytes     int64         `json:"capacity_bytes"` // lent by its owner
+	UsedBytes         int64         `json:"used_bytes"`
+	FreeBytes         int64         `json:"free_bytes"` // less than CapacityBytes - UsedBytes if other programs fill the disk
+	Allocations       int64         `json:"allocations"`
+	MaxLease          time.Duration `json:"-"` // L
+	MinLeaseRemaining time.Duration `json:"-"` // over its listed replicas; zero if no lease is known
 	// DamagedAllocations counts those that the depot found missing, truncated, corrupt or unreadable.
 	// It returns to zero after a week without damage, and when the depot restarts.
-	DamagedAllocations int64
-	LastDamageAge      time.Duration // zero without DamagedAllocations
+	DamagedAllocations int64         `json:"damaged_allocations"`
+	LastDamageAge      time.Duration `json:"-"` // zero without DamagedAllocations
 	// CacheBytes is the size of the depot's part of the site cache, which counts as free space.
-	CacheBytes int64
+	CacheBytes int64 `json:"cache_bytes"`
 	// Since the depot started, CacheMissBytes were fetched for a reader, and CacheHitBytes were served without that.
-	CacheHitBytes, CacheMissBytes int64
+	CacheHitBytes  int64 `json:"cache_hit_bytes"`
+	CacheMissBytes int64 `json:"cache_miss_bytes"`
 	// InboundRate and OutboundRate are the recent bytes per second from and to other sites.
-	InboundRate, OutboundRate int64
+	InboundRate, OutboundRate int64 `json:"-"`
 }
 
 // DepotState summarizes a DepotStatus.

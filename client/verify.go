@@ -16,20 +16,22 @@ const checkPageTime = 2 * time.Minute
 
 // CheckResult is the depots' own account of the replicas of a file or tree.
 type CheckResult struct {
-	Files, Extents, Bytes  int64
-	UnderReplicatedExtents int64 // with good replicas at fewer than k sites, lost ones included
-	LostExtents            int64 // with no good replica on a reachable depot
+	Files                  int64 `json:"files"`
+	Extents                int64 `json:"extents"`
+	Bytes                  int64 `json:"-"`
+	UnderReplicatedExtents int64 `json:"under_replicated_extents"` // with good replicas at fewer than k sites, lost ones included
+	LostExtents            int64 `json:"lost_extents"`             // with no good replica on a reachable depot
 	// MinLeaseRemaining is the least lease that a good replica had when it was
 	// checked, or zero if there is none.
-	MinLeaseRemaining time.Duration
+	MinLeaseRemaining time.Duration `json:"-"`
 	// Damage lists the depots on which the check found bad replicas.
-	Damage []DepotDamage
+	Damage []DepotDamage `json:"-"`
 }
 
 // DepotDamage counts the checked replicas that one depot reported as absent, corrupt or unreadable.
 type DepotDamage struct {
 	exnode.Depot
-	ReplicaCount int64
+	ReplicaCount int64 `json:"damaged_replicas"`
 }
 
 // Verify has every replica of a file or tree re-read on its depot. Damaged

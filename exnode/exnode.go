@@ -17,9 +17,9 @@ type Site string
 
 // Depot identifies a depot and says where to reach it.
 type Depot struct {
-	ID      DepotID
-	Site    Site
-	Address string // host:port
+	ID      DepotID `json:"depot"`
+	Site    Site    `json:"site"`
+	Address string  `json:"address"` // host:port
 }
 
 // Version is the catalog revision of the last change to an exNode.

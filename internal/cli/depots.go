@@ -33,37 +33,11 @@ func (a *app) newDepotsCommand() *cobra.Command {
 }
 
 type depotReport struct {
-	ID                       exnode.DepotID    `json:"depot"`
-	Name                     string            `json:"name"`
+	client.DepotStatus
 	State                    client.DepotState `json:"state"`
-	Problem                  string            `json:"problem,omitempty"`
-	Version                  string            `json:"version,omitempty"`
-	Site                     exnode.Site       `json:"site"`
-	Address                  string            `json:"address"`
-	Online                   bool              `json:"online"`
-	Draining                 bool              `json:"draining"`
-	CapacityBytes            int64             `json:"capacity_bytes"`
-	UsedBytes                int64             `json:"used_bytes"`
-	FreeBytes                int64             `json:"free_bytes"`
-	Allocations              int64             `json:"allocations"`
 	MaxLeaseSeconds          float64           `json:"max_lease_seconds"`
 	MinLeaseRemainingSeconds float64           `json:"min_lease_remaining_seconds"`
-	DamagedAllocations       int64             `json:"damaged_allocations"`
 	LastDamageAgeSeconds     float64           `json:"last_damage_age_seconds,omitempty"`
-	CacheBytes               int64             `json:"cache_bytes"`
-	CacheHitBytes            int64             `json:"cache_hit_bytes"`
-	CacheMissBytes           int64             `json:"cache_miss_bytes"`
-}
-
-func newDepotReport(depot client.DepotStatus) depotReport {
-	return depotReport{
-		Name: depot.Name, State: depot.GetState(), Problem: depot.Problem, Version: depot.Version,
-		ID: depot.ID, Site: depot.Site, Address: depot.Address, Online: depot.Online, Draining: depot.Draining,
-		CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
-		MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
-		DamagedAllocations: depot.DamagedAllocations, LastDamageAgeSeconds: depot.LastDamageAge.Seconds(),
-		CacheBytes: depot.CacheBytes, CacheHitBytes: depot.CacheHitBytes, CacheMissBytes: depot.CacheMissBytes,
-	}
 }
 
 func (a *app) printDepots(depots []client.DepotStatus) error {
@@ -79,7 +53,8 @@ func (a *app) printDepots(depots []client.DepotStatus) error {
 		if depot.DamagedAllocations > 0 {
 			damage = fmt.Sprintf("%d, last %s ago", depot.DamagedAllocations, terminal.FormatDuration(depot.LastDamageAge))
 		}
-		return newDepotReport(depot), []any{depot.Name, depot.Site, depot.Address, state,
+		report := depotReport{depot, depot.GetState(), depot.MaxLease.Seconds(), depot.MinLeaseRemaining.Seconds(), depot.LastDamageAge.Seconds()}
+		return report, []any{depot.Name, depot.Site, depot.Address, state,
 			terminal.FormatSize(depot.UsedBytes), terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
 			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, formatCache(depot), cmp.Or(depot.Version, "-")}
 	})

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
@@ -30,26 +29,6 @@ func (a *app) newGroupClient(connection *access.Connection) groupclient.Client {
 		Addresses: connection.Managers.ListAddresses(),
 		Timeout:   time.Duration(a.timeout),
 	}
-}
-
-type managerReport struct {
-	Name          string              `json:"name"`
-	Site          exnode.Site         `json:"site"`
-	Address       string              `json:"address"`
-	Role          client.ManagerRole  `json:"role"`
-	State         client.ManagerState `json:"state"`
-	LogIndex      uint64              `json:"log_index"`
-	AppliedIndex  uint64              `json:"applied_index"`
-	Version       string              `json:"version,omitempty"`
-	DiskFreeBytes int64               `json:"disk_free_bytes"`
-	StorageFault  string              `json:"storage_fault,omitempty"`
-}
-
-func newManagerReports(group client.ManagerGroup) (reports []managerReport) {
-	for _, m := range group.Managers {
-		reports = append(reports, managerReport{m.Name, m.Site, m.Address, m.Role, m.State, m.LogIndex, m.AppliedIndex, m.Version, m.DiskFreeBytes, m.StorageFault})
-	}
-	return reports
 }
 
 // "manager list" waits this long for a leader, so that it does not report an election as an outage.
@@ -73,12 +52,15 @@ func (a *app) newManagerListCommand() *cobra.Command {
 				return err
 			}
 			header := []any{"NAME", "SITE", "ADDRESS", "ROLE", "STATE", "LOG INDEX", "APPLIED", "DISK FREE", "VERSION"}
-			err = printItems(a, newManagerReports(group), header, func(r managerReport) (any, []any) {
+			err = printItems(a, group.Managers, header, func(status client.ManagerStatus) (any, []any) {
 				diskFree := "-"
-				if r.Version != "" {
-					diskFree = terminal.FormatSize(r.DiskFreeBytes)
+				if status.Version != "" {
+					diskFree = terminal.FormatSize(status.DiskFreeBytes)
 				}
-				return r, []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex, diskFree, cmp.Or(r.Version, "-")}
+				return status, []any{
+					status.Name, status.Site, status.Address, status.Role, status.State,
+					status.LogIndex, status.AppliedIndex, diskFree, cmp.Or(status.Version, "-"),
+				}
 			})
 			if err == nil && !group.HasLeader {
 				return resultPrintedError{groupclient.ErrNoLeader}

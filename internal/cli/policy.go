@@ -47,13 +47,6 @@ that is needed for k is moved to another site instead of being removed.`,
 
 type policyFunc func(*client.Client, context.Context, string, client.PolicyOptions) (client.PolicyResult, error)
 
-type policyReport struct {
-	TaskID  uint64         `json:"task"`
-	Files   int64          `json:"files"`
-	Bytes   int64          `json:"bytes"`
-	Version exnode.Version `json:"version,omitempty"`
-}
-
 func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage string, command *cobra.Command) *cobra.Command {
 	flags := command.Flags()
 	replicaCount := flags.Int("replicas", 0, "the target replica `count`")
@@ -82,7 +75,7 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 		if err != nil || *noWait {
 			return a.printStartedTask(result.TaskID, err)
 		}
-		return a.printResult(policyReport(result), "%s %s, %s", resultVerb, terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
+		return a.printResult(result, "%s %s, %s", resultVerb, terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
 	})
 	return command
 }

@@ -15,7 +15,7 @@ import (
 
 type policySetReport struct {
 	pathReport
-	policyReport
+	client.PolicyResult
 	ChangedFiles int64 `json:"changed_files"`
 	ChangedBytes int64 `json:"changed_bytes"`
 }
@@ -83,7 +83,8 @@ func (a *app) setPolicy(ctx context.Context, c *client.Client, remotePath string
 		suffix = fmt.Sprint("; expiry at ", time.Now().Add(*retention).Format(time.DateTime))
 	}
 	report := policySetReport{
-		newPathReport(entry.Path), policyReport{task.ID, task.Files, task.Bytes, task.Version}, task.ChangedFiles, task.ChangedBytes,
+		newPathReport(entry.Path), client.PolicyResult{TaskID: task.ID, Files: task.Files, Bytes: task.Bytes, Version: task.Version},
+		task.ChangedFiles, task.ChangedBytes,
 	}
 	return a.printResult(report, "%s: %s %s of %s (%s)%s",
 		entry.Path, verb, humanize.Comma(task.ChangedFiles), terminal.FormatCount(task.Files, "file"), terminal.FormatSize(task.ChangedBytes), suffix)

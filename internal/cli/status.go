@@ -92,96 +92,22 @@ func checkFileHealth(status client.ClusterStatus) error {
 }
 
 type statusReport struct {
-	Files                    int64               `json:"files"`
-	Allocations              int64               `json:"allocations"`
-	Depots                   int64               `json:"depots"`
-	OnlineDepots             int64               `json:"online_depots"`
-	UnusableDepots           int64               `json:"unusable_depots"`
-	LeasedDepots             int64               `json:"leased_depots"`
-	RenewedDepots            int64               `json:"renewed_depots"`
-	Managers                 []managerReport     `json:"managers,omitempty"`
-	CapacityBytes            int64               `json:"capacity_bytes"`
-	FreeBytes                int64               `json:"free_bytes"`
-	UnderReplicatedExtents   int64               `json:"under_replicated_extents"`
-	LostExtents              int64               `json:"lost_extents"`
-	RepairBacklogBytes       int64               `json:"repair_backlog_bytes"`
-	OpenTasks                int64               `json:"open_tasks"`
-	TaskBacklogBytes         int64               `json:"task_backlog_bytes"`
-	LapsedLeases             int64               `json:"lapsed_leases"`
-	MinLeaseRemainingSeconds float64             `json:"min_lease_remaining_seconds"`
-	Stale                    bool                `json:"stale"`
-	Held                     bool                `json:"held"`
-	DamagedFileCount         int64               `json:"damaged_file_count"`
-	DamagedFiles             []damagedFileReport `json:"damaged_files,omitempty"`
-	DamageAgeSeconds         float64             `json:"damage_age_seconds"`
-	DamageIsPartial          bool                `json:"damage_is_partial"`
-	RepairableSiteLosses     int                 `json:"repairable_site_losses"`
-	RequiredSiteLosses       int                 `json:"required_site_losses"`
-	RoomShortage             string              `json:"room_shortage,omitempty"`
-	AdmissibleBytes          int64               `json:"admissible_bytes"`
-	UploadRefusal            string              `json:"upload_refusal,omitempty"`
-	RepairDelays             []repairDelayReport `json:"repair_delays,omitempty"`
-}
-
-type repairDelayReport struct {
-	Reason      string `json:"reason"`
-	Description string `json:"description"`
-	Extents     int64  `json:"extents"`
-	Bytes       int64  `json:"bytes"`
-}
-
-type damagedFileReport struct {
-	Path                   string `json:"path"`
-	UnderReplicatedExtents int64  `json:"under_replicated_extents"`
-	LostExtents            int64  `json:"lost_extents"`
-}
-
-func newDamagedFileReport(file client.DamagedFile) damagedFileReport {
-	return damagedFileReport{file.Path, file.UnderReplicatedExtents, file.LostExtents}
-}
-
-func newStatusReport(status client.ClusterStatus, group client.ManagerGroup) statusReport {
-	report := statusReport{
-		Files:                    status.Files,
-		Allocations:              status.Allocations,
-		Depots:                   status.Depots,
-		OnlineDepots:             status.OnlineDepots,
-		UnusableDepots:           status.UnusableDepots,
-		LeasedDepots:             group.Renewal.LeasedDepots,
-		RenewedDepots:            group.Renewal.RenewedDepots,
-		Managers:                 newManagerReports(group),
-		CapacityBytes:            status.CapacityBytes,
-		FreeBytes:                status.FreeBytes,
-		UnderReplicatedExtents:   status.UnderReplicatedExtents,
-		LostExtents:              status.LostExtents,
-		RepairBacklogBytes:       status.RepairBacklogBytes,
-		OpenTasks:                status.OpenTasks,
-		TaskBacklogBytes:         status.TaskBacklogBytes,
-		LapsedLeases:             status.LapsedLeases,
-		MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(),
-		Held:                     status.Held,
-		Stale:                    status.Stale,
-		DamagedFileCount:         status.DamagedFileCount,
-		DamageAgeSeconds:         status.DamageAge.Seconds(),
-		DamageIsPartial:          status.DamageIsPartial,
-		RepairableSiteLosses:     status.Repair.RepairableSiteLosses,
-		RequiredSiteLosses:       status.Repair.RequiredSiteLosses,
-		RoomShortage:             status.Repair.RoomShortage,
-		AdmissibleBytes:          status.Repair.AdmissibleBytes,
-		UploadRefusal:            status.Repair.UploadRefusal,
-	}
-	for _, delay := range status.Repair.Delays {
-		report.RepairDelays = append(report.RepairDelays, repairDelayReport(delay))
-	}
-	for _, file := range status.DamagedFiles {
-		report.DamagedFiles = append(report.DamagedFiles, newDamagedFileReport(file))
-	}
-	return report
+	client.ClusterStatus
+	client.RepairStatus
+	LeasedDepots             int64                  `json:"leased_depots"`
+	RenewedDepots            int64                  `json:"renewed_depots"`
+	Managers                 []client.ManagerStatus `json:"managers,omitempty"`
+	MinLeaseRemainingSeconds float64                `json:"min_lease_remaining_seconds"`
+	DamageAgeSeconds         float64                `json:"damage_age_seconds"`
 }
 
 func (a *app) printStatus(status client.ClusterStatus, group client.ManagerGroup) error {
 	if a.json {
-		return a.printJSON(newStatusReport(status, group))
+		return a.printJSON(statusReport{
+			ClusterStatus: status, RepairStatus: status.Repair,
+			LeasedDepots: group.Renewal.LeasedDepots, RenewedDepots: group.Renewal.RenewedDepots, Managers: group.Managers,
+			MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(), DamageAgeSeconds: status.DamageAge.Seconds(),
+		})
 	}
 	table := terminal.NewTable(a.stdout)
 	addRow := func(label, format string, values ...any) { table.AddRow(label, fmt.Sprintf(format, values...)) }

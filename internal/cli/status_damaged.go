@@ -23,7 +23,7 @@ func (a *app) printDamagedFiles(ctx context.Context, c *client.Client, root stri
 		err = terminal.WriteDamagedFilesCSV(a.stdout, files)
 	} else {
 		err = printItems(a, files, []any{"LOST", "BELOW K", "PATH"}, func(file client.DamagedFile) (any, []any) {
-			return newDamagedFileReport(file), []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
+			return file, []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
 		})
 	}
 	if err == nil && isPartial {

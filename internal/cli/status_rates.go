@@ -7,21 +7,11 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 // maxPrintedLimits bounds the limits in text, of which a large pool under load has hundreds.
 const maxPrintedLimits = 10
-
-type ratesReport struct {
-	Site     exnode.Site   `json:"site,omitempty"`
-	Depot    string        `json:"depot,omitempty"`
-	Inbound  []int64       `json:"inbound_bytes_per_second"`
-	Outbound []int64       `json:"outbound_bytes_per_second"`
-	Disk     []int64       `json:"disk_bytes_per_second"`
-	Depots   []ratesReport `json:"depots,omitempty"`
-}
 
 // printRates shows the rates of the last period, and the links and disks that were saturated in it.
 func (a *app) printRates(ctx context.Context, c *client.Client, period time.Duration) error {
@@ -66,14 +56,7 @@ func describeLimit(limit client.Limit) string {
 }
 
 func newRateHistoryReport(history client.RateHistory) jsonObject {
-	sites, limits := []ratesReport{}, []jsonObject{}
-	for _, site := range history.Sites {
-		report := ratesReport{Site: site.Site, Inbound: site.Inbound, Outbound: site.Outbound, Disk: site.Disk}
-		for _, depot := range site.Depots {
-			report.Depots = append(report.Depots, ratesReport{Depot: depot.Name, Inbound: depot.Inbound, Outbound: depot.Outbound, Disk: depot.Disk})
-		}
-		sites = append(sites, report)
-	}
+	sites, limits := append([]client.SiteRates{}, history.Sites...), []jsonObject{}
 	for _, limit := range history.Limits {
 		limits = append(limits, jsonObject{
 			"resource": limit.Resource, "site": limit.Site, "depot": limit.Depot,

@@ -10,7 +10,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/client/transferapi"
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
@@ -37,21 +36,15 @@ func (a *app) newRefreshCommand() *cobra.Command {
 type checkFunc func(*client.Client, context.Context, string, func(client.CheckResult)) (client.CheckResult, error)
 
 type checkReport struct {
-	Files                    int64          `json:"files"`
-	Extents                  int64          `json:"extents"`
-	UnderReplicatedExtents   int64          `json:"under_replicated_extents"`
-	LostExtents              int64          `json:"lost_extents"`
+	client.CheckResult
 	MinLeaseRemainingSeconds float64        `json:"min_lease_remaining_seconds"`
 	Damage                   []damageReport `json:"damaged_depots,omitempty"`
 	*errorReport
 }
 
 type damageReport struct {
-	ID           exnode.DepotID `json:"depot"`
-	Name         string         `json:"name"`
-	Site         exnode.Site    `json:"site"`
-	Address      string         `json:"address"`
-	ReplicaCount int64          `json:"damaged_replicas"`
+	client.DepotDamage
+	Name string `json:"name"`
 }
 
 func (a *app) newCheckCommand(checkFiles checkFunc, resultVerb string, command *cobra.Command) *cobra.Command {
@@ -80,9 +73,9 @@ func (a *app) printCheckResult(resultVerb string, result client.CheckResult, nam
 	if err == nil && result.UnderReplicatedExtents > 0 {
 		err = fmt.Errorf("%d of %d extents have good replicas at fewer than k sites", result.UnderReplicatedExtents, result.Extents)
 	}
-	report := checkReport{result.Files, result.Extents, result.UnderReplicatedExtents, result.LostExtents, result.MinLeaseRemaining.Seconds(), nil, nil}
+	report := checkReport{CheckResult: result, MinLeaseRemainingSeconds: result.MinLeaseRemaining.Seconds()}
 	for _, damage := range result.Damage {
-		report.Damage = append(report.Damage, damageReport{damage.ID, names.getName(damage.ID), damage.Site, damage.Address, damage.ReplicaCount})
+		report.Damage = append(report.Damage, damageReport{damage, names.getName(damage.ID)})
 		if !a.json {
 			fmt.Fprintf(a.stdout, "Depot %s at %s (%s): %s absent, corrupt or unreadable\n",
 				names.getName(damage.ID), damage.Site, damage.Address, terminal.FormatCount(damage.ReplicaCount, "replica"))
