@@ -38,6 +38,8 @@ func TestUsageErrors(t *testing.T) {
 		"cluster up --sites 0":         "--sites must be positive",
 		"cluster up --capacity 1,5GB":  "invalid size",
 		"cluster up --replicas 99":     "replica count",
+		"put a /b --replicas 0":        "expected at least 1",
+		"gateway --replicas -1":        "expected at least 1",
 		"user add mira":                `"site" not set`,
 		"depot run":                    "pass --token",
 		"login nonsense":               "malformed token",

@@ -28,7 +28,7 @@ flags that describe a new cluster are ignored.`,
   depotfs cluster up --dir /tmp/big --sites 40 --depots-per-site 15 --max-lease 20s`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := rejectZeroFlags(command.Flags(), "sites", "depots-per-site", "managers", "capacity", "max-lease", "min-lease", "repair-window", "replicas"); err != nil {
+			if err := rejectZeroFlags(command.Flags(), "sites", "depots-per-site", "managers", "capacity", "max-lease", "min-lease", "repair-window"); err != nil {
 				return err
 			}
 			if topologyPath != "" {

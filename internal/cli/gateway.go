@@ -68,9 +68,6 @@ A directory that an upload has not finished lists what is saved, and a key named
 	command.MarkFlagsMutuallyExclusive("private", "tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
-		if flags.Changed("replicas") && f.replicas < 1 {
-			return newUsageError("--replicas is %d, expected at least 1", f.replicas)
-		}
 		return a.runGateway(ctx, c, f)
 	})
 	return command

@@ -53,12 +53,7 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 	sites := flags.StringArray("site", nil, siteUsage)
 	ifVersion := flags.Uint64("if-version", 0, "fail if the content or policy changed after this `version`")
 	noWait := flags.Bool("no-wait", false, noWaitUsage)
-	command.Args = func(command *cobra.Command, arguments []string) error {
-		if flags.Changed("replicas") && *replicaCount < 1 {
-			return newUsageError("--replicas is %d, expected at least 1", *replicaCount)
-		}
-		return cobra.ExactArgs(1)(command, arguments)
-	}
+	command.Args = cobra.ExactArgs(1)
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 		bar := a.startProgressBar(command.Name())
 		options := client.PolicyOptions{

@@ -48,9 +48,6 @@ write every file of a REMOTE; otherwise none changes.`,
 	command.MarkFlagsOneRequired("retention", "replicas")
 	command.MarkFlagsMutuallyExclusive("dry-run", "no-wait")
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-		if flags.Changed("replicas") && options.Replicas < 1 {
-			return newUsageError("--replicas is %d, expected at least 1", options.Replicas)
-		}
 		_, err := changeEachPath(arguments, func(remotePath string) (int64, error) { return 0, a.setPolicy(ctx, c, remotePath, options) })
 		return err
 	})

@@ -175,9 +175,6 @@ func (f *uploadFlags) registerOutputs(flags *pflag.FlagSet) {
 
 func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 	options, flags := f.options, f.command.Flags()
-	if flags.Changed("replicas") && options.Replicas < 1 {
-		return options, newUsageError("--replicas is %d, expected at least 1", options.Replicas)
-	}
 	if flags.Changed("extent-size") && options.ExtentSize == 0 {
 		return options, newUsageError("--extent-size is 0, expected at least %d", exnode.MinExtentSize)
 	}

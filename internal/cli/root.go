@@ -74,6 +74,9 @@ func (a *app) validateFlags(command *cobra.Command) error {
 	if a.timeout == 0 {
 		return newUsageError("--timeout must be positive")
 	}
+	if count, _ := command.Flags().GetInt("replicas"); count < 1 && command.Flags().Changed("replicas") {
+		return newUsageError("--replicas is %d, expected at least 1", count)
+	}
 	if err := command.ValidateRequiredFlags(); err != nil {
 		return err
 	}
