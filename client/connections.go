@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/budget"
@@ -10,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/hints"
 )
 
 const (
@@ -49,4 +51,41 @@ func (c Config) newDepotLinks(credentials *identity.Credentials, router *transpo
 func (d depotLinks) Close() {
 	d.stopProbes()
 	d.Client.Close()
+}
+
+// warmConnectionDivisor keeps the connections that are opened in advance to a small part of those that the process may have.
+const warmConnectionDivisor = 8
+
+// hintState is a client's use of what earlier processes have learned about the network.
+type hintState struct {
+	*hints.Warmer
+	file       *hints.File // nil without a cache directory
+	loaded     hints.Hints
+	stopWarmer context.CancelFunc
+}
+
+// loadHints requires c.managers and c.depots. The caller must call saveHints.
+func (c *Client) loadHints() {
+	h := &c.hints
+	if c.config.CacheDirectory != "" {
+		h.file, h.loaded = hints.Load(c.config.CacheDirectory, string(c.dialer.Credentials.Authority.Raw), string(c.config.Site), c.config.SourceAddress.String())
+		c.managers.RestoreHistory(h.loaded.Managers)
+		c.dialer.Router.SetFirewalled(h.loaded.IsFirewalled)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	maxConnections := min(budget.Get().Connections/warmConnectionDivisor, cmp.Or(c.config.MaxStreams, math.MaxInt))
+	h.Warmer, h.stopWarmer = hints.NewWarmer(ctx, c.depots, c.depots.network, maxConnections, h.loaded.Depots), cancel
+}
+
+func (c *Client) saveHints() {
+	h := &c.hints
+	h.stopWarmer()
+	if h.file == nil {
+		return
+	}
+	learned := hints.Hints{Managers: c.managers.GetHistory(), Depots: h.loaded.Depots, IsFirewalled: c.dialer.Router.IsFirewalled()}
+	if depots, isKnown := h.GetHistory(); isKnown {
+		learned.Depots = depots
+	}
+	_ = h.file.Save(learned) // without hints, the next process is only slower
 }

@@ -122,3 +122,27 @@ const (
 	MinExtentSize = 64
 	MaxExtentSize = 64 << 20
 )
+
+// IsPrivate reports whether the mode keeps other users from reading a file, or from listing or searching a directory.
+func (a Attributes) IsPrivate() bool {
+	return a.Type == TypeFile && a.Mode&0o004 == 0 || a.Type == TypeDirectory && a.Mode&0o005 != 0o005
+}
+
+// Day counts the days since 1970 in UTC. Zero means unknown.
+type Day uint32
+
+const dayLength = 24 * time.Hour
+
+// GetDay returns the day of a wall-clock time.
+func GetDay(unixNanos int64) Day { return Day(max(0, unixNanos) / int64(dayLength)) }
+
+// GetEnd returns the first instant of the next day.
+func (d Day) GetEnd() time.Time { return time.Unix(0, int64(d+1)*int64(dayLength)).UTC() }
+
+// String returns the day as YYYY-MM-DD, or "" if it is unknown.
+func (d Day) String() string {
+	if d == 0 {
+		return ""
+	}
+	return (d - 1).GetEnd().Format(time.DateOnly)
+}

@@ -1,6 +1,8 @@
 package exnode
 
-import "slices"
+import (
+	"slices"
+)
 
 // WithoutRules returns the policy that the file has once its rules have ended.
 func (p Policy) WithoutRules() Policy {
@@ -27,4 +29,9 @@ func (p Policy) Inherit(replaced Policy, setsMinReplicas bool) Policy {
 		p.TargetReplicas = max(p.TargetReplicas, replaced.TargetReplicas)
 	}
 	return p
+}
+
+// SubtractSites returns a new slice of the sites that are not in removed, in their original order.
+func SubtractSites(sites, removed []Site) []Site {
+	return slices.DeleteFunc(slices.Clone(sites), func(site Site) bool { return slices.Contains(removed, site) })
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -102,6 +104,131 @@ An admin may confirm for another USER, or with --all for everybody.`,
 			return a.printResult(jsonObject{"all": true}, "The modes of all entries apply.")
 		}
 		return a.printResult(jsonObject{"user": request.GetOwner()}, "The modes of the entries of %s apply.", request.GetOwner())
+	})
+	return command
+}
+
+// inventoryServerTime allows a manager to list tens of millions of allocations.
+const inventoryServerTime = 30 * time.Minute
+
+// inventoryCounts compare the catalog with one depot, or with all.
+type inventoryCounts struct {
+	Missing       int64 `json:"missing_allocations"`
+	Unlisted      int64 `json:"unlisted_allocations"`
+	UnlistedBytes int64 `json:"unlisted_bytes"`
+}
+
+type depotInventoryReport struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Address string `json:"address"`
+	Listed  int64  `json:"listed_allocations"`
+	inventoryCounts
+	Error string `json:"error,omitempty"`
+}
+
+type inventoryReport struct {
+	Revision uint64 `json:"revision"`
+	Held     bool   `json:"held"`
+	// HasUnconfirmedModes means that some owner has not run "catalog confirm-modes" since a restore or recovery.
+	HasUnconfirmedModes bool `json:"has_unconfirmed_modes"`
+	inventoryCounts
+	Adoptable         int64 `json:"adoptable_allocations"`
+	UnreachableDepots int64 `json:"unreachable_depots"`
+	// Depots omits those that match the catalog.
+	Depots []depotInventoryReport `json:"depots,omitempty"`
+}
+
+func newInventoryReport(response *pb.TakeInventoryResponse) inventoryReport {
+	report := inventoryReport{Revision: response.GetRevision(), Held: response.GetHeld(), Adoptable: response.GetAdoptableCount()}
+	report.HasUnconfirmedModes = response.GetHasUnconfirmedModes()
+	for _, depot := range response.GetDepots() {
+		counts := inventoryCounts{depot.GetMissingCount(), depot.GetUnlistedCount(), depot.GetUnlistedBytes()}
+		if depot.GetError() != "" {
+			report.UnreachableDepots++
+		} else if counts == (inventoryCounts{}) {
+			continue
+		}
+		report.Missing += counts.Missing
+		report.Unlisted += counts.Unlisted
+		report.UnlistedBytes += counts.UnlistedBytes
+		report.Depots = append(report.Depots, depotInventoryReport{
+			depot.GetNodeName(), depot.GetDepot().GetSite(), depot.GetDepot().GetAddress(), depot.GetListedCount(), counts, depot.GetError(),
+		})
+	}
+	return report
+}
+
+func (a *app) takeInventory(ctx context.Context, connection *access.Connection) (inventoryReport, error) {
+	// This fails after --timeout if the catalog is down, which the long call below would not.
+	if _, err := a.newGroupClient(connection).WaitForLeader(ctx); err != nil {
+		return inventoryReport{}, err
+	}
+	service := managerclient.NewService(connection.Managers, pbconnect.NewGroupServiceClient)
+	response, err := service.TakeInventory(managerclient.WithServerTime(ctx, inventoryServerTime), &pb.TakeInventoryRequest{})
+	return newInventoryReport(response), err
+}
+
+func (a *app) newCatalogInventoryCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "inventory",
+		Short: "Compare the catalog with the depots' contents",
+		Long: `Compare the catalog with the depots' contents, and list the depots that differ.
+
+A missing allocation is in the catalog but not on its depot. An unlisted one is the
+reverse: it belongs to a transfer in progress, is garbage, or is newer than a restored catalog.`,
+		Example: "  depotfs catalog inventory",
+		Args:    cobra.NoArgs,
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+			report, err := a.takeInventory(ctx, connection)
+			if err != nil {
+				return err
+			}
+			if !a.json && len(report.Depots) > 0 {
+				table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "LISTED", "MISSING", "UNLISTED", "UNLISTED SIZE", "ERROR")
+				for _, depot := range report.Depots {
+					table.AddRow(depot.Name, depot.Site, depot.Address, depot.Listed, depot.Missing, depot.Unlisted, terminal.FormatSize(depot.UnlistedBytes), depot.Error)
+				}
+				if err := table.Flush(); err != nil {
+					return err
+				}
+			}
+			return a.printResult(report, "Allocations: %d missing, %d unlisted (%s), %d of those needed by files. Unreachable depots: %d. Held: %t.",
+				report.Missing, report.Unlisted, terminal.FormatSize(report.UnlistedBytes), report.Adoptable, report.UnreachableDepots, report.Held)
+		}),
+	}
+}
+
+func (a *app) newCatalogReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release",
+		Short: "End the hold that follows a restore or a recovery",
+		Long: `End the hold that follows "catalog restore" or "manager recover". Managers free
+removed replicas again, and allocations that the catalog does not list expire.`,
+		Example: "  depotfs catalog release",
+		Args:    cobra.NoArgs,
+	}
+	force := command.Flags().Bool("force", false, "release even if depots are unreachable or needed copies are not listed yet")
+	command.RunE = a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+		report, err := a.takeInventory(ctx, connection)
+		switch {
+		case err != nil:
+			return err
+		case !report.Held:
+			return a.printResult(report, "The catalog is not held.")
+		case !*force && report.UnreachableDepots+report.Adoptable > 0:
+			return fmt.Errorf("%d depots are unreachable and %d copies that files need are not listed yet; try again later, or pass --force to give them up",
+				report.UnreachableDepots, report.Adoptable)
+		}
+		service := managerclient.NewService(connection.Managers, pbconnect.NewGroupServiceClient)
+		if _, err := service.ReleaseHold(ctx, &pb.ReleaseHoldRequest{Revision: report.Revision}); err != nil {
+			return err
+		}
+		if report.Held = false; report.HasUnconfirmedModes {
+			a.printProgress(`Some users' entries stay closed to others until "depotfs catalog confirm-modes".`)
+		}
+		return a.printResult(report, "Released the hold. %s (%s) will expire.",
+			terminal.FormatCount(report.Unlisted, "unlisted allocation"), terminal.FormatSize(report.UnlistedBytes))
 	})
 	return command
 }

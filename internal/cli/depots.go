@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/node"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 func (a *app) newDepotsCommand() *cobra.Command {
@@ -88,3 +91,78 @@ func loadDepotNames(ctx context.Context, c *client.Client) depotNames {
 }
 
 func (n depotNames) getName(id exnode.DepotID) string { return cmp.Or(n[id], id.String()) }
+
+func (a *app) newDrainCommand() *cobra.Command {
+	var cancel, noWait bool
+	command := &cobra.Command{
+		Use:   "drain DEPOT|SITE",
+		Short: "Move every replica off a depot or a site",
+		Long: `Move every replica off a depot or a site, and wait until it can be switched off.
+DEPOT is a name, an ID or an address from "depotfs depots".
+
+Each replica is copied before it is removed. The depots take no new replicas until
+--cancel. Draining needs the admin role, and continues if the command is interrupted.`,
+		Example: "  depotfs drain site-04\n  depotfs drain --cancel site-04",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			if noWait {
+				return a.printStartedTask(c.StartDrain(ctx, arguments[0]))
+			} else if cancel {
+				if err := c.SetDraining(ctx, arguments[0], false); err != nil {
+					return err
+				}
+				return a.printResult(jsonObject{"drained": false}, "%s takes new replicas again", arguments[0])
+			}
+			err := c.WaitUntilDrained(ctx, arguments[0], func(replicaCount int64) {
+				a.printProgress("%s left to move", terminal.FormatCount(replicaCount, "replica"))
+			})
+			if err != nil {
+				return err
+			}
+			return a.printResult(jsonObject{"drained": true}, "%s holds no replicas", arguments[0])
+		}),
+	}
+	command.Flags().BoolVar(&cancel, "cancel", false, "stop draining")
+	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
+	command.MarkFlagsMutuallyExclusive("cancel", "no-wait")
+	return command
+}
+
+func (a *app) newDepotRetireCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retire",
+		Short: "Move this depot's data away, so that its disk can be taken",
+		Long: `Move every replica off the depot on this host, and wait until its disk can be taken.
+Leave the depot running meanwhile. No admin and no login is needed.
+
+Each replica is copied before it is removed, so no extent drops below k. The retirement
+continues if the command is interrupted, and the depot takes no new replicas until --cancel.
+To take back only a part of the disk, restart "depot run" with a lower --capacity.`,
+		Example: "  depotfs depot retire\n  depotfs depot retire --dir /var/lib/depotfs/depot --cancel",
+		Args:    cobra.NoArgs,
+	}
+	var directory node.Directory
+	addNodeDirectoryFlag(command.Flags(), identity.RoleDepot, &directory)
+	cancel := command.Flags().Bool("cancel", false, "take new replicas again")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		retirement, err := directory.OpenRetirement(time.Duration(a.timeout))
+		if err != nil {
+			return err
+		}
+		defer retirement.Close()
+		if err := retirement.SetRetiring(command.Context(), !*cancel); err != nil {
+			return err
+		}
+		if *cancel {
+			return a.printResult(jsonObject{"retired": false}, "The depot takes new replicas again.")
+		}
+		err = retirement.WaitUntilEmpty(command.Context(), func(replicaCount, byteCount int64) {
+			a.printProgress("%s (%s) left to move", terminal.FormatCount(replicaCount, "replica"), terminal.FormatSize(byteCount))
+		})
+		if err != nil {
+			return err
+		}
+		return a.printResult(jsonObject{"retired": true}, "The depot holds no replicas. You can stop it and take its disk.")
+	}
+	return command
+}

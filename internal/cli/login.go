@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/jointoken"
@@ -95,4 +99,30 @@ func (a *app) printLogin(credentials *identity.Credentials, path string) error {
 	self, expiry := credentials.Identity, credentials.Certificate().Leaf.NotAfter
 	return a.printResult(loginReport{Name: self.Name, Role: self.Role, Site: self.Site, Device: self.GetDeviceName(), Expires: expiry, ClientConfig: path},
 		"Logged in as %s until %s, on device %s; wrote %s", self, expiry.Format(time.DateOnly), self.GetDeviceName(), path)
+}
+
+func (a *app) newWhoamiCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "whoami",
+		Short: "Show your name, site, groups, usage and quota",
+		Args:  cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			account, err := c.GetAccount(ctx)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(account)
+			}
+			table := terminal.NewTable(a.stdout, "Name:", account.Name)
+			table.AddRow("Role:", account.Role)
+			table.AddRow("Site:", account.Site)
+			table.AddRow("Device:", account.Device)
+			table.AddRow("Groups:", cmp.Or(strings.Join(account.Groups, ", "), "none"))
+			table.AddRow("Used:", terminal.FormatSize(account.UsedBytes))
+			table.AddRow("Quota:", formatQuota(account.QuotaBytes))
+			table.AddRow("Last week:", terminal.FormatSize(account.WeekSavedBytes)+" saved, "+terminal.FormatSize(account.WeekReadBytes)+" read")
+			return table.Flush()
+		}),
+	}
 }

@@ -1,4 +1,4 @@
-// Package cli implements the depotfs command line: one file per command, holding its flags and output.
+// Package cli implements the depotfs command line: one file for each command or group of related commands, with its flags and output.
 package cli
 
 import (
@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/base/version"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
@@ -183,4 +185,26 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 	}
 	parent.AddCommand(subcommands...)
 	return parent
+}
+
+type buildInfo struct {
+	Version  string `json:"version"`
+	Go       string `json:"go"`
+	Platform string `json:"platform"`
+}
+
+func getBuildInfo() buildInfo {
+	return buildInfo{Version: version.Get(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+}
+
+func (a *app) newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			info := getBuildInfo()
+			return a.printResult(info, "depotfs %s (%s, %s)", info.Version, info.Go, info.Platform)
+		},
+	}
 }

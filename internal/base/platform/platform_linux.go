@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -71,4 +73,48 @@ func restoreDefaultAction(signal syscall.Signal) {
 // computeDiskSpace counts blocks of f_frsize. f_bsize is only the preferred transfer size, which network file systems set far higher.
 func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
 	return int64(stat.Bavail * uint64(stat.Frsize)), int64(stat.Blocks * uint64(stat.Frsize))
+}
+
+// processTick is the unit of the times in /proc on every architecture.
+const processTick = 10 * time.Millisecond
+
+// ReadProcessStartTime returns when this process was forked, rounded down to a tick, or the zero time if that is unknown.
+func ReadProcessStartTime() time.Time {
+	process, err := procfs.Self()
+	if err != nil {
+		return time.Time{}
+	}
+	status, err := process.Stat()
+	var uptime unix.Timespec
+	if now := time.Now(); err == nil && unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) == nil {
+		return now.Add(min(0, time.Duration(status.Starttime)*processTick-time.Duration(uptime.Nano())))
+	}
+	return time.Time{}
+}
+
+// These are from linux/ioprio.h.
+const (
+	ioPriorityOfThread   = 1
+	ioPriorityClassShift = 13
+	ioPriorityIdle       = 3 << ioPriorityClassShift
+)
+
+// EnterIdleIOPriority hints that the calling goroutine's disk reads should wait for
+// those of every other program. The same goroutine must call restore.
+func EnterIdleIOPriority() (restore func()) {
+	runtime.LockOSThread()
+	previous, _, _ := unix.Syscall(unix.SYS_IOPRIO_GET, ioPriorityOfThread, 0, 0)
+	_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, ioPriorityIdle)
+	return func() {
+		_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, 0, normalizeIOPriority(previous))
+		runtime.UnlockOSThread()
+	}
+}
+
+// normalizeIOPriority drops the level of a priority without a class. Older kernels report such a level, but refuse to set it.
+func normalizeIOPriority(priority uintptr) uintptr {
+	if priority>>ioPriorityClassShift == 0 {
+		return 0
+	}
+	return priority
 }

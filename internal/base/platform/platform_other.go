@@ -43,3 +43,11 @@ func restoreDefaultAction(received syscall.Signal) { signal.Reset(received) }
 func computeDiskSpace(stat *unix.Statfs_t) (freeBytes, totalBytes int64) {
 	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize))
 }
+
+var initTime = time.Now()
+
+// ReadProcessStartTime returns when this program began to run.
+func ReadProcessStartTime() time.Time { return initTime }
+
+// EnterIdleIOPriority is a hint that only Linux takes.
+func EnterIdleIOPriority() (restore func()) { return func() {} }

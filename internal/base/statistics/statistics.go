@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -27,3 +28,26 @@ func UpdateMovingAverage[T ~int64 | ~float64](average, sample T) T {
 func ComputeRate(byteCount int64, duration time.Duration) float64 {
 	return float64(byteCount) / max(duration, time.Microsecond).Seconds()
 }
+
+// BusyTimer sums the time in which at least one operation runs. The zero value is ready to use, and is safe for concurrent use.
+type BusyTimer struct {
+	mutex        sync.Mutex
+	runningCount int
+	total        time.Duration
+	updatedAt    time.Time
+}
+
+// AddOperations takes operations that have started or, if negative, ended. It returns the sum so far.
+func (t *BusyTimer) AddOperations(operationCount int) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	if t.runningCount > 0 {
+		t.total += now.Sub(t.updatedAt)
+	}
+	t.runningCount, t.updatedAt = t.runningCount+operationCount, now
+	return t.total
+}
+
+// GetTotal returns the sum so far.
+func (t *BusyTimer) GetTotal() time.Duration { return t.AddOperations(0) }

@@ -4,6 +4,9 @@
 package sigv4
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"net/url"
 	"slices"
@@ -114,4 +117,77 @@ func checkSignedHeaders(header http.Header, signedHeaders []string) error {
 		}
 	}
 	return nil
+}
+
+// buildCanonicalRequest returns the text whose hash the client has signed.
+func buildCanonicalRequest(request *http.Request, query url.Values, claimed authorization) string {
+	lines := []string{request.Method, EscapePath(request.URL.Path), buildCanonicalQuery(query)}
+	for _, name := range claimed.signedHeaders {
+		value := strings.Join(request.Header.Values(name), ",")
+		switch name { // net/http removes these from the header map
+		case "host":
+			value = request.Host
+		case "transfer-encoding":
+			value = strings.Join(request.TransferEncoding, ",")
+		}
+		words := strings.FieldsFunc(value, func(character rune) bool { return character == ' ' || character == '\t' })
+		lines = append(lines, name+":"+strings.Join(words, " "))
+	}
+	return strings.Join(append(lines, "", strings.Join(claimed.signedHeaders, ";"), claimed.payloadHash), "\n")
+}
+
+// buildCanonicalQuery sorts by encoded name and value, whereas [url.Values.Encode] sorts before encoding.
+func buildCanonicalQuery(query url.Values) string {
+	var pairs []string
+	for name, values := range query {
+		for _, value := range values {
+			if name != signatureParameter {
+				pairs = append(pairs, escapeText(name)+" "+escapeText(value)) // a space sorts before every encoded byte
+			}
+		}
+	}
+	slices.Sort(pairs)
+	return strings.ReplaceAll(strings.Join(pairs, "&"), " ", "=")
+}
+
+func escapeText(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }
+
+// EscapePath percent-encodes every byte except "/" and the unreserved characters of RFC 3986.
+func EscapePath(path string) string { return strings.ReplaceAll(escapeText(path), "%2F", "/") }
+
+// Chain verifies the signatures of one request in order. Each covers the one before it.
+type Chain struct {
+	key               *signingKey
+	timestamp         string
+	previousSignature string
+}
+
+// VerifyChunk checks the signature of the next chunk, whose data has the SHA-256 dataHash.
+func (c *Chain) VerifyChunk(signature string, dataHash []byte) error {
+	return c.verifyNext("chunk", signature, algorithm+"-PAYLOAD", c.previousSignature, hashText(""), hex.EncodeToString(dataHash))
+}
+
+// VerifyTrailer checks the signature of the trailer, given as lines of the form "name:value\n".
+func (c *Chain) VerifyTrailer(signature, trailer string) error {
+	return c.verifyNext("trailer", signature, algorithm+"-TRAILER", c.previousSignature, hashText(trailer))
+}
+
+func (c *Chain) verifyNext(subject, signature, variant string, fields ...string) error {
+	stringToSign := strings.Join(append([]string{variant, c.timestamp, c.key.scope}, fields...), "\n")
+	if !hmac.Equal([]byte(signature), hex.AppendEncode(nil, computeHMAC(c.key.value, stringToSign))) {
+		return s3error.SignatureDoesNotMatch.Errorf("the %s signature does not match; check the secret key", subject)
+	}
+	c.previousSignature = signature
+	return nil
+}
+
+func computeHMAC(key []byte, text string) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte(text))
+	return mac.Sum(nil)
+}
+
+func hashText(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:])
 }
