@@ -18,8 +18,8 @@ const (
 	minMeasuredBytes = 1 << 20
 	// linkRateTimeConstant is the time with transfers in progress over which a depot forgets its peak rate.
 	linkRateTimeConstant = 10 * time.Minute
-	// linkRateRetention is how long an idle depot reports its rate, which nothing corrects if the link changes.
-	linkRateRetention    = time.Hour
+	// maxRateRetention bounds [RateMeter.getRetention].
+	maxRateRetention     = time.Hour
 	outboundTimeConstant = 20 * time.Second
 	// The outbound queue may be this much longer than the inbound one, because it includes bytes that have yet to arrive.
 	outboundQueueFactor = 1.5
@@ -47,6 +47,7 @@ type RateMeter struct {
 	windowTime    time.Duration
 	windowBytes   int64
 	peakRate      float64
+	measuredTime  time.Duration // the sum of the windows that have ended
 }
 
 // Record adds bytes that have moved, and transfers that have started or, if negative, ended.
@@ -57,7 +58,21 @@ func (m *RateMeter) Record(now time.Time, byteCount int64, transferCount int) {
 	m.updatedAt, m.transferCount, m.windowBytes = now, m.transferCount+transferCount, m.windowBytes+byteCount
 	if seconds := m.windowTime.Seconds(); m.windowTime >= measurementWindow && m.windowBytes >= minMeasuredBytes {
 		m.peakRate = max(float64(m.windowBytes)/seconds, m.peakRate*math.Exp(-seconds/m.TimeConstant.Seconds()))
-		m.windowTime, m.windowBytes = 0, 0
+		m.measuredTime, m.windowTime, m.windowBytes = m.measuredTime+m.windowTime, 0, 0
+	}
+}
+
+// getRetention returns how long the rate stands while no transfer runs: the square of the seconds for which it was measured.
+// A rate is only a lower bound, and a site that seems slow gets no transfer that could show more. So one from a fill that
+// waited a second for its source is soon forgotten, while each trial of a slow link postpones the next.
+func (m *RateMeter) getRetention() time.Duration {
+	seconds := max(m.measuredTime+m.windowTime, measurementWindow).Seconds()
+	return min(convertSeconds(seconds*seconds), maxRateRetention)
+}
+
+func (m *RateMeter) forgetRateAfter(now time.Time, retention time.Duration) {
+	if m.transferCount == 0 && now.Sub(m.updatedAt) > retention {
+		m.measuredTime, m.windowTime, m.windowBytes, m.peakRate = m.measuredTime+m.windowTime, 0, 0, 0
 	}
 }
 
@@ -182,18 +197,15 @@ func (m *LoadMeter) getDiskRate() int64 {
 func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	m.AddWaits(now, 0)
 	m.addOutboundBytes(now, 0)
-	for _, meter := range []*RateMeter{&m.received, &m.intake} {
-		if now.Sub(meter.updatedAt) > linkRateRetention {
-			meter.peakRate = 0
-		}
-	}
+	m.received.forgetRateAfter(now, m.received.getRetention())
+	m.intake.forgetRateAfter(now, maxRateRetention)
 	load := &pb.DepotLoad{
 		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(m.received.GetRate()),
 		MissingBytes: m.missingBytes, UnsealedBytes: m.unsealedBytes, IntakeRate: int64(m.intake.GetRate()), DiskRate: m.getDiskRate(),
 		Saturated: m.utilization > saturatedUtilization,
 		HasWriter: now.Sub(m.localFillAt) < reportRetention, HasReader: now.Sub(m.readerAt) < reportRetention,
 	}
-	if now.Sub(m.siteRateAt) < linkRateRetention {
+	if now.Sub(m.siteRateAt) < reportRetention {
 		load.LinkRate = max(load.LinkRate, m.siteRate)
 	}
 	if load.HasWriter {

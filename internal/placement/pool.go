@@ -79,7 +79,7 @@ func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
 // Update replaces the candidates by those of a newer directory.
 func (p *Pool) Update(candidates []Candidate) {
 	p.sites, p.depots = nil, make(map[exnode.DepotID]*pooledDepot, len(candidates))
-	sitesByName := map[exnode.Site]*sitePool{}
+	sitesByName, lastUsedAt := map[exnode.Site]*sitePool{}, p.typical.computedAt
 	p.sitesByName, p.maxLinkRate, p.total, p.typical = sitesByName, 0, usage{}, typicalRates{}
 	leases := make([]time.Duration, 0, len(candidates))
 	for _, candidate := range candidates {
@@ -98,7 +98,7 @@ func (p *Pool) Update(candidates []Candidate) {
 			freeBytes:     candidate.FreeBytes,
 			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
 		})
-		p.raiseLinkRate(site, max(candidate.LinkRate, depot.load.GetLinkRate()))
+		p.raiseLinkRate(site, max(candidate.LinkRate, depot.getLoad(lastUsedAt, reportRetention).GetLinkRate()))
 		leases = append(leases, candidate.MaxLease)
 	}
 	if len(leases) > 0 {

@@ -46,6 +46,10 @@ func (p *Pool) RecordLoad(now time.Time, depot exnode.DepotID, load *pb.DepotLoa
 		return
 	}
 	reporter.load, reporter.receivedAt, reporter.directAt = load, now, now
+	isIdle := load.GetQueuedBytes()+load.GetOutboundBytes() == 0 && !load.GetHasReader() && !load.GetHasWriter()
+	if isIdle && load.GetLinkRate() == 0 && reporter.site.findCoordinator(nil).ID == depot { // it has forgotten the site's rate
+		reporter.site.linkRate = 0
+	}
 	p.raiseLinkRate(reporter.site, load.GetLinkRate())
 	for _, peerLoad := range load.GetPeers() {
 		id, _ := exnode.ParseBytes[exnode.DepotID](peerLoad.GetDepotId()) // no depot has the ID of a failure

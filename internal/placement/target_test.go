@@ -81,7 +81,8 @@ func TestLoadMeterReportsQueuesRateAndSaturation(t *testing.T) {
 	require.True(t, meter.GetLoad(now).GetSaturated())
 	require.False(t, meter.Admits(now, Fill{MaxUnsealedBytes: new(fill.Size - 1)}))
 	require.True(t, meter.Admits(now, Fill{}))
-	require.Zero(t, meter.GetLoad(now.Add(2*linkRateRetention)).GetLinkRate())
+	meter.RecordFill(now, fill, -10e6, 0, -1)
+	require.Zero(t, meter.GetLoad(now.Add(2*maxRateRetention)).GetLinkRate())
 }
 
 func TestSlowSiteIsUsedWhenItIsNeeded(t *testing.T) {
