@@ -42,8 +42,8 @@ func TestManagerLoadsOneBlockAheadOfTheBandwidthQueue(t *testing.T) {
 	defer client.Close()
 	depot := exnode.Depot{ID: server.GetStatus().ID, Site: "site-01", Address: listener.Addr().String()}
 	key, block := exnode.NewManageKey(), make([]byte, exnode.BlockSize)
-	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: exnode.BlockSize, Body: bytes.NewReader(block)}
-	_, err = client.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
+	stored := depotclient.StoreItem{Key: key.WriteKey(), Length: exnode.BlockSize, Body: bytes.NewReader(block)}
+	_, err = client.Store(ctx, depotclient.StoreRequest{Target: depot, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
 	require.NoError(t, err)
 	require.True(t, server.traffic.outbound.waiters.TryAcquire(1)) // so the queue never advances
 	for range 4 {

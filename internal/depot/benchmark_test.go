@@ -58,13 +58,11 @@ func (w workload) measureRequests(b *testing.B, sendRequest func()) {
 	b.ReportMetric(float64(b.N*itemCount)/b.Elapsed().Seconds(), "items/s")
 }
 
-func BenchmarkStoreThreeHops(b *testing.B) {
+func BenchmarkStore(b *testing.B) {
 	for _, w := range workloads {
 		b.Run(w.String(), func(b *testing.B) {
 			f := newFixture(b, 0)
-			for range 3 {
-				f.addDepot(depottest.Options{Capacity: 1 << 40})
-			}
+			f.addDepot(depottest.Options{Capacity: 1 << 40})
 			template := f.generateExtents(slices.Repeat([]int{w.length}, w.itemsPerRequest)...)
 			w.measureRequests(b, func() {
 				extents := slices.Clone(template)
@@ -73,7 +71,7 @@ func BenchmarkStoreThreeHops(b *testing.B) {
 				}
 				results, err := f.client.Store(b.Context(), f.buildStoreRequest(extents))
 				for _, result := range results {
-					err = cmp.Or(err, result.Hops[0].Err, result.Hops[1].Err, result.Hops[2].Err)
+					err = cmp.Or(err, result.Err)
 				}
 				assert.NoError(b, err)
 			})

@@ -62,14 +62,12 @@ func (s *Server) fetchForCache(ctx context.Context, ranges []*fetch.Range) {
 // ensures that each source is a depot of the same cluster.
 func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Request) error {
 	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxMessageSize)
-	exchange, isV1 := newExchange(writer, request), request.URL.Path == wire.CachedLoadV1Path
-	var load wire.CachedLoad
+	exchange := newExchange(writer, request)
 	body, err := io.ReadAll(exchange)
-	if err == nil && isV1 {
-		load, err = wire.ParseCachedLoadV1(request.URL.Query(), body)
-	} else if err == nil {
-		load, err = wire.ParseCachedLoad(body)
+	if err != nil {
+		return newInvalidArgumentError(err)
 	}
+	load, err := wire.ParseCachedLoad(body)
 	if err != nil {
 		return newInvalidArgumentError(err)
 	}
@@ -93,7 +91,7 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 	}
 	defer response.close()
 	defer s.countIfRemote(request, response.transfer, &s.load.outboundBytes)
-	_ = s.cache.Serve(request.Context(), load, isV1, response) // a response that ends early sends the reader to another source
+	_ = s.cache.Serve(request.Context(), load, response) // a response that ends early sends the reader to another source
 	declareBufferedLength(writer, response.output)
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,70 +57,39 @@ func (f *fixture) generateSparseExtents(lengths ...int) []testExtent {
 // measureReceivedBytes returns the bytes that each depot received during run.
 func (f *fixture) measureReceivedBytes(run func()) []int64 {
 	counts := make([]int64, len(f.depots))
-	for hop, depot := range f.depots {
-		counts[hop], _ = depot.CountWireBytes()
+	for index, depot := range f.depots {
+		counts[index], _ = depot.CountWireBytes()
 	}
 	run()
-	for hop, depot := range f.depots {
+	for index, depot := range f.depots {
 		receivedBytes, _ := depot.CountWireBytes()
-		counts[hop] = receivedBytes - counts[hop]
+		counts[index] = receivedBytes - counts[index]
 	}
 	return counts
 }
 
 // storeAndMeasure requires every depot to store extents, and returns the bytes that each received.
 func (f *fixture) storeAndMeasure(extents []testExtent) []int64 {
-	return f.measureReceivedBytes(func() {
-		for index, result := range f.sendStoreRequest(f.buildStoreRequest(extents)) {
-			requireHopErrors(f.t, result, make([]error, len(f.depots))...)
-			require.Equal(f.t, extents[index].digest, result.Digest)
-		}
-	})
+	return f.measureReceivedBytes(func() { f.storeAtEveryDepot(extents) })
 }
 
-func TestEveryHopReceivesTheCompressedBody(t *testing.T) {
+func TestStoreIsCompressed(t *testing.T) {
 	t.Parallel()
-	f := newWideAreaFixture(t, 3)
-	for range 2 { // on new connections, and on reused ones
+	f := newWideAreaFixture(t, 1)
+	for range 2 { // on a new connection, and on a reused one
 		extents := f.generateSparseExtents(sparseLength, 1, smallLength, largeLength)
-		for hop, receivedBytes := range f.storeAndMeasure(extents) {
-			require.Less(t, receivedBytes, int64(sparseLength/4), "hop %d", hop)
-			f.requireLoadable(hop, extents...)
-		}
+		require.Less(t, f.storeAndMeasure(extents)[0], int64(sparseLength/4))
+		f.requireLoadable(0, extents...)
 	}
 }
 
-func TestCompressionStartsAtTheFirstWideAreaHop(t *testing.T) {
+func TestStoreOnALocalPathIsNotCompressed(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports the round trip of a connection")
 	}
 	t.Parallel()
-	f := newFixture(t, 0)
-	f.addDepot(depottest.Options{HidesPaths: true})
-	f.addDepot(depottest.Options{})
-	receivedBytes := f.storeAndMeasure(f.generateSparseExtents(sparseLength))
-	require.Greater(t, receivedBytes[0], int64(sparseLength))
-	require.Less(t, receivedBytes[1], int64(sparseLength/4))
-}
-
-func TestShortFirstWriteDoesNotDecideTheCoding(t *testing.T) {
-	t.Parallel()
-	f := newWideAreaFixture(t, 1)
-	extent := f.generateSparseExtents(sparseLength)[0]
-	header := wire.AppendItemHeader(nil, sparseLength, []exnode.WriteKey{extent.keys[0].WriteKey()})
-	stream, err := f.client.OpenStream(t.Context(), depotclient.StreamRequest{
-		Depot: f.depots[0].Depot, Options: wire.StoreOptions{StallTimeout: longTimeout},
-		BodySize: int64(len(header)) + sparseLength + exnode.HashSize, OnEvent: func(*pb.StoreEvent) {},
-	})
-	require.NoError(t, err)
-	for _, part := range [][]byte{header, extent.data, extent.digest[:]} {
-		_, err := stream.Write(part)
-		require.NoError(t, err)
-	}
-	require.NoError(t, stream.Wait())
-	receivedBytes, _ := f.depots[0].CountWireBytes()
-	require.Less(t, receivedBytes, int64(sparseLength/4))
-	f.requireLoadable(0, extent)
+	f := newFixture(t, 1)
+	require.Greater(t, f.storeAndMeasure(f.generateSparseExtents(sparseLength))[0], int64(sparseLength))
 }
 
 func TestCopyIsCompressed(t *testing.T) {
@@ -161,43 +130,16 @@ func TestLoadIsCompressedAndVerified(t *testing.T) {
 
 func TestProgressCountsDecodedBytes(t *testing.T) {
 	t.Parallel()
-	f := newWideAreaFixture(t, 2)
+	f := newWideAreaFixture(t, 1)
 	request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
-	var mutex sync.Mutex
-	receivedBytes := make([]int64, len(f.depots))
-	request.OnProgress = func(progress depotclient.HopProgress) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		receivedBytes[progress.Hop] = progress.ReceivedBytes
-	}
+	var receivedBytes atomic.Int64
+	request.OnProgress = func(progress *pb.DepotProgress) { receivedBytes.Store(progress.ProcessedBytes) }
 	interruptBody(&request.Items[0], func() {
 		require.Eventually(t, func() bool {
-			mutex.Lock()
-			defer mutex.Unlock()
-			return receivedBytes[0] == receivedBytes[1] && receivedBytes[0] > sparseLength*3/8 && receivedBytes[0] <= sparseLength/2
+			return receivedBytes.Load() > sparseLength*3/8 && receivedBytes.Load() <= sparseLength/2
 		}, longTimeout, time.Millisecond)
 	})
-	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil)
-}
-
-func TestCompressedChainSurvivesAFailedHop(t *testing.T) {
-	t.Parallel()
-	f := newWideAreaFixture(t, 3)
-	f.storeAndMeasure(f.generateSparseExtents(sparseLength))
-	f.depots[1].Pause()
-	retryWithLongerTimeout(t, func(stallTimeout time.Duration) bool {
-		request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
-		request.StallTimeout = stallTimeout
-		result := f.sendStoreRequest(request)[0]
-		if result.Hops[0].Err == nil {
-			requireHopErrors(t, result, nil, depotclient.ErrStalled, depotclient.ErrUnknown)
-		}
-		return result.Hops[0].Err != nil
-	})
-	f.depots[1].Resume()
-	request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
-	interruptBody(&request.Items[0], f.depots[2].Stop)
-	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil, depotclient.ErrUnreachable)
+	require.NoError(t, f.sendStoreRequest(request)[0].Err)
 }
 
 func TestBodyErrorBeforeTheHeadIsTheCallers(t *testing.T) {
@@ -207,7 +149,7 @@ func TestBodyErrorBeforeTheHeadIsTheCallers(t *testing.T) {
 	request.Items[0].Body = bytes.NewReader(nil)
 	results, err := f.client.Store(t.Context(), request)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	requireHopErrors(t, results[0], depotclient.ErrUnknown)
+	require.ErrorIs(t, results[0].Err, depotclient.ErrUnknown)
 }
 
 func TestWritesAndPullsAreCompressed(t *testing.T) {
@@ -228,7 +170,7 @@ func TestWritesAndPullsAreCompressed(t *testing.T) {
 func TestInvalidEncodedBodyStoresNothing(t *testing.T) {
 	t.Parallel()
 	f := newWideAreaFixture(t, 1)
-	header := wire.AppendItemHeader(nil, exnode.BlockSize, []exnode.WriteKey{exnode.NewManageKey().WriteKey()})
+	header := wire.AppendItemHeader(nil, exnode.BlockSize, exnode.NewManageKey().WriteKey())
 	var encoded bytes.Buffer
 	_, err := new(compression.Policy).NewWriter(&encoded, func() transport.Path { return transport.Path{} }).Write(slices.Concat(header, make([]byte, exnode.BlockSize+exnode.HashSize)))
 	require.NoError(t, err)

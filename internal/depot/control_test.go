@@ -41,7 +41,7 @@ func TestAllocatedSpaceIsHeldUntilStoredAndFreed(t *testing.T) {
 	_, results := f.loadItems(0, extents[0].buildLoadItem(0))
 	require.ErrorIs(t, results[0].Err, depotclient.ErrIncomplete)
 
-	requireHopErrors(t, f.sendStoreRequest(f.buildStoreRequest(extents))[0], nil)
+	require.NoError(t, f.sendStoreRequest(f.buildStoreRequest(extents))[0].Err)
 	_, err = f.client.Allocate(t.Context(), depot, items, time.Minute) // a delayed retry
 	require.NoError(t, err)
 	f.requireLoadable(0, extents...)
@@ -61,7 +61,7 @@ func TestExtremeLeasesAreCappedAndKeptAcrossRestart(t *testing.T) {
 		extents := f.generateExtents(smallLength)
 		request := f.buildStoreRequest(extents)
 		request.Lease = 10 * time.Minute
-		requireHopErrors(t, f.sendStoreRequest(request)[0], nil)
+		require.NoError(t, f.sendStoreRequest(request)[0].Err)
 		start := time.Now()
 		result, err := f.client.Refresh(t.Context(), f.depots[0].Depot, extents[0].keys, lease)
 		require.NoError(t, err)
@@ -163,7 +163,6 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	for path, body := range map[string]string{
 		wire.StorePath + "?lease=-1s":           "",
 		wire.StorePath + "?next=x":              "",
-		wire.StorePath + "?hop=64":              "",
 		wire.LoadPath:                           strings.Repeat("\x01", wire.LoadItemSize),
 		pbconnect.DepotServiceProbeProcedure:    `{"readKeys": "AAAA"}`,
 		pbconnect.DepotServiceAllocateProcedure: `{"items": [{"writeKey": "AAAAAAAAAAAAAAAAAAAAAA==", "length": 67108865}]}`,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,72 +49,44 @@ func parseCopyRequest(ctx context.Context, request *pb.CopyRequest) (copyJob, er
 	if err != nil {
 		return copyJob{}, err
 	}
-	chain, err := parseCopyChain(request)
+	if len(request.Next) > 0 {
+		return copyJob{}, newInvalidArgumentError(fmt.Errorf("next: %w", wire.ErrChain))
+	}
+	targetID, err := exnode.ParseBytes[exnode.DepotID](request.TargetId)
 	if err != nil {
-		return copyJob{}, err
+		return copyJob{}, newInvalidArgumentError(fmt.Errorf("target_id: %w", err))
 	}
 	job := copyJob{receivedAt: time.Now(), request: depotclient.StoreRequest{
-		Chain: chain, Tag: request.Tag,
+		Target: exnode.Depot{ID: targetID, Address: request.TargetAddress}, Tag: request.Tag,
 		Lease: time.Duration(request.LeaseNanos), Background: request.Background, StallTimeout: time.Duration(request.StallTimeoutNanos),
 	}}
 	for index, item := range request.Items {
 		sourceID, sourceErr := resolveCopySource(ctx, item)
-		writeKeys, writeKeyErr := parseCopyWriteKeys(item, len(request.Next))
+		writeKey, writeKeyErr := exnode.ParseBytes[exnode.WriteKey](item.WriteKey)
 		digest, digestErr := exnode.ParseDigest(item.Digest)
 		if err := cmp.Or(sourceErr, writeKeyErr, digestErr); err != nil {
 			return copyJob{}, newInvalidArgumentError(fmt.Errorf("item %d: %w", index, err))
 		}
 		job.sourceIDs = append(job.sourceIDs, sourceID)
-		job.items = append(job.items, depotclient.StoreItem{Keys: writeKeys, ExpectedDigest: digest})
+		job.items = append(job.items, depotclient.StoreItem{Key: writeKey, ExpectedDigest: digest})
 	}
 	return job, nil
-}
-
-func parseCopyChain(request *pb.CopyRequest) (chain []exnode.Depot, err error) {
-	if len(request.Next) >= wire.MaxChainLength {
-		return nil, newInvalidArgumentError(fmt.Errorf("next has %d depots, the limit is %d", len(request.Next), wire.MaxChainLength-1))
-	}
-	for hop, target := range append([]*pb.CopyRequest_Target{{Id: request.TargetId, Address: request.TargetAddress}}, request.Next...) {
-		id, err := exnode.ParseBytes[exnode.DepotID](target.Id)
-		if err != nil {
-			return nil, newInvalidArgumentError(fmt.Errorf("ID of target %d: %w", hop, err))
-		}
-		chain = append(chain, exnode.Depot{ID: id, Address: target.Address})
-	}
-	return chain, nil
-}
-
-func parseCopyWriteKeys(item *pb.CopyRequest_Item, nextCount int) ([]exnode.WriteKey, error) {
-	first, firstErr := exnode.ParseBytes[exnode.WriteKey](item.WriteKey)
-	next, nextErr := wire.UnpackKeys[exnode.WriteKey](item.NextWriteKeys)
-	if nextErr == nil && len(next) != nextCount {
-		nextErr = fmt.Errorf("next_write_keys has %d keys, expected %d", len(next), nextCount)
-	}
-	return append([]exnode.WriteKey{first}, next...), cmp.Or(firstErr, nextErr)
 }
 
 func (s *Server) runCopy(job copyJob, transfer *transfer) (*pb.CopyResponse, error) {
 	allocations := s.store.Describe(job.sourceIDs)
 	reader := s.store.NewReader()
 	defer reader.Close()
-	hops := make([]*pb.CopyResponse, len(job.request.Chain))
-	for hop := range hops {
-		hops[hop] = &pb.CopyResponse{}
-		for range job.items {
-			hops[hop].Results = append(hops[hop].Results, &pb.CopyResponse_Result{})
-		}
-	}
-	response := hops[0]
-	response.Next = hops[1:]
+	response := &pb.CopyResponse{}
 	var sources []*copySource
 	for index, item := range job.items {
 		allocation := allocations[index]
 		if allocation.Err == nil && allocation.Digest != item.ExpectedDigest {
 			allocation.Err = depoterr.ErrCorrupt
 		}
-		response.Results[index].Source = wire.EncodeOutcome(allocation.Err)
+		response.Results = append(response.Results, &pb.CopyResponse_Result{Source: wire.EncodeOutcome(allocation.Err)})
 		if allocation.Err == nil {
-			source := &copySource{id: job.sourceIDs[index], digest: allocation.Digest, reader: reader, transfer: transfer, itemIndex: index}
+			source := &copySource{id: job.sourceIDs[index], digest: allocation.Digest, reader: reader, transfer: transfer, result: response.Results[index]}
 			item.Length, item.Body = allocation.Length, source
 			job.request.Items, sources = append(job.request.Items, item), append(sources, source)
 		}
@@ -127,34 +100,30 @@ func (s *Server) runCopy(job copyJob, transfer *transfer) (*pb.CopyResponse, err
 	for index, source := range sources {
 		if err := source.checkSent(results[index].Digest); err != nil {
 			s.reportCorruption(source.id, err)
-			response.Results[source.itemIndex].Source = wire.EncodeOutcome(err)
-			continue
-		}
-		for hop, target := range results[index].Hops {
-			setTargetResult(hops[hop], source.itemIndex, target, job.receivedAt)
+			source.result.Source = wire.EncodeOutcome(err)
+		} else if stored := results[index]; errors.Is(stored.Err, depotclient.ErrUnreachable) {
+			response.TargetFailure = encodeFailure(stored.Err)
+		} else {
+			source.result.Target, source.result.LeaseNanos = wire.EncodeOutcome(stored.Err), encodeLease(stored.Deadline, job.receivedAt)
 		}
 	}
 	return response, nil
 }
 
-func setTargetResult(response *pb.CopyResponse, itemIndex int, target depotclient.HopResult, receivedAt time.Time) {
-	if errors.Is(target.Err, depotclient.ErrUnreachable) {
-		response.TargetFailure = encodeFailure(target.Err)
-	} else if result := response.Results[itemIndex]; !errors.Is(target.Err, depotclient.ErrUnknown) {
-		result.Target, result.LeaseNanos = wire.EncodeOutcome(target.Err), encodeLease(target.Deadline, receivedAt)
-	}
+func encodeFailure(err error) *pb.DepotFailure {
+	return &pb.DepotFailure{Message: strings.ToValidUTF8(err.Error(), "?"), Stalled: errors.Is(err, depotclient.ErrStalled)}
 }
 
 // copySource is the body of one copied item. If the allocation cannot be read
 // it yields zeros, which the target refuses, so that the other items still go through.
 type copySource struct {
-	id        exnode.AllocationID
-	digest    exnode.Digest
-	reader    *store.Reader
-	transfer  *transfer
-	itemIndex int
-	data      io.Reader // opened by the first read
-	err       error
+	id       exnode.AllocationID
+	digest   exnode.Digest
+	reader   *store.Reader
+	transfer *transfer
+	result   *pb.CopyResponse_Result
+	data     io.Reader // opened by the first read
+	err      error
 }
 
 func (c *copySource) Read(buffer []byte) (int, error) {

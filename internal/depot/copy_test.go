@@ -93,32 +93,3 @@ func TestPausedDepotEndsCopyAndVerify(t *testing.T) {
 	require.ErrorIs(t, err, depotclient.ErrStalled)
 	require.ErrorIs(t, err, depotclient.ErrUnreachable)
 }
-
-func TestCopyForwardsDownAChain(t *testing.T) {
-	f := newFixture(t, 4)
-	sourceKey, data := exnode.NewManageKey(), []byte("supernova")
-	digest := f.depots[0].Store(sourceKey, data)
-	copyExtent := func() (testExtent, depotclient.CopyResult) {
-		keys := f.generateKeys()
-		item := depotclient.CopyItem{
-			SourceKey: sourceKey.ReadKey(), TargetKey: keys[1].WriteKey(), NextKeys: []exnode.WriteKey{keys[2].WriteKey(), keys[3].WriteKey()}, Digest: digest,
-		}
-		absent := item
-		absent.SourceKey = exnode.ReadKey{}
-		results, err := f.client.Copy(t.Context(), depotclient.CopyRequest{
-			Source: f.depots[0].Depot, Target: f.depots[1].Depot, Next: []exnode.Depot{f.depots[2].Depot, f.depots[3].Depot},
-			Items: []depotclient.CopyItem{absent, item}, CallOptions: longCallOptions,
-		})
-		require.NoError(t, err)
-		require.ErrorIs(t, results[0].SourceErr, depotclient.ErrAbsent)
-		require.NoError(t, results[1].TargetErr)
-		return testExtent{data: data, digest: digest, keys: keys}, results[1]
-	}
-	extent, result := copyExtent()
-	requireHopErrors(t, depotclient.StoreResult{Hops: result.Next}, nil, nil)
-	f.requireLoadable(3, extent)
-
-	f.depots[2].Stop()
-	_, result = copyExtent()
-	requireHopErrors(t, depotclient.StoreResult{Hops: result.Next}, depotclient.ErrUnreachable, depotclient.ErrUnknown)
-}

@@ -25,7 +25,7 @@ func TestWaitForTheDiskIsReportedToTheCaller(t *testing.T) {
 	hardDisk.SetSpeed(0)
 	stored, err := f.client.Store(ctx, f.buildStoreRequest(extents))
 	require.NoError(t, err)
-	requireHopErrors(t, stored[0], nil)
+	require.NoError(t, stored[0].Err)
 
 	hardDisk.DropCaches()
 	hardDisk.SetSpeed(0)
@@ -47,7 +47,7 @@ func TestLoadThatReadsAheadIsToldTheTimeOfItsSection(t *testing.T) {
 	extents := f.generateExtents(largeLength)
 	stored, err := f.client.Store(t.Context(), f.buildStoreRequest(extents))
 	require.NoError(t, err)
-	requireHopErrors(t, stored[0], nil)
+	require.NoError(t, stored[0].Err)
 
 	hardDisk.DropCaches()
 	hardDisk.SetSpeed(0)

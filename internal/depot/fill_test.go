@@ -73,9 +73,9 @@ func TestFillPullsEachBlockFromAGoodSourceAndNamesTheBadOnes(t *testing.T) {
 	for index := range extents {
 		extents[index].keys = append(extents[index].keys, exnode.NewManageKey())
 	}
-	for hop := range 2 {
-		f.depots[hop].CorruptAt(extents[2].keys[hop].ReadKey(), int64(hop)*exnode.BlockSize)
-		f.depots[hop].Corrupt(extents[3].keys[hop].ReadKey())
+	for index := range 2 {
+		f.depots[index].CorruptAt(extents[2].keys[index].ReadKey(), int64(index)*exnode.BlockSize)
+		f.depots[index].Corrupt(extents[3].keys[index].ReadKey())
 	}
 	results, err := f.client.Fill(t.Context(), f.buildFillRequest(extents, 2, 0, 1))
 	require.NoError(t, err)
@@ -105,9 +105,9 @@ func TestPullsFollowAnAllocationThatIsWrittenInAnyOrder(t *testing.T) {
 		}
 		require.ErrorIs(t, f.probeExtent(0, extent).Err, depotclient.ErrAbsent, "an allocation counts only once it is sealed")
 		require.NoError(t, f.writeBlock(extent, 0))
-		for hop, done := range fills {
+		for index, done := range fills {
 			require.NoError(t, <-done)
-			f.requireLoadable(hop, extent)
+			f.requireLoadable(index, extent)
 		}
 	}
 }

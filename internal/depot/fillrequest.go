@@ -53,8 +53,8 @@ func parseFillItem(message *pb.FillRequest_Item, depots []exnode.Depot) (depotcl
 		return item, err
 	}
 	switch {
-	case len(message.Sources) > wire.MaxChainLength:
-		return item, fmt.Errorf("sources has %d entries, the limit is %d", len(message.Sources), wire.MaxChainLength)
+	case len(message.Sources) > wire.MaxSourceCount:
+		return item, fmt.Errorf("sources has %d entries, the limit is %d", len(message.Sources), wire.MaxSourceCount)
 	case (len(message.Sources) == 0) == (len(message.BlockHashes) == 0):
 		return item, errors.New("expected either sources or block_hashes")
 	case len(message.Sources) == 0:

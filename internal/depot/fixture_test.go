@@ -78,18 +78,16 @@ func (f *fixture) generateKeys() (keys []exnode.ManageKey) {
 	return keys
 }
 
-// buildStoreRequest sends extents through every depot of the fixture.
+// buildStoreRequest sends extents to the first depot.
 func (f *fixture) buildStoreRequest(extents []testExtent) depotclient.StoreRequest {
-	request := depotclient.StoreRequest{StallTimeout: longTimeout}
-	for _, depot := range f.depots {
-		request.Chain = append(request.Chain, depot.Depot)
-	}
+	return f.buildStoreRequestAt(0, extents)
+}
+
+func (f *fixture) buildStoreRequestAt(depotIndex int, extents []testExtent) depotclient.StoreRequest {
+	request := depotclient.StoreRequest{Target: f.depots[depotIndex].Depot, StallTimeout: longTimeout}
 	for _, extent := range extents {
-		item := depotclient.StoreItem{Length: int64(len(extent.data)), Body: bytes.NewReader(extent.data)}
-		for _, key := range extent.keys {
-			item.Keys = append(item.Keys, key.WriteKey())
-		}
-		request.Items = append(request.Items, item)
+		key := extent.keys[depotIndex].WriteKey()
+		request.Items = append(request.Items, depotclient.StoreItem{Key: key, Length: int64(len(extent.data)), Body: bytes.NewReader(extent.data)})
 	}
 	return request
 }
@@ -105,23 +103,30 @@ func (f *fixture) sendStoreRequest(request depotclient.StoreRequest) []depotclie
 func (f *fixture) storeExtents(lengths ...int) []testExtent {
 	f.t.Helper()
 	extents := f.generateExtents(lengths...)
-	for index, result := range f.sendStoreRequest(f.buildStoreRequest(extents)) {
-		requireHopErrors(f.t, result, make([]error, len(f.depots))...)
-		require.Equal(f.t, extents[index].digest, result.Digest)
-	}
+	f.storeAtEveryDepot(extents)
 	return extents
 }
 
-func (e testExtent) buildLoadItem(hop int) depotclient.LoadItem {
+func (f *fixture) storeAtEveryDepot(extents []testExtent) {
+	f.t.Helper()
+	for depotIndex := range f.depots {
+		for index, result := range f.sendStoreRequest(f.buildStoreRequestAt(depotIndex, extents)) {
+			require.NoError(f.t, result.Err)
+			require.Equal(f.t, extents[index].digest, result.Digest)
+		}
+	}
+}
+
+func (e testExtent) buildLoadItem(depotIndex int) depotclient.LoadItem {
 	length := int64(len(e.data))
-	return depotclient.LoadItem{Key: e.keys[hop].ReadKey(), Length: length, Digest: e.digest, BlockCount: exnode.CountBlocks(length)}
+	return depotclient.LoadItem{Key: e.keys[depotIndex].ReadKey(), Length: length, Digest: e.digest, BlockCount: exnode.CountBlocks(length)}
 }
 
 // loadItems returns the bytes delivered for each item, and the results.
-func (f *fixture) loadItems(hop int, items ...depotclient.LoadItem) ([][]byte, []depotclient.LoadResult) {
+func (f *fixture) loadItems(depotIndex int, items ...depotclient.LoadItem) ([][]byte, []depotclient.LoadResult) {
 	f.t.Helper()
 	delivered := make([][]byte, len(items))
-	results, err := f.client.Load(f.t.Context(), f.depots[hop].Depot, items, func(index int, offset int64, data []byte) error {
+	results, err := f.client.Load(f.t.Context(), f.depots[depotIndex].Depot, items, func(index int, offset int64, data []byte) error {
 		require.EqualValues(f.t, items[index].FirstBlock*exnode.BlockSize+len(delivered[index]), offset)
 		delivered[index] = append(delivered[index], data...)
 		return nil
@@ -130,36 +135,29 @@ func (f *fixture) loadItems(hop int, items ...depotclient.LoadItem) ([][]byte, [
 	return delivered, results
 }
 
-func (f *fixture) requireLoadable(hop int, extents ...testExtent) {
+func (f *fixture) requireLoadable(depotIndex int, extents ...testExtent) {
 	f.t.Helper()
 	var items []depotclient.LoadItem
 	for _, extent := range extents {
-		items = append(items, extent.buildLoadItem(hop))
+		items = append(items, extent.buildLoadItem(depotIndex))
 	}
-	delivered, results := f.loadItems(hop, items...)
+	delivered, results := f.loadItems(depotIndex, items...)
 	for index, extent := range extents {
 		require.NoError(f.t, results[index].Err)
-		require.True(f.t, bytes.Equal(extent.data, delivered[index]), "extent %d differs at hop %d", index, hop)
+		require.True(f.t, bytes.Equal(extent.data, delivered[index]), "extent %d differs at depot %d", index, depotIndex)
 	}
 }
 
-func (f *fixture) probeExtent(hop int, extent testExtent) depotclient.Allocation {
+func (f *fixture) probeExtent(depotIndex int, extent testExtent) depotclient.Allocation {
 	f.t.Helper()
-	allocations, err := f.client.Probe(f.t.Context(), f.depots[hop].Depot, []exnode.ReadKey{extent.keys[hop].ReadKey()})
+	allocations, err := f.client.Probe(f.t.Context(), f.depots[depotIndex].Depot, []exnode.ReadKey{extent.keys[depotIndex].ReadKey()})
 	require.NoError(f.t, err)
 	return allocations[0]
 }
 
-func (f *fixture) waitUntilUsedBytes(hop int, expected int64) {
+func (f *fixture) waitUntilUsedBytes(depotIndex int, expected int64) {
 	f.t.Helper()
-	require.Eventually(f.t, func() bool { return f.depots[hop].GetStatus().UsedBytes == expected }, longTimeout, time.Millisecond)
-}
-
-func requireHopErrors(t testing.TB, result depotclient.StoreResult, expected ...error) {
-	t.Helper()
-	for hop, err := range expected {
-		require.ErrorIs(t, result.Hops[hop].Err, err, "hop %d", hop)
-	}
+	require.Eventually(f.t, func() bool { return f.depots[depotIndex].GetStatus().UsedBytes == expected }, longTimeout, time.Millisecond)
 }
 
 // callbackReader is an empty reader that runs a function when it is reached.

@@ -51,15 +51,15 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	require.NotZero(t, results[0].Deadline)
 }
 
-func TestTagReachesEveryHopAndCopyAndSurvivesARestart(t *testing.T) {
+func TestTagOfAStoreOrCopySurvivesARestart(t *testing.T) {
 	const tag = 7
 	f := newFixture(t, 2)
 	manager := depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, f.authority, identity.RoleManager, "manager", "site-0")})
 	defer manager.Close()
 	untagged, tagged := f.storeExtents(10), f.generateExtents(10)
-	request := f.buildStoreRequest(tagged)
+	request := f.buildStoreRequestAt(1, tagged)
 	request.Tag = tag
-	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil)
+	require.NoError(t, f.sendStoreRequest(request)[0].Err)
 	last, copyKey := f.depots[1], exnode.NewManageKey()
 	_, err := f.client.Copy(t.Context(), depotclient.CopyRequest{
 		Source: f.depots[0].Depot, Target: last.Depot, Tag: tag, CallOptions: longCallOptions,

@@ -66,14 +66,14 @@ func TestStoreCountsInTheLoadUntilItEnds(t *testing.T) {
 	t.Parallel()
 	f := newSiteFixture(t, 1)
 	var loads []*pb.DepotLoad
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{exnode.NewManageKey().WriteKey()}, Length: largeLength}
+	item := depotclient.StoreItem{Key: exnode.NewManageKey().WriteKey(), Length: largeLength}
 	item.Body = bytes.NewReader(f.generateExtents(largeLength)[0].data)
 	results, err := f.client.Store(t.Context(), depotclient.StoreRequest{
-		Chain: []exnode.Depot{f.depots[0].Depot}, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout,
+		Target: f.depots[0].Depot, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout,
 		Coordinator: f.depots[0].Depot, OnLoad: func(load *pb.DepotLoad) { loads = append(loads, load) },
 	})
 	require.NoError(t, err)
-	require.NoError(t, results[0].Hops[0].Err)
+	require.NoError(t, results[0].Err)
 	require.Greater(t, loads[0].GetQueuedBytes(), int64(largeLength))
 	last := loads[len(loads)-1]
 	require.Zero(t, last.GetQueuedBytes()+last.GetMissingBytes()+last.GetUnsealedBytes())
@@ -83,14 +83,14 @@ func TestLocalStoreSaysNothingOfTheSitesLink(t *testing.T) {
 	t.Parallel()
 	f := newSiteFixture(t, 1)
 	data := f.generateExtents(2 << 20)[0].data
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{exnode.NewManageKey().WriteKey()}, Length: 2 << 20, Body: bytes.NewReader(data)}
+	item := depotclient.StoreItem{Key: exnode.NewManageKey().WriteKey(), Length: 2 << 20, Body: bytes.NewReader(data)}
 	var linkBytes int64
 	results, err := f.client.Store(t.Context(), depotclient.StoreRequest{
-		Chain: []exnode.Depot{f.depots[0].Depot}, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout, IsLocal: true,
+		Target: f.depots[0].Depot, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout, IsLocal: true,
 		Coordinator: f.depots[0].Depot, OnLoad: func(load *pb.DepotLoad) { linkBytes += load.GetQueuedBytes() + load.GetLinkRate() },
 	})
 	require.NoError(t, err)
-	require.NoError(t, results[0].Hops[0].Err)
+	require.NoError(t, results[0].Err)
 	require.Zero(t, linkBytes)
 }
 

@@ -52,11 +52,11 @@ func TestStoreThatStallsAtAProxyClosesTheIdleTunnels(t *testing.T) {
 	stallTunnels()
 	request := f.buildStoreRequest(f.generateExtents(smallLength))
 	request.StallTimeout = time.Second
-	requireHopErrors(t, f.sendStoreRequest(request)[0], depotclient.ErrStalled)
+	require.ErrorIs(t, f.sendStoreRequest(request)[0].Err, depotclient.ErrStalled)
 	ctx, cancel := context.WithTimeout(t.Context(), longTimeout/2) // before any idle timeout closes a tunnel
 	defer cancel()
 	require.NoError(t, f.client.Ping(ctx, f.depots[0].Depot))
 	results, err := f.client.Store(ctx, f.buildStoreRequest(f.generateExtents(smallLength)))
 	require.NoError(t, err)
-	requireHopErrors(t, results[0], nil)
+	require.NoError(t, results[0].Err)
 }

@@ -21,8 +21,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// serveStore is one hop of a chain: it stores the body's items and forwards the
-// body unchanged while it arrives.
+// serveStore stores the body's items, and reports progress and results while it arrives.
 func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) error {
 	options, err := wire.ParseStoreOptions(request.URL.Query())
 	if err != nil {
@@ -35,49 +34,45 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		return newInvalidArgumentError(err)
 	}
 	defer body.release()
-	hop := &storeHop{
+	call := &storeCall{
 		server: s, options: options, receivedAt: time.Now(), exchange: exchange, body: body,
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
-	defer hop.transfer.end()
-	hop.waitForSlot = s.beginUpload(request.Context())
-	defer hop.waitForSlot(func() {})
-	defer s.countIfRemote(request, hop.transfer, &s.load.inboundBytes)
-	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
+	defer call.transfer.end()
+	call.waitForSlot = s.beginUpload(request.Context())
+	defer call.waitForSlot(func() {})
+	defer s.countIfRemote(request, call.transfer, &s.load.inboundBytes)
+	if err := call.exchange.controller.EnableFullDuplex(); err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
-	hop.enterLoad()
-	defer hop.leaveLoad() // after the last progress report
-	stop := hop.transfer.reportProgress(func(progress *pb.DepotProgress) {
-		event := &pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress}
-		if hop.isInLoad.Load() {
+	call.enterLoad()
+	defer call.leaveLoad() // after the last progress report
+	stop := call.transfer.reportProgress(func(progress *pb.DepotProgress) {
+		event := &pb.StoreEvent{Progress: progress}
+		if call.isInLoad.Load() {
 			event.Load = s.getLoad()
 		}
-		hop.sendEvent(event)
+		call.sendEvent(event)
 	})
 	defer stop()
 
-	hop.openNextHop()
-	if err := hop.receiveItems(); err != nil {
+	if err := call.receiveItems(); err != nil {
 		s.config.Logger.Debug("store request ended early", "error", err)
-		hop.abortNextHop()
-		hop.sendFailure(options.Hop, err)
+		call.sendEvent(&pb.StoreEvent{Failure: encodeFailure(err)})
 		panic(http.ErrAbortHandler) // closes the connection, on which the rest of the body is unread
 	}
-	hop.waitForNextHop()
 	return nil
 }
 
-// storeHop is the state of one store request.
-type storeHop struct {
+// storeCall is the state of one store request.
+type storeCall struct {
 	server      *Server
 	options     wire.StoreOptions
 	receivedAt  time.Time
 	exchange    exchange
 	body        *requestBody
 	transfer    *transfer
-	next        *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
 	eventMutex  sync.Mutex
 	waitForSlot func(onWait func()) // see beginUpload
 	// committedBytes had been received when the last commit began.
@@ -89,70 +84,69 @@ type storeHop struct {
 }
 
 // enterLoad counts a request that names a coordinator as a fill, and reports the site's load.
-func (h *storeHop) enterLoad() {
-	if coordinator := h.options.Coordinator; coordinator != (exnode.Depot{}) {
-		coordinator.Site = h.server.getSite()
-		h.server.setCoordinator(coordinator)
-		h.fill = placement.Fill{Size: h.body.size, IsLocal: h.options.IsLocal, IsBackground: h.options.Background}
-		h.missingBytes = h.fill.Size
-		h.server.load.recordFill(h.fill, h.missingBytes, 0, 1)
-		h.isInLoad.Store(true)
-		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Load: h.server.getSiteLoad()})
+func (c *storeCall) enterLoad() {
+	if coordinator := c.options.Coordinator; coordinator != (exnode.Depot{}) {
+		coordinator.Site = c.server.getSite()
+		c.server.setCoordinator(coordinator)
+		c.fill = placement.Fill{Size: c.body.size, IsLocal: c.options.IsLocal, IsBackground: c.options.Background}
+		c.missingBytes = c.fill.Size
+		c.server.load.recordFill(c.fill, c.missingBytes, 0, 1)
+		c.isInLoad.Store(true)
+		c.sendEvent(&pb.StoreEvent{Load: c.server.getSiteLoad()})
 	}
 }
 
-func (h *storeHop) leaveLoad() {
-	if h.isInLoad.Swap(false) {
-		h.server.load.recordFill(h.fill, -h.missingBytes, 0, -1)
-		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Load: h.server.getSiteLoad()})
+func (c *storeCall) leaveLoad() {
+	if c.isInLoad.Swap(false) {
+		c.server.load.recordFill(c.fill, -c.missingBytes, 0, -1)
+		c.sendEvent(&pb.StoreEvent{Load: c.server.getSiteLoad()})
 	}
 }
 
 // sendEvent ignores a failure, since that also ends the request's context and body.
-func (h *storeHop) sendEvent(event *pb.StoreEvent) {
-	h.eventMutex.Lock()
-	defer h.eventMutex.Unlock()
-	if _, err := protodelim.MarshalTo(h.exchange, event); err == nil {
-		_ = h.exchange.controller.Flush()
+func (c *storeCall) sendEvent(event *pb.StoreEvent) {
+	c.eventMutex.Lock()
+	defer c.eventMutex.Unlock()
+	if _, err := protodelim.MarshalTo(c.exchange, event); err == nil {
+		_ = c.exchange.controller.Flush()
 	}
 }
 
-// Read fills buffer from the body and forwards it before it is stored, so that the hops work in parallel.
-func (h *storeHop) Read(buffer []byte) (total int, err error) {
+// Read fills buffer from the body, and counts the bytes as they arrive.
+func (c *storeCall) Read(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
-		h.transfer.setActivity(depotclient.ActivityReceiving)
+		c.transfer.setActivity(depotclient.ActivityReceiving)
 		var count int
-		count, err = h.body.Read(buffer[total:])
-		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
-		if h.isInLoad.Load() {
-			h.missingBytes -= int64(count)
-			h.server.load.recordFill(h.fill, -int64(count), int64(count), 0)
+		count, err = c.body.Read(buffer[total:])
+		total, err = total+count, cmp.Or(err, c.transfer.recordReceived(count))
+		if c.isInLoad.Load() {
+			c.missingBytes -= int64(count)
+			c.server.load.recordFill(c.fill, -int64(count), int64(count), 0)
 		}
-		h.forwardBytes(buffer[total-count : total])
 	}
-	if h.body.remainingBytes == 0 {
-		h.waitForSlot(func() { h.transfer.setActivity(depotclient.ActivityQueued) })
+	if c.body.remainingBytes == 0 {
+		c.waitForSlot(func() { c.transfer.setActivity(depotclient.ActivityQueued) })
 	}
-	h.transfer.setActivity(depotclient.ActivityDisk)
+	c.transfer.setActivity(depotclient.ActivityDisk)
 	return total, err
 }
 
 // receiveItems stores the body's items. One batch is synced while the next
 // arrives. Items that arrived whole are committed even if the body then fails.
-func (h *storeHop) receiveItems() error {
-	body := itemSource{chunk.NewReader(h)}
+func (c *storeCall) receiveItems() error {
+	body := itemSource{chunk.NewReader(c)}
 	defer body.Release()
 	var commit sync.WaitGroup
 	for {
-		batch := h.server.store.NewBatch(h.options.Tag)
-		batch.Requester = h.transfer.newDiskRequester()
-		err := h.fillBatch(batch, body)
+		batch := c.server.store.NewBatch(c.options.Tag)
+		batch.Requester = c.transfer.newDiskRequester()
+		err := c.fillBatch(batch, body)
 		commit.Wait()
 		if err == nil {
-			commit.Go(func() { h.commitBatch(batch) })
+			commit.Go(func() { c.commitBatch(batch) })
 			continue
 		}
-		h.commitBatch(batch)
+		c.commitBatch(batch)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -160,9 +154,9 @@ func (h *storeHop) receiveItems() error {
 	}
 }
 
-func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {
+func (c *storeCall) fillBatch(batch *store.Batch, body itemSource) error {
 	for !batch.IsFull() {
-		key, length, err := wire.ReadItemHeader(body.Reader.Reader, h.options)
+		key, length, err := wire.ReadItemHeader(body.Reader.Reader)
 		if err != nil {
 			return err
 		}
@@ -173,10 +167,10 @@ func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {
 	return nil
 }
 
-func (h *storeHop) commitBatch(batch *store.Batch) {
-	byteCount := h.transfer.processedBytes.Load()
-	if outcomes, deadline := h.server.commitBatch(batch, byteCount-h.committedBytes.Swap(byteCount), h.options.Lease); len(outcomes) > 0 {
-		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Outcomes: outcomes, LeaseNanos: encodeLease(deadline, h.receivedAt)})
+func (c *storeCall) commitBatch(batch *store.Batch) {
+	byteCount := c.transfer.processedBytes.Load()
+	if outcomes, deadline := c.server.commitBatch(batch, byteCount-c.committedBytes.Swap(byteCount), c.options.Lease); len(outcomes) > 0 {
+		c.sendEvent(&pb.StoreEvent{Outcomes: outcomes, LeaseNanos: encodeLease(deadline, c.receivedAt)})
 	}
 }
 

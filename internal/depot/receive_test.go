@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -13,25 +14,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/depottest"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
 
-func TestChainStoresEveryLengthAcrossRestart(t *testing.T) {
+func TestEveryLengthIsStoredAcrossRestart(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 3)
+	f := newFixture(t, 1)
 	lengths := []int{1, 64, 3<<20 + 1}
 	for _, boundary := range []int{exnode.BlockSize, chunk.Size, 2 * chunk.Size} {
 		lengths = append(lengths, boundary-1, boundary, boundary+1)
 	}
 	extents := f.storeExtents(lengths...)
-	for hop, depot := range f.depots {
-		f.requireLoadable(hop, extents...)
-		depot.Restart()
-		f.requireLoadable(hop, extents...)
-	}
+	f.requireLoadable(0, extents...)
+	f.depots[0].Restart()
+	f.requireLoadable(0, extents...)
 }
 
 func TestRequestSpansSeveralBatches(t *testing.T) {
@@ -42,110 +44,83 @@ func TestRequestSpansSeveralBatches(t *testing.T) {
 	require.EqualValues(t, len(extents), f.depots[0].GetStatus().AllocationCount)
 }
 
-// getBrokenChainErrors returns the expected results of a chain of three that breaks at failedHop.
-func getBrokenChainErrors(failedHop int, failure error) []error {
-	return []error{nil, nil, failure, depotclient.ErrUnknown, depotclient.ErrUnknown}[2-failedHop:][:3]
-}
-
-func TestCrashedHopIsNamedAndEarlierHopsComplete(t *testing.T) {
+func TestCrashedDepotIsUnreachableAndKeepsNoPartialCopy(t *testing.T) {
 	t.Parallel()
-	for failedHop := range 3 {
-		f := newFixture(t, 3)
-		extents := f.generateExtents(4<<20, smallLength)
-		request := f.buildStoreRequest(extents)
-		interruptBody(&request.Items[0], func() {
-			f.waitUntilUsedBytes(failedHop, 4<<20)
-			f.depots[failedHop].Stop()
-		})
-		// The second request finds the depot already down.
-		for _, result := range append(f.sendStoreRequest(request), f.sendStoreRequest(f.buildStoreRequest(extents))...) {
-			requireHopErrors(t, result, getBrokenChainErrors(failedHop, depotclient.ErrUnreachable)...)
-		}
-		for hop := range failedHop {
-			f.requireLoadable(hop, extents...)
-		}
-		f.depots[failedHop].Restart()
-		require.ErrorIs(t, f.probeExtent(failedHop, extents[0]).Err, depotclient.ErrAbsent, "a partial copy must not exist")
+	f := newFixture(t, 1)
+	extents := f.generateExtents(4<<20, smallLength)
+	request := f.buildStoreRequest(extents)
+	interruptBody(&request.Items[0], func() {
+		f.waitUntilUsedBytes(0, 4<<20)
+		f.depots[0].Stop()
+	})
+	// The second request finds the depot already down.
+	for _, result := range append(f.sendStoreRequest(request), f.sendStoreRequest(f.buildStoreRequest(extents))...) {
+		require.ErrorIs(t, result.Err, depotclient.ErrUnreachable)
 	}
+	f.depots[0].Restart()
+	require.ErrorIs(t, f.probeExtent(0, extents[0]).Err, depotclient.ErrAbsent)
 }
 
-func TestPausedHopIsNamedAndEarlierHopsComplete(t *testing.T) {
+func TestPausedDepotStallsAStore(t *testing.T) {
 	t.Parallel()
-	for pausedHop := range 3 {
-		t.Run(fmt.Sprint("hop ", pausedHop), func(t *testing.T) {
-			t.Parallel()
-			retryWithLongerTimeout(t, func(stallTimeout time.Duration) bool {
-				f := newFixture(t, 3)
-				extents := f.generateExtents(24 << 20) // more than the socket buffers hold
-				request := f.buildStoreRequest(extents)
-				request.StallTimeout = stallTimeout
-				interruptBody(&request.Items[0], f.depots[pausedHop].Pause)
-				result := f.sendStoreRequest(request)[0]
-				if healthyHops := slices.Concat(result.Hops[:pausedHop], result.Hops[pausedHop+1:]); slices.ContainsFunc(healthyHops, isStalled) {
-					return true
-				}
-				requireHopErrors(t, result, getBrokenChainErrors(pausedHop, depotclient.ErrStalled)...)
-				f.depots[pausedHop].Resume()
-				f.waitUntilUsedBytes(pausedHop, 0)
-				return false
-			})
-		})
-	}
+	f := newFixture(t, 1)
+	request := f.buildStoreRequest(f.generateExtents(24 << 20)) // more than the socket buffers hold
+	request.StallTimeout = 500 * time.Millisecond
+	interruptBody(&request.Items[0], f.depots[0].Pause)
+	require.ErrorIs(t, f.sendStoreRequest(request)[0].Err, depotclient.ErrStalled)
+	f.depots[0].Resume()
+	f.waitUntilUsedBytes(0, 0)
 }
 
-func isStalled(result depotclient.HopResult) bool {
-	return errors.Is(result.Err, depotclient.ErrStalled)
-}
-
-func TestSlowBodyIsNotChargedToDepotsOrLease(t *testing.T) {
+func TestSlowBodyIsNotChargedToDepotOrLease(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 2)
+	f := newFixture(t, 1)
 	retryWithLongerTimeout(t, func(stallTimeout time.Duration) bool {
 		request := f.buildStoreRequest(f.generateExtents(2 << 20))
 		request.StallTimeout, request.Lease = stallTimeout, time.Minute
-		reportedHops := make(map[int]bool)
-		chainIsOpen := make(chan struct{}, 1)
-		request.OnProgress = func(progress depotclient.HopProgress) {
-			reportedHops[progress.Hop] = true
-			if progress.Hop == 1 {
-				wait.Notify(chainIsOpen)
-			}
-		}
-		wasDelayed := false
-		interruptBody(&request.Items[0], func() {
-			select {
-			case <-chainIsOpen:
-				time.Sleep(2 * stallTimeout)
-				wasDelayed = true
-			case <-time.After(10 * stallTimeout): // a handshake outlasted stallTimeout, which broke the chain
-			}
-		})
+		interruptBody(&request.Items[0], func() { time.Sleep(2 * stallTimeout) })
 		start := time.Now()
 		result := f.sendStoreRequest(request)[0]
-		if slices.ContainsFunc(result.Hops, isStalled) {
+		if errors.Is(result.Err, depotclient.ErrStalled) {
 			return true
 		}
-		requireHopErrors(t, result, nil, nil)
-		require.True(t, wasDelayed)
-		require.Len(t, reportedHops, 2)
-		for _, hop := range result.Hops {
-			require.WithinRange(t, hop.Deadline, start.Add(2*stallTimeout+time.Minute), time.Now().Add(time.Minute))
-		}
+		require.NoError(t, result.Err)
+		require.WithinRange(t, result.Deadline, start.Add(2*stallTimeout+time.Minute), time.Now().Add(time.Minute))
 		return false
 	})
 }
 
-func TestFullHopRefusesItemAndStillForwardsIt(t *testing.T) {
+func TestFullDepotRefusesOnlyTheItemsThatDoNotFit(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
+	f := newFixture(t, 0)
 	f.addDepot(depottest.Options{Capacity: 2 * smallLength})
-	f.addDepot(depottest.Options{})
 	extents := f.generateExtents(smallLength, largeLength, smallLength, 1)
 	for index, result := range f.sendStoreRequest(f.buildStoreRequest(extents)) {
-		requireHopErrors(t, result, nil, []error{nil, depotclient.ErrNoSpace}[index%2], nil)
+		require.ErrorIs(t, result.Err, []error{nil, depotclient.ErrNoSpace}[index%2])
 	}
-	f.requireLoadable(2, extents...)
-	require.Zero(t, f.depots[1].GetStatus().FreeBytes)
+	f.requireLoadable(0, extents[0], extents[2])
+	require.Zero(t, f.depots[0].GetStatus().FreeBytes)
+}
+
+func TestChainIsRefusedWithItsCause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	client := f.dialer.NewClient(identity.RoleDepot)
+	defer client.CloseIdleConnections()
+	url := fmt.Sprintf("https://%s%s?next=%s@%s", f.depots[0].Address, wire.StorePath, f.depots[1].ID, f.depots[1].Address)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil)
+	require.NoError(t, err)
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(text), wire.ErrChain.Error())
+
+	stream, err := pbconnect.NewDepotServiceClient(client, "https://"+f.depots[0].Address).Copy(t.Context(), &pb.CopyRequest{Next: [][]byte{{}}})
+	require.NoError(t, err)
+	require.False(t, stream.Receive())
+	require.ErrorContains(t, stream.Err(), wire.ErrChain.Error())
 }
 
 func TestStoreIsIdempotentAndWriteOnce(t *testing.T) {
@@ -154,32 +129,32 @@ func TestStoreIsIdempotentAndWriteOnce(t *testing.T) {
 	f.addDepot(depottest.Options{Capacity: smallLength + largeLength})
 	extents := f.storeExtents(smallLength, largeLength)
 	for _, result := range f.sendStoreRequest(f.buildStoreRequest(extents)) {
-		requireHopErrors(t, result, nil)
+		require.NoError(t, result.Err)
 	}
 	others := f.generateExtents(smallLength, largeLength, smallLength-1)
 	for index := range others {
 		others[index].keys = extents[index%2].keys
 	}
 	for _, result := range f.sendStoreRequest(f.buildStoreRequest(others)) {
-		requireHopErrors(t, result, depotclient.ErrConflict)
+		require.ErrorIs(t, result.Err, depotclient.ErrConflict)
 	}
 	f.requireLoadable(0, extents...)
 	require.EqualValues(t, smallLength+largeLength, f.depots[0].GetStatus().UsedBytes)
 }
 
-func TestUnexpectedDigestIsRefusedAtEveryHop(t *testing.T) {
+func TestUnexpectedDigestIsRefused(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 2)
+	f := newFixture(t, 1)
 	extents := f.generateExtents(smallLength, largeLength, smallLength)
 	request := f.buildStoreRequest(extents)
 	for index := range request.Items {
 		request.Items[index].ExpectedDigest = extents[2].digest
 	}
 	results := f.sendStoreRequest(request)
-	requireHopErrors(t, results[0], depotclient.ErrCorrupt, depotclient.ErrCorrupt)
-	requireHopErrors(t, results[1], depotclient.ErrCorrupt, depotclient.ErrCorrupt)
-	f.requireLoadable(1, extents[2])
-	require.EqualValues(t, smallLength, f.depots[1].GetStatus().UsedBytes)
+	require.ErrorIs(t, results[0].Err, depotclient.ErrCorrupt)
+	require.ErrorIs(t, results[1].Err, depotclient.ErrCorrupt)
+	f.requireLoadable(0, extents[2])
+	require.EqualValues(t, smallLength, f.depots[0].GetStatus().UsedBytes)
 }
 
 func TestStoreOvertakenByFreeLeavesNothing(t *testing.T) {
@@ -190,13 +165,13 @@ func TestStoreOvertakenByFreeLeavesNothing(t *testing.T) {
 	interruptBody(&request.Items[0], func() {
 		require.NoError(t, f.client.Free(t.Context(), f.depots[0].Depot, extents[0].keys))
 	})
-	requireHopErrors(t, f.sendStoreRequest(request)[0], depotclient.ErrAbsent)
+	require.ErrorIs(t, f.sendStoreRequest(request)[0].Err, depotclient.ErrAbsent)
 	require.Zero(t, f.depots[0].GetStatus().UsedBytes)
 }
 
-func TestCallerFailureIsNotChargedToDepots(t *testing.T) {
+func TestCallerFailureIsNotChargedToDepot(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 2)
+	f := newFixture(t, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	errSource := errors.New("source failed")
@@ -210,9 +185,9 @@ func TestCallerFailureIsNotChargedToDepots(t *testing.T) {
 		{io.ErrUnexpectedEOF, func(item *depotclient.StoreItem) { item.Length++ }},
 		{context.Canceled, func(item *depotclient.StoreItem) {
 			interruptBody(item, func() {
-				f.waitUntilUsedBytes(1, item.Length)
+				f.waitUntilUsedBytes(0, item.Length)
 				cancel()
-				f.waitUntilUsedBytes(1, 0)
+				f.waitUntilUsedBytes(0, 0)
 			})
 		}},
 	} {
@@ -220,8 +195,7 @@ func TestCallerFailureIsNotChargedToDepots(t *testing.T) {
 		test.breakItem(&request.Items[0])
 		results, err := f.client.Store(ctx, request)
 		require.Equal(t, test.expected, err)
-		requireHopErrors(t, results[0], depotclient.ErrUnknown, depotclient.ErrUnknown)
+		require.ErrorIs(t, results[0].Err, depotclient.ErrUnknown)
 		f.waitUntilUsedBytes(0, 0)
-		f.waitUntilUsedBytes(1, 0)
 	}
 }

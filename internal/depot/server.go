@@ -113,7 +113,6 @@ func (s *Server) registerRoutes() {
 	handleForMembers("POST "+wire.WritePath, newHandler(s.serveWrite))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
 	handleForMembers("POST "+wire.CachedLoadPath, newHandler(s.serveCachedLoad))
-	handleForMembers("POST "+wire.CachedLoadV1Path, newHandler(s.serveCachedLoad))
 	trackerPath, tracker := pbconnect.NewTrackerServiceHandler(trackerService{fetch.NewTracker()}, transport.NewHandlerOptions(maxAnnounceSize))
 	s.mux.Handle(trackerPath, transport.RequireRole(tracker, identity.RoleDepot))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
@@ -140,8 +139,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := transport.Server{
 		Credentials: s.config.Dialer.Credentials, Revocations: s.config.Revocations, Handler: newHandler(s.routeRequest),
 		Limits: transport.Limits{
-			RequestCount:        min(maxRequestCount, transport.GetDescriptorShare()), // each request may open a file
-			BufferedBytesByPath: map[string]int64{wire.LoadPath: maxLoadRequestBytes, wire.CachedLoadPath: wire.MaxMessageSize, wire.CachedLoadV1Path: wire.MaxMessageSize},
+			RequestCount:        getRequestLimit(),
+			BufferedBytesByPath: map[string]int64{wire.LoadPath: maxLoadRequestBytes, wire.CachedLoadPath: wire.MaxMessageSize},
 		},
 	}
 	return server.Serve(ctx, listener)

@@ -55,8 +55,6 @@ func (s *Server) servePut(writer http.ResponseWriter, request *http.Request) err
 	options, optionsErr := wire.ParseStoreOptions(request.URL.Query())
 	if err := cmp.Or(keyErr, optionsErr, wire.ValidateLength(request.ContentLength)); err != nil {
 		return newInvalidArgumentError(err)
-	} else if options.CountHops() > 1 {
-		return newInvalidArgumentError(fmt.Errorf("a chain needs POST %s", wire.StorePath))
 	}
 	transfer := s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes)
 	defer transfer.end()

@@ -52,8 +52,8 @@ func newLimitedFixture(t *testing.T, blockCount int) *limitedFixture {
 	serving.Go(func() { _ = f.server.Serve(ctx, listener) })
 	key := exnode.NewManageKey()
 	f.ctx, f.replica = ctx, exnode.Replica{Depot: exnode.Depot{ID: f.server.GetStatus().ID, Site: "site-01", Address: listener.Addr().String()}, ReadKey: key.ReadKey()}
-	stored := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: int64(len(f.data)), Body: bytes.NewReader(f.data)}
-	_, err = f.newClient(identity.RoleManager).Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{f.replica.Depot}, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
+	stored := depotclient.StoreItem{Key: key.WriteKey(), Length: int64(len(f.data)), Body: bytes.NewReader(f.data)}
+	_, err = f.newClient(identity.RoleManager).Store(ctx, depotclient.StoreRequest{Target: f.replica.Depot, Items: []depotclient.StoreItem{stored}, StallTimeout: time.Minute})
 	require.NoError(t, err)
 	return f
 }

@@ -20,10 +20,10 @@ func TestRequestsUseTheConnectionsOpenedInAdvance(t *testing.T) {
 
 	var dialCount atomic.Int32
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectStart: func(string, string) { dialCount.Add(1) }})
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{exnode.ManageKey{1}.WriteKey()}, Length: smallLength, Body: bytes.NewReader(make([]byte, smallLength))}
-	results, err := f.client.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{target}, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout})
+	item := depotclient.StoreItem{Key: exnode.ManageKey{1}.WriteKey(), Length: smallLength, Body: bytes.NewReader(make([]byte, smallLength))}
+	results, err := f.client.Store(ctx, depotclient.StoreRequest{Target: target, Items: []depotclient.StoreItem{item}, StallTimeout: longTimeout})
 	require.NoError(t, err)
-	require.NoError(t, results[0].Hops[0].Err)
+	require.NoError(t, results[0].Err)
 	require.NoError(t, f.client.Ping(ctx, target))
 	require.Zero(t, dialCount.Load())
 

@@ -154,7 +154,7 @@ func (r *bufferedResponse) Flush() error {
 
 func (f *fixture) serveItems(items ...wire.CachedLoadItem) *bufferedResponse {
 	response := &bufferedResponse{}
-	assert.NoError(f.t, f.Serve(f.t.Context(), wire.CachedLoad{Items: items}, false, response))
+	assert.NoError(f.t, f.Serve(f.t.Context(), wire.CachedLoad{Items: items}, response))
 	return response
 }
 
@@ -179,15 +179,6 @@ func TestMissIsStreamedWithKeepalivesWhileItIsFetched(t *testing.T) {
 		require.Equal(t, blockTime, response.firstBlockAt.Sub(startedAt))
 		require.Equal(t, blockCount*blockTime, time.Since(startedAt))
 		require.EqualValues(t, blockCount*blockTime/wire.ProgressInterval, response.keepaliveCount)
-	})
-}
-
-func TestFirstFormIsAnsweredLikeALoad(t *testing.T) {
-	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		response := &bufferedResponse{}
-		require.NoError(t, f.Serve(t.Context(), wire.CachedLoad{Items: []wire.CachedLoadItem{newItem(0, 0), newItem(3, blockCount)}}, true, response))
-		require.True(t, bytes.Equal(slices.Concat(outcomeOK, extentHashes, outcomeOK, extentHashes, getBlocks(3, blockCount)), response.Bytes()))
-		require.Zero(t, response.keepaliveCount)
 	})
 }
 
@@ -242,7 +233,7 @@ func TestSharedFillIsContinuedWhenItsReaderLeaves(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*blockTime+1)
 		defer cancel()
 		go func() {
-			_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newItem(0, blockCount)}}, false, &bufferedResponse{})
+			_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newItem(0, blockCount)}}, &bufferedResponse{})
 		}()
 		synctest.Wait()
 		require.EqualValues(t, extentLength, f.checkRead(0, blockCount))
@@ -325,7 +316,7 @@ func TestRequestsBeyondTheMemoryLimitWait(t *testing.T) {
 		defer cancel()
 		for number := range 2 * maxPendingBytes / extentLength {
 			go func() {
-				_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newNumberedItem(number)}}, false, &bufferedResponse{})
+				_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newNumberedItem(number)}}, &bufferedResponse{})
 			}()
 		}
 		synctest.Wait()

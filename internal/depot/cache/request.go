@@ -43,7 +43,6 @@ type request struct {
 	cache    *Cache
 	ctx      context.Context
 	response Response
-	isV1     bool
 	// parts has the hash list and the blocks of each item that are not yet written.
 	parts       [][]part
 	fills       []*fill
@@ -63,13 +62,13 @@ type part struct {
 	claimed *block // nil unless the request itself loads it
 }
 
-// Serve answers a valid load in the format of [wire.CachedLoadPath], or of [wire.CachedLoadV1Path] if isV1. It
+// Serve answers a valid load in the format of [wire.CachedLoadPath]. It
 // writes each block as soon as it has arrived. When it returns, its fills end, and the requests that
 // shared them load the remaining blocks themselves. After an error the response is incomplete.
-func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, isV1 bool, response Response) error {
+func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, response Response) error {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &request{
-		CachedLoad: load, cache: c, ctx: ctx, response: response, isV1: isV1, file: fileHandle{cache: c},
+		CachedLoad: load, cache: c, ctx: ctx, response: response, file: fileHandle{cache: c},
 		buffer: recordBuffers.Get().(*[maxRecordSize]byte), keepalives: time.NewTicker(wire.ProgressInterval),
 	}
 	defer recordBuffers.Put(r.buffer)
@@ -130,14 +129,11 @@ func (r *request) writeItem(itemIndex int) error {
 	for index := range parts {
 		r.parts[itemIndex] = parts[index:]
 		data, readErr := r.readPart(&parts[index], r.Items[itemIndex])
-		hasOutcome := index == 0 || !r.isV1
-		if readErr != nil && (!hasOutcome || !errors.Is(readErr, errNotLoaded)) {
+		if readErr != nil && !errors.Is(readErr, errNotLoaded) {
 			return readErr
 		}
-		if hasOutcome {
-			if _, err := r.response.Write([]byte{byte(wire.EncodeOutcome(readErr))}); err != nil || readErr != nil {
-				return err
-			}
+		if _, err := r.response.Write([]byte{byte(wire.EncodeOutcome(readErr))}); err != nil || readErr != nil {
+			return err
 		}
 		if _, err := r.response.Write(data); err != nil {
 			return err
@@ -189,7 +185,7 @@ func (r *request) readPart(next *part, item wire.CachedLoadItem) ([]byte, error)
 			continue
 		}
 		// A request without sources comes from a cache that has others to turn to, and needs no keepalive.
-		if err := r.waitForBlock(pending, awaited, hasSources && !r.isV1); err != nil {
+		if err := r.waitForBlock(pending, awaited, hasSources); err != nil {
 			return nil, err
 		}
 	}
@@ -209,9 +205,7 @@ func (r *request) prefetchRecords(file *extentFile, first blockKey, item wire.Ca
 	r.cache.mutex.Unlock()
 	r.prefetchedEnd = last.index + 1
 	requester := diskqueue.Requester{Context: r.ctx, User: diskUser}
-	if !r.isV1 {
-		requester.OnWait = func(time.Duration) { _, _ = r.writeKeepalive(false), r.response.Flush() } // a later write fails too
-	}
+	requester.OnWait = func(time.Duration) { _, _ = r.writeKeepalive(false), r.response.Flush() } // a later write fails too
 	offset, end := first.getFileOffset(), last.getFileOffset()+last.getLength()+crc32.Size
 	return r.cache.config.DiskQueue.Prefetch(requester, diskqueue.Range{Path: r.cache.getPath(file), Offset: offset, Length: end - offset})
 }
@@ -255,7 +249,7 @@ func (r *request) writeKeepalive(isQueued bool) error {
 
 // writeSuspects lets the reader report the bad replicas that the fills met, since a depot does not know their file.
 func (r *request) writeSuspects() error {
-	if r.isV1 || len(r.fills) == 0 {
+	if len(r.fills) == 0 {
 		return nil
 	}
 	flushErr := r.response.Flush()

@@ -30,7 +30,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/identity"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -51,8 +50,7 @@ var (
 	// ErrStalled accompanies ErrUnreachable when the cause is a stall timeout,
 	// so the depot may be merely slow.
 	ErrStalled = errors.New("no progress")
-	// ErrUnknown is the result at a hop that is not at fault: an earlier hop
-	// or the caller ended the request before this hop's result arrived.
+	// ErrUnknown is the result of an item whose request the caller ended before the depot's result arrived.
 	ErrUnknown = errors.New("request ended before the depot's result arrived")
 )
 
@@ -161,14 +159,6 @@ func classifyCallError(ctx context.Context, depot exnode.Depot, err error) error
 
 func newUnreachableError(depot exnode.Depot, cause error) error {
 	return fmt.Errorf("%w: %s: %w", ErrUnreachable, depot.Address, cause)
-}
-
-// decodeFailure returns the error for a depot that another depot gave up on.
-func decodeFailure(depot exnode.Depot, failure *pb.DepotFailure) error {
-	if failure.GetStalled() {
-		return newUnreachableError(depot, ErrStalled)
-	}
-	return newUnreachableError(depot, fmt.Errorf("the sending depot reports %q", failure.GetMessage()))
 }
 
 func checkResultCount(depot exnode.Depot, actual, expected int) error {

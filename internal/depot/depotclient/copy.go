@@ -3,6 +3,7 @@ package depotclient
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,7 +44,6 @@ func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.R
 // CopyRequest has Source send allocations directly to Target.
 type CopyRequest struct {
 	Source, Target exnode.Depot
-	Next           []exnode.Depot // Target forwards to these, as in a store
 	Items          []CopyItem
 	Lease          time.Duration
 	Tag            uint64 // as in StoreRequest
@@ -55,7 +55,6 @@ type CopyItem struct {
 	SourceKey exnode.ReadKey
 	SourceID  *exnode.AllocationID // replaces SourceKey; only a manager may set it
 	TargetKey exnode.WriteKey
-	NextKeys  []exnode.WriteKey // one for each of CopyRequest.Next
 	Digest    exnode.Digest
 }
 
@@ -65,7 +64,6 @@ type CopyResult struct {
 	SourceErr error // ErrAbsent, ErrIncomplete, ErrCorrupt or ErrIO
 	TargetErr error // an item's error, or ErrUnreachable as seen from the source
 	Deadline  time.Time
-	Next      []HopResult // one for each of CopyRequest.Next, unless SourceErr is set
 }
 
 // Copy copies allocations between two depots. The call's error concerns the source.
@@ -74,11 +72,8 @@ func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, e
 		TargetId: request.Target.ID[:], TargetAddress: request.Target.Address, Tag: request.Tag,
 		LeaseNanos: int64(request.Lease), Background: request.Background, StallTimeoutNanos: int64(request.StallTimeout),
 	}
-	for _, depot := range request.Next {
-		message.Next = append(message.Next, &pb.CopyRequest_Target{Id: depot.ID[:], Address: depot.Address})
-	}
 	for _, item := range request.Items {
-		encoded := &pb.CopyRequest_Item{ReadKey: item.SourceKey[:], WriteKey: item.TargetKey[:], Digest: item.Digest[:], NextWriteKeys: wire.PackKeys(item.NextKeys)}
+		encoded := &pb.CopyRequest_Item{ReadKey: item.SourceKey[:], WriteKey: item.TargetKey[:], Digest: item.Digest[:]}
 		if item.SourceID != nil {
 			encoded.ReadKey, encoded.AllocationId = nil, item.SourceID[:]
 		}
@@ -90,41 +85,23 @@ func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, e
 	if err != nil {
 		return nil, classifyCallError(ctx, request.Source, err)
 	}
-	return decodeCopyResults(request, response, sentAt)
-}
-
-func decodeCopyResults(request CopyRequest, response *pb.CopyResponse, sentAt time.Time) ([]CopyResult, error) {
-	err := checkResultCount(request.Source, len(response.GetNext()), len(request.Next))
-	for _, hop := range append([]*pb.CopyResponse{response}, response.GetNext()...) {
-		err = cmp.Or(err, checkResultCount(request.Source, len(hop.GetResults()), len(request.Items)))
-	}
-	if err != nil {
+	if err := checkResultCount(request.Source, len(response.GetResults()), len(request.Items)); err != nil {
 		return nil, err
 	}
 	results := make([]CopyResult, len(request.Items))
-	for index := range results {
-		result := &results[index]
-		if result.SourceErr = wire.DecodeOutcome(response.Results[index].Source); result.SourceErr != nil {
-			continue
-		}
-		first := decodeTargetResult(request.Target, response, index, sentAt)
-		result.TargetErr, result.Deadline = first.Err, first.Deadline
-		for hop, depot := range request.Next {
-			result.Next = append(result.Next, decodeTargetResult(depot, response.Next[hop], index, sentAt))
+	for index, result := range response.Results {
+		switch err := wire.DecodeOutcome(result.Source); {
+		case err != nil:
+			results[index].SourceErr = err
+		case result.Target != pb.ItemOutcome_ITEM_OUTCOME_UNSPECIFIED:
+			results[index] = CopyResult{TargetErr: wire.DecodeOutcome(result.Target), Deadline: sentAt.Add(time.Duration(result.LeaseNanos))}
+		case response.TargetFailure.GetStalled():
+			results[index].TargetErr = newUnreachableError(request.Target, ErrStalled)
+		default:
+			results[index].TargetErr = newUnreachableError(request.Target, fmt.Errorf("the source reports %q", response.TargetFailure.GetMessage()))
 		}
 	}
 	return results, nil
-}
-
-func decodeTargetResult(target exnode.Depot, response *pb.CopyResponse, itemIndex int, sentAt time.Time) HopResult {
-	switch result := response.Results[itemIndex]; {
-	case result.Target != pb.ItemOutcome_ITEM_OUTCOME_UNSPECIFIED:
-		return HopResult{Err: wire.DecodeOutcome(result.Target), Deadline: sentAt.Add(time.Duration(result.LeaseNanos))}
-	case response.TargetFailure != nil:
-		return HopResult{Err: decodeFailure(target, response.TargetFailure)}
-	default:
-		return HopResult{Err: ErrUnknown}
-	}
 }
 
 // callWithProgress makes a server-streaming call under a watchdog and returns its last message.

@@ -1,13 +1,18 @@
 package depotclient
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
@@ -18,7 +23,7 @@ import (
 // Activity is what a request is waiting for on a depot.
 type Activity = pb.DepotActivity
 
-// The activities. The bottleneck of a slow chain is its first hop that is not forwarding.
+// These are the activities.
 const (
 	ActivityReceiving  = pb.DepotActivity_DEPOT_ACTIVITY_RECEIVING
 	ActivityDisk       = pb.DepotActivity_DEPOT_ACTIVITY_DISK
@@ -27,143 +32,135 @@ const (
 	ActivityQueued     = pb.DepotActivity_DEPOT_ACTIVITY_QUEUED
 )
 
-// StoreRequest sends items once, down a chain of depots.
+// StoreRequest sends items to one depot in one request.
 type StoreRequest struct {
-	Chain []exnode.Depot
-	Items []StoreItem
-	// Lease starts when a depot has synced an item. Until then the allocation
+	Target exnode.Depot
+	Items  []StoreItem
+	// Lease starts when the depot has synced an item. Until then the allocation
 	// needs no refreshing, and is absent to other requests.
 	Lease time.Duration
 	// Tag, if set, lets a manager find the allocations without their keys: see [Client.FenceTags].
 	Tag uint64
 	// Background makes the request yield to user transfers.
 	Background bool
-	// StallTimeout is how long a hop may be silent before its predecessor drops
-	// it and carries on. A hop that reports waiting for its disk gets ten times
+	// StallTimeout is how long the depot may be silent. One that reports waiting for its disk gets ten times
 	// as long. Zero means DefaultStallTimeout.
 	StallTimeout time.Duration
-	// These are as in a FillRequest. The first depot reports its load only with a Coordinator.
+	// These are as in a FillRequest. The depot reports its load only with a Coordinator.
 	IsLocal     bool
 	Coordinator exnode.Depot
 	OnLoad      func(*pb.DepotLoad)
-	// OnProgress, if set, receives each hop's reports, about eight a second.
+	// OnProgress, if set, receives about eight reports a second, whose bytes include the framing.
 	// Calls come from one other goroutine and end before Store returns.
-	OnProgress func(HopProgress)
+	OnProgress func(*pb.DepotProgress)
 }
 
-// StoreItem is the content of one allocation on each depot of the chain.
+// StoreItem is the content of one allocation.
 type StoreItem struct {
-	Keys   []exnode.WriteKey // one per hop
+	Key    exnode.WriteKey
 	Length int64
 	// Body supplies Length bytes. Bodies are read in order, on the goroutine that calls Store.
 	Body io.Reader
-	// ExpectedDigest, if set, makes every hop refuse other bytes with ErrCorrupt.
+	// ExpectedDigest, if set, makes the depot refuse other bytes with ErrCorrupt.
 	ExpectedDigest exnode.Digest
-}
-
-// HopProgress is a report from one depot of a chain.
-type HopProgress struct {
-	Hop           int
-	ReceivedBytes int64 // so far, including framing
-	Activity      Activity
-	IsDiskQueue   bool // with ActivityQueued: it waits for the depot's disk, and not for a link
 }
 
 // StoreResult is the result of one item.
 type StoreResult struct {
-	Digest exnode.Digest // of the bytes read from Body; zero unless all were read
-	Hops   []HopResult
-}
-
-// HopResult is the result of one item on one depot.
-type HopResult struct {
-	// Err is nil if the depot has synced bytes that match the digest. It wraps
-	// ErrUnreachable at the hop that broke the chain, and is ErrUnknown after it.
+	// Err is nil if the depot has synced bytes that match the digest. It is otherwise an item's error, ErrUnreachable or ErrUnknown.
 	Err      error
 	Deadline time.Time
+	Digest   exnode.Digest // of the bytes read from Body; zero unless all were read
 }
 
-// Store allocates and writes the items on every depot of the chain.
-//
-// Failures of depots, the first included, appear only in the results. The error
-// is the caller's own: an invalid request, the error of a Body, or the cause of
-// ctx ending. Even then there is a result for every item and hop.
+// Store allocates and writes the items. A failure of the depot appears only in the results. The error is the caller's own:
+// an invalid request, the error of a Body, or the cause of ctx ending. Even then there is a result for every item.
 func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult, error) {
-	call := newStoreCall(request)
-	bodySize, err := request.computeBodySize()
-	if err != nil || len(request.Items) == 0 {
-		return call.results, err
+	call := &storeCall{
+		StoreRequest: request, sentAt: time.Now(), watchdog: newWatchdog(request.StallTimeout),
+		results: slices.Repeat([]StoreResult{{Err: ErrUnknown}}, len(request.Items)),
 	}
-	stream, err := c.OpenStream(ctx, StreamRequest{
-		Depot: request.Chain[0],
-		Options: wire.StoreOptions{
-			Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background,
-			Tag: request.Tag, Coordinator: request.Coordinator, IsLocal: request.IsLocal,
-		},
-		BodySize: bodySize,
-		OnEvent: func(event *pb.StoreEvent) {
-			if call.recordEvent(event); event.GetProgress().GetActivity() == ActivityQueued {
-				ReportQueued(ctx)
-			}
-		},
-	})
-	if err == nil {
-		if failure, isCallerError := errors.AsType[callerError](call.sendItems(stream)); isCallerError {
-			stream.Abort()
-			return call.results, failure.error
+	var bodySize int64
+	for index, item := range request.Items {
+		if err := wire.ValidateLength(item.Length); err != nil {
+			return call.results, fmt.Errorf("item %d: %w", index, err)
 		}
-		err = stream.Wait() // also explains a failed write
+		bodySize += wire.ItemHeaderSize + item.Length + exnode.HashSize
 	}
-	if err != nil && ctx.Err() != nil {
+	if bodySize == 0 {
+		return call.results, nil
+	}
+	err := call.run(ctx, c, bodySize)
+	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
+		return call.results, failure.error
+	} else if err != nil && ctx.Err() != nil {
 		return call.results, context.Cause(ctx)
 	}
-	call.failMissingResults(err)
+	if errors.Is(err, syscall.ECONNRESET) {
+		// After a power loss, every pooled connection to the depot is dead and looks alive.
+		c.stores.closeIdleTo(request.Target.Address)
+	} else if errors.Is(err, ErrStalled) && c.dialer.Router.HasProxy(request.Target.Address) {
+		// A proxy keeps tunnels open after it loses their upstream connections. Each idle one would cost a store or a probe its timeout.
+		c.Close()
+	}
+	for index := call.resultCount; index < len(call.results); index++ {
+		call.results[index].Err = newUnreachableError(request.Target, err)
+	}
 	return call.results, nil
 }
 
-// computeBodySize also validates the request.
-func (r StoreRequest) computeBodySize() (size int64, err error) {
-	if len(r.Chain) < 1 || len(r.Chain) > wire.MaxChainLength {
-		return 0, fmt.Errorf("chain has %d depots, expected 1 to %d", len(r.Chain), wire.MaxChainLength)
-	}
-	for index, item := range r.Items {
-		if len(item.Keys) != len(r.Chain) {
-			return 0, fmt.Errorf("item %d has %d keys for a chain of %d depots", index, len(item.Keys), len(r.Chain))
-		}
-		if err := wire.ValidateLength(item.Length); err != nil {
-			return 0, fmt.Errorf("item %d: %w", index, err)
-		}
-		size += int64(wire.GetItemHeaderSize(len(r.Chain))) + item.Length + exnode.HashSize
-	}
-	return size, nil
-}
-
-// storeCall is the state of one Store. The sending goroutine writes the
-// results' digests, and the receiving goroutine their hops.
+// storeCall is the state of one Store. The sending goroutine writes the results' digests, and the receiving one their other fields.
 type storeCall struct {
-	request      StoreRequest
-	sentAt       time.Time
-	results      []StoreResult
-	resultCounts []int // per hop
-	isBroken     bool  // a hop has been named as the one that broke the chain
+	StoreRequest
+	sentAt      time.Time
+	watchdog    *watchdog
+	body        *requestBody
+	results     []StoreResult
+	resultCount int
 }
 
-func newStoreCall(request StoreRequest) *storeCall {
-	hopCount := len(request.Chain)
-	hops := slices.Repeat([]HopResult{{Err: ErrUnknown}}, hopCount*len(request.Items))
-	results := make([]StoreResult, len(request.Items))
-	for index := range results {
-		results[index].Hops, hops = hops[:hopCount:hopCount], hops[hopCount:]
+// run returns nil only if every item has a result.
+func (c *storeCall) run(ctx context.Context, client *Client, bodySize int64) error {
+	ctx, cancel := c.watchdog.watchContext(ctx)
+	defer cancel(nil)
+	conn, err := client.stores.acquire(ctx, c.Target.Address)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	return &storeCall{request: request, sentAt: time.Now(), results: results, resultCounts: make([]int, hopCount)}
+	detach := context.AfterFunc(ctx, conn.abort)
+	c.watchdog.suspendUntilSent() // the head waits for the first bytes
+	options := wire.StoreOptions{Lease: c.Lease, Background: c.Background, Tag: c.Tag, Coordinator: c.Coordinator, IsLocal: c.IsLocal}
+	c.body = &requestBody{client: client, conn: conn, depot: c.Target.ID, path: wire.StorePath + "?" + options.EncodeQuery(), unsentBytes: bodySize}
+	var response sync.WaitGroup
+	response.Go(func() {
+		if err := c.readResponse(ctx, conn); err != nil {
+			cancel(err)
+		}
+	})
+	defer response.Wait()
+	err = c.sendItems()
+	if _, isCallerError := errors.AsType[callerError](err); isCallerError {
+		cancel(err)
+		return err
+	}
+	if response.Wait(); err == nil && context.Cause(ctx) == nil && detach() {
+		client.stores.release(conn)
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), err) // the response explains a failed write
 }
 
-func (c *storeCall) sendItems(stream *Stream) error {
-	output := chunk.NewWriter(stream)
+func (c *storeCall) Write(data []byte) (int, error) {
+	c.watchdog.recordSent(len(data))
+	return c.body.Write(data)
+}
+
+func (c *storeCall) sendItems() error {
+	output := chunk.NewWriter(c)
 	defer output.Release()
 	var hashes exnode.BlockHashes
-	for index, item := range c.request.Items {
-		_, err := output.Write(wire.AppendItemHeader(output.AvailableBuffer(), item.Length, item.Keys))
+	for index, item := range c.Items {
+		_, err := output.Write(wire.AppendItemHeader(output.AvailableBuffer(), item.Length, item.Key))
 		if err != nil {
 			return err
 		}
@@ -198,47 +195,40 @@ func sendBody(output chunk.Writer, item StoreItem, hashes exnode.BlockHashes) (e
 	return hashes, nil
 }
 
-func (c *storeCall) recordEvent(event *pb.StoreEvent) {
-	hop := int(event.Hop)
-	if event.Load != nil && c.request.OnLoad != nil {
-		c.request.OnLoad(event.Load)
+func (c *storeCall) readResponse(ctx context.Context, conn *connection) error {
+	responseBody, err := conn.readHead()
+	if err != nil {
+		return err
 	}
-	if event.Progress != nil && c.request.OnProgress != nil {
-		c.request.OnProgress(HopProgress{
-			Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity,
-			IsDiskQueue: event.Progress.IsDiskQueue,
-		})
-	}
-	// Surplus outcomes are ignored: an error here would charge them to the first hop.
-	for _, outcome := range event.Outcomes[:min(len(event.Outcomes), len(c.results)-c.resultCounts[hop])] {
-		c.appendResult(hop, HopResult{Err: wire.DecodeOutcome(outcome), Deadline: c.sentAt.Add(time.Duration(event.LeaseNanos))})
-	}
-	if event.Failure != nil {
-		c.failHop(hop, decodeFailure(c.request.Chain[hop], event.Failure))
-	}
-}
-
-func (c *storeCall) appendResult(hop int, result HopResult) {
-	c.results[c.resultCounts[hop]].Hops[hop] = result
-	c.resultCounts[hop]++
-}
-
-// failHop gives err to the items that have no result at hop.
-func (c *storeCall) failHop(hop int, err error) {
-	c.isBroken = true
-	for c.resultCounts[hop] < len(c.results) {
-		c.appendResult(hop, HopResult{Err: err})
-	}
-}
-
-// failMissingResults attributes missing results to a hop once the response has ended with streamErr.
-func (c *storeCall) failMissingResults(streamErr error) {
-	if streamErr != nil {
-		c.failHop(0, newUnreachableError(c.request.Chain[0], streamErr))
-	}
-	for hop, depot := range c.request.Chain {
-		if err := checkResultCount(depot, c.resultCounts[hop], len(c.results)); err != nil && !c.isBroken {
-			c.failHop(hop, err)
+	for body := bufio.NewReader(responseBody); ; {
+		event := &pb.StoreEvent{}
+		err := protodelim.UnmarshalOptions{MaxSize: wire.MaxMessageSize}.UnmarshalFrom(body, event)
+		switch {
+		case errors.Is(err, io.EOF) && c.resultCount == len(c.results):
+			return nil
+		case err != nil:
+			return wire.RejectEOF(err)
+		case event.Failure != nil:
+			return fmt.Errorf("the depot reports %q", event.Failure.Message)
 		}
+		c.recordEvent(ctx, event)
+	}
+}
+
+func (c *storeCall) recordEvent(ctx context.Context, event *pb.StoreEvent) {
+	c.watchdog.recordMessage(event.Progress)
+	if event.Load != nil && c.OnLoad != nil {
+		c.OnLoad(event.Load)
+	}
+	if event.Progress != nil && c.OnProgress != nil {
+		c.OnProgress(event.Progress)
+	}
+	for _, outcome := range event.Outcomes[:min(len(event.Outcomes), len(c.results)-c.resultCount)] {
+		result := &c.results[c.resultCount]
+		result.Err, result.Deadline = wire.DecodeOutcome(outcome), c.sentAt.Add(time.Duration(event.LeaseNanos))
+		c.resultCount++
+	}
+	if event.GetProgress().GetActivity() == ActivityQueued {
+		ReportQueued(ctx)
 	}
 }

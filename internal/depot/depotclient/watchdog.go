@@ -57,17 +57,17 @@ func (w *watchdog) watchContext(ctx context.Context) (context.Context, context.C
 	}
 }
 
-// setSuspended stops or restarts the watchdog's time. A depot that has no request yet owes no reports.
-func (w *watchdog) setSuspended(isSuspended bool) {
+// suspendUntilSent stops the watchdog's time until recordSent. A depot that has no request yet owes no reports.
+func (w *watchdog) suspendUntilSent() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isSuspended, w.sinceReport = isSuspended, 0
+	w.isSuspended, w.sinceReport = true, 0
 }
 
 func (w *watchdog) recordSent(byteCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.sentBytes += int64(byteCount)
+	w.sentBytes, w.isSuspended = w.sentBytes+int64(byteCount), false
 }
 
 // recordMessage notes a message from the depot. progress is nil if it carried none.
@@ -81,7 +81,7 @@ func (w *watchdog) recordMessage(progress *pb.DepotProgress) {
 }
 
 // advanceTime adds elapsed time and returns an error if the depot has stalled. A
-// depot that waits for the next one has not: it runs a watchdog of its own.
+// depot that waits for the target of its copy has not: it runs a watchdog of its own.
 func (w *watchdog) advanceTime(elapsed time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

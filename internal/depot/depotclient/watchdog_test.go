@@ -18,14 +18,14 @@ func TestWatchdogDistinguishesSlownessFromStall(t *testing.T) {
 		bytesPerReport int64
 		expectedStall  time.Duration
 	}{
-		"paused depot":            {expectedStall: timeout},
-		"bytes lost on the way":   {activity: ActivityReceiving, sentBytes: 1, expectedStall: timeout},
-		"blocked disk":            {activity: ActivityDisk, expectedStall: diskTimeoutFactor * timeout},
-		"slow sender":             {activity: ActivityReceiving, expectedStall: noStall},
-		"slow link":               {activity: ActivityReceiving, sentBytes: 1 << 20, bytesPerReport: 1, expectedStall: noStall},
-		"slow disk":               {activity: ActivityDisk, sentBytes: 1 << 20, bytesPerReport: 1, expectedStall: noStall},
-		"blocked by the next hop": {activity: ActivityForwarding, sentBytes: 1, expectedStall: noStall},
-		"yielding to users":       {activity: ActivityThrottled, sentBytes: 1, expectedStall: noStall},
+		"paused depot":               {expectedStall: timeout},
+		"bytes lost on the way":      {activity: ActivityReceiving, sentBytes: 1, expectedStall: timeout},
+		"blocked disk":               {activity: ActivityDisk, expectedStall: diskTimeoutFactor * timeout},
+		"slow sender":                {activity: ActivityReceiving, expectedStall: noStall},
+		"slow link":                  {activity: ActivityReceiving, sentBytes: 1 << 20, bytesPerReport: 1, expectedStall: noStall},
+		"slow disk":                  {activity: ActivityDisk, sentBytes: 1 << 20, bytesPerReport: 1, expectedStall: noStall},
+		"blocked by a copy's target": {activity: ActivityForwarding, sentBytes: 1, expectedStall: noStall},
+		"yielding to users":          {activity: ActivityThrottled, sentBytes: 1, expectedStall: noStall},
 	} {
 		watchdog := newWatchdog(timeout)
 		watchdog.recordSent(test.sentBytes)

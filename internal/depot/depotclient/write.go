@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httputil"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
-	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // WriteRequest sends whole blocks of an allocation for which a Fill with FillItem.Hashes is in progress.
@@ -55,44 +51,31 @@ func (c *Client) Write(ctx context.Context, request WriteRequest) error {
 func (c *Client) sendRange(conn *connection, request WriteRequest) error {
 	input := chunk.NewReader(request.Body)
 	defer input.Release()
-	sample, err := input.Peek(int(min(request.Length, exnode.BlockSize)))
-	if err != nil {
-		return callerError{wire.RejectEOF(err)}
+	body := &requestBody{
+		client: c, conn: conn, depot: request.Target.ID, path: fmt.Sprintf("%s?offset=%d", wire.WritePath, request.Offset),
+		headers: "Authorization: Bearer " + exnode.FormatHex(request.Key) + "\r\n", unsentBytes: request.Length,
 	}
-	inspectPath := func() transport.Path { return c.dialer.InspectPath(conn.Conn) }
-	isEncoded := compression.MayEncode(inspectPath(), request.Length) && c.compression.ShouldEncode(sample)
-	body := transport.NewBulkWriter(conn.Conn)
-	if isEncoded {
-		body = c.compression.NewWriter(transport.NewBulkRequestWriter(httputil.NewChunkedWriter(conn), conn.Conn), inspectPath)
-	}
-	headers := "Authorization: Bearer " + exnode.FormatHex(request.Key) + "\r\n" + formatBodyHeaders(request.Length, isEncoded)
-	err = conn.writeHead(http.MethodPost, fmt.Sprintf("%s?offset=%d", wire.WritePath, request.Offset), request.Target.ID, headers)
-	for remaining := request.Length; remaining > 0 && err == nil; {
-		data, readErr := input.ReadBlocks(remaining)
-		if readErr != nil {
-			return callerError{wire.RejectEOF(readErr)}
+	for body.unsentBytes > 0 {
+		data, err := input.ReadBlocks(body.unsentBytes)
+		if err != nil {
+			return callerError{wire.RejectEOF(err)}
 		}
 		if request.OnProgress != nil {
-			request.OnProgress(request.Length - remaining)
+			request.OnProgress(request.Length - body.unsentBytes)
 		}
-		_, err = body.Write(data)
-		remaining -= int64(len(data))
+		if _, err := body.Write(data); err != nil {
+			return err
+		}
 	}
-	if isEncoded && err == nil {
-		_, err = io.WriteString(conn, lastChunk)
-	}
-	return err
+	return nil
 }
 
 func readOutcome(conn *connection) (pb.ItemOutcome, error) {
-	response, err := conn.readHead() //nolint:bodyclose // Close would block to drain the body; the caller disposes of the connection.
+	response, err := conn.readHead()
 	if err != nil {
 		return 0, err
 	}
-	if err := checkStatus(response); err != nil {
-		return 0, err
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, 2))
+	body, err := io.ReadAll(io.LimitReader(response, 2))
 	if err != nil {
 		return 0, err
 	} else if len(body) != 1 {

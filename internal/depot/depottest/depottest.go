@@ -163,12 +163,12 @@ func (d *Depot) CorruptAt(key exnode.ReadKey, offset int64) {
 func (d *Depot) Store(key exnode.ManageKey, data []byte) exnode.Digest {
 	d.t.Helper()
 	results, err := d.client.Store(context.Background(), depotclient.StoreRequest{
-		Chain:        []exnode.Depot{d.Depot},
-		Items:        []depotclient.StoreItem{{Keys: []exnode.WriteKey{key.WriteKey()}, Length: int64(len(data)), Body: bytes.NewReader(data)}},
+		Target:       d.Depot,
+		Items:        []depotclient.StoreItem{{Key: key.WriteKey(), Length: int64(len(data)), Body: bytes.NewReader(data)}},
 		StallTimeout: time.Minute,
 	})
 	require.NoError(d.t, err)
-	require.NoError(d.t, results[0].Hops[0].Err)
+	require.NoError(d.t, results[0].Err)
 	return results[0].Digest
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,8 +17,6 @@ const (
 	// CachedLoadPath is the endpoint that loads from other depots through the site cache. In its response, an outcome
 	// precedes each hash list and each block. After the items come the IDs of sources that were absent or corrupt.
 	CachedLoadPath = "/v2/cached-load"
-	// CachedLoadV1Path is the form with one source, whose response is that of LoadPath.
-	CachedLoadV1Path = "/v1/cached-load"
 	// Keepalive may precede an outcome. A cache that waits for a source sends one every ProgressInterval.
 	Keepalive = 0xff
 	// QueuedKeepalive replaces Keepalive while the loads of the cache wait in the queues of its sources.
@@ -139,26 +135,5 @@ func ParseCachedLoad(body []byte) (load CachedLoad, err error) {
 		})
 	}
 	load.Cache, err = pbconv.DecodeDepot(message.GetCache())
-	return load, cmp.Or(err, load.Validate())
-}
-
-// ParseCachedLoadV1 decodes and validates a request to CachedLoadV1Path.
-func ParseCachedLoadV1(query url.Values, body []byte) (load CachedLoad, err error) {
-	source := exnode.Depot{Address: query.Get("address")}
-	if source.ID, err = exnode.ParseHex[exnode.DepotID](query.Get("source")); err != nil {
-		return load, fmt.Errorf("parameter source: %w", err)
-	}
-	if err := ValidateAddress(source.Address); err != nil {
-		return load, fmt.Errorf("parameter %w", err)
-	}
-	load.Items, err = parseRecords(body, LoadItemSize+exnode.HashSize+exnode.KeySize, func(record []byte) (CachedLoadItem, error) {
-		loads, err := ParseLoadItems(slices.Clip(record[:LoadItemSize]))
-		if err != nil {
-			return CachedLoadItem{}, errors.Unwrap(err) // without the index of the item
-		}
-		item := CachedLoadItem{LoadItem: loads[0], Digest: exnode.Digest(record[LoadItemSize:])}
-		item.Replicas, item.Key = []exnode.Replica{{Depot: source, ReadKey: item.Key}}, exnode.ReadKey(record[LoadItemSize+exnode.HashSize:])
-		return item, nil
-	})
 	return load, cmp.Or(err, load.Validate())
 }

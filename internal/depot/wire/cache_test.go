@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"net/url"
 	"slices"
 	"testing"
 
@@ -43,27 +42,9 @@ func TestInvalidCachedLoadsAreRefused(t *testing.T) {
 	}
 }
 
-func TestFirstFormOfCachedLoadNamesOneSource(t *testing.T) {
-	expected := newCachedItem()
-	fromSource := expected.LoadItem
-	fromSource.Key = expected.Replicas[0].ReadKey
-	body := slices.Concat(AppendLoadItem(nil, fromSource), expected.Digest[:], expected.Key[:])
-	for _, change := range [][2]string{{"attempt", "1"}, {"source", "1"}, {"address", "host"}, {"address", "host:1/path"}} {
-		query := url.Values{"source": {testSource.ID.String()}, "address": {testSource.Address}}
-		query.Set(change[0], change[1])
-		if actual, err := ParseCachedLoadV1(query, body); change[0] == "attempt" {
-			require.NoError(t, err)
-			require.Equal(t, []CachedLoadItem{expected}, actual.Items)
-		} else {
-			require.ErrorContains(t, err, "parameter "+change[0])
-		}
-	}
-}
-
 func FuzzParseCachedLoad(f *testing.F) {
 	f.Add(encodeCachedLoad(2, func(*CachedLoadItem) {}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = ParseCachedLoadV1(url.Values{"source": {testSource.ID.String()}, "address": {testSource.Address}}, body)
 		load, err := ParseCachedLoad(body)
 		if err != nil {
 			return

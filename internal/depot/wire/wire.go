@@ -56,8 +56,8 @@ const (
 	MaxFillBytes = exnode.MaxExtentSize
 	// MaxMessageSize bounds a protobuf message. It allows for MaxBatchItems items.
 	MaxMessageSize = 8 << 20
-	// MaxChainLength is the most depots that one store request may pass through.
-	MaxChainLength = 64
+	// MaxSourceCount is the most sources of one item of a Fill.
+	MaxSourceCount = 64
 	// ProgressInterval is the time between the progress reports of a streamed request.
 	ProgressInterval = 125 * time.Millisecond
 )

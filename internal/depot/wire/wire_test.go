@@ -26,15 +26,14 @@ func TestErrorKindsSurviveEncoding(t *testing.T) {
 }
 
 func FuzzParseStoreOptions(f *testing.F) {
-	f.Add("hop=1&lease=90s&stall_timeout=1s&background=true&next=00112233445566778899aabbccddeeff@[::1]:7101")
-	f.Add("hop=-1&next=@")
+	f.Add("lease=90s&background=true&coordinator=00112233445566778899aabbccddeeff@[::1]:7101")
+	f.Add("tag=-1&coordinator=@")
 	f.Fuzz(func(t *testing.T, text string) {
 		query, _ := url.ParseQuery(text)
 		options, err := wire.ParseStoreOptions(query)
 		if err != nil {
 			return
 		}
-		require.LessOrEqual(t, options.CountHops(), wire.MaxChainLength)
 		query, err = url.ParseQuery(options.EncodeQuery())
 		require.NoError(t, err)
 		decoded, err := wire.ParseStoreOptions(query)
@@ -44,15 +43,15 @@ func FuzzParseStoreOptions(f *testing.F) {
 }
 
 func FuzzReadItemHeader(f *testing.F) {
-	header := wire.AppendItemHeader(nil, 5, []exnode.WriteKey{{1}, {2}})
+	header := wire.AppendItemHeader(nil, 5, exnode.WriteKey{1})
 	f.Add(header)
 	f.Add(header[:7])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		key, length, err := wire.ReadItemHeader(bufio.NewReader(bytes.NewReader(body)), wire.StoreOptions{Hop: 1})
+		key, length, err := wire.ReadItemHeader(bufio.NewReader(bytes.NewReader(body)))
 		require.Equal(t, len(body) == 0, errors.Is(err, io.EOF))
 		if err == nil {
-			require.True(t, bytes.HasPrefix(body, wire.AppendItemHeader(nil, length, []exnode.WriteKey{exnode.WriteKey(body[4:]), key})))
+			require.True(t, bytes.HasPrefix(body, wire.AppendItemHeader(nil, length, key)))
 		}
 	})
 }

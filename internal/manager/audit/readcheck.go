@@ -93,8 +93,8 @@ func (a *Auditor) storeTestBlock(ctx context.Context, depot exnode.Depot) (catal
 	defer cancel()
 	key, block := exnode.NewManageKey(), make([]byte, exnode.BlockSize)
 	cryptorand.Read(block) // so that compression cannot shorten the response
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: exnode.BlockSize, Body: bytes.NewReader(block)}
-	results, err := a.config.Depots.Store(ctx, depotclient.StoreRequest{Chain: []exnode.Depot{depot}, Items: []depotclient.StoreItem{item}, Lease: readCheckTimeout})
+	item := depotclient.StoreItem{Key: key.WriteKey(), Length: exnode.BlockSize, Body: bytes.NewReader(block)}
+	results, err := a.config.Depots.Store(ctx, depotclient.StoreRequest{Target: depot, Items: []depotclient.StoreItem{item}, Lease: readCheckTimeout})
 	if err != nil {
 		return catalog.Extent{}, err
 	}

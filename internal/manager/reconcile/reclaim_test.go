@@ -17,12 +17,12 @@ import (
 // storeUnlisted stores one extent's worth of bytes on depot 2, which the catalog does not list.
 func (f *fixture) storeUnlisted(tag uint64, lease time.Duration) exnode.ReadKey {
 	key := exnode.NewManageKey()
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: audittest.ExtentLength, Body: bytes.NewReader(make([]byte, audittest.ExtentLength))}
+	item := depotclient.StoreItem{Key: key.WriteKey(), Length: audittest.ExtentLength, Body: bytes.NewReader(make([]byte, audittest.ExtentLength))}
 	results, err := f.DepotClient.Store(f.t.Context(), depotclient.StoreRequest{
-		Chain: []exnode.Depot{f.Depots[2].Depot}, Items: []depotclient.StoreItem{item}, Tag: tag, Lease: lease, StallTimeout: time.Minute,
+		Target: f.Depots[2].Depot, Items: []depotclient.StoreItem{item}, Tag: tag, Lease: lease, StallTimeout: time.Minute,
 	})
 	require.NoError(f.t, err)
-	require.NoError(f.t, results[0].Hops[0].Err)
+	require.NoError(f.t, results[0].Err)
 	return key.ReadKey()
 }
 

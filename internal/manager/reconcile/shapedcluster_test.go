@@ -178,10 +178,10 @@ func (c *shapedCluster) store(target *shapedDepot, key exnode.ManageKey, data []
 	credentials := identitytest.Issue(c.t, c.authority, identity.RoleUser, "writer", target.Site)
 	client := depotclient.New(transport.Dialer{Credentials: credentials, Dial: target.host.Dial})
 	defer client.Close()
-	item := depotclient.StoreItem{Keys: []exnode.WriteKey{key.WriteKey()}, Length: int64(len(data)), Body: bytes.NewReader(data)}
-	results, err := client.Store(c.ctx, depotclient.StoreRequest{Chain: []exnode.Depot{target.Depot}, Items: []depotclient.StoreItem{item}})
+	item := depotclient.StoreItem{Key: key.WriteKey(), Length: int64(len(data)), Body: bytes.NewReader(data)}
+	results, err := client.Store(c.ctx, depotclient.StoreRequest{Target: target.Depot, Items: []depotclient.StoreItem{item}})
 	require.NoError(c.t, err)
-	require.NoError(c.t, results[0].Hops[0].Err)
+	require.NoError(c.t, results[0].Err)
 	return results[0].Digest
 }
 

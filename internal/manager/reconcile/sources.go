@@ -41,7 +41,7 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 		ready = r.balanceSources(extent, indexes, ready)
 	}
 	if hasFailure || len(ready) == 0 || slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.hedgePause > 0 }) {
-		return sourceChoice{indexes: ready[:min(len(ready), wire.MaxChainLength)]} // a depot refuses more sources
+		return sourceChoice{indexes: ready[:min(len(ready), wire.MaxSourceCount)]} // a depot refuses more sources
 	}
 	estimateRate := func(index int) float64 {
 		source := extent.resolved[index].Depot

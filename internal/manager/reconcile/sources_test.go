@@ -25,13 +25,13 @@ func TestLastReplicaIsCopiedAfterATransientReadError(t *testing.T) {
 }
 
 func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
-	current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &extentState{resolved: make([]exnode.Replica, wire.MaxChainLength+1)}
+	current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &extentState{resolved: make([]exnode.Replica, wire.MaxSourceCount+1)}
 	var indexes []int
 	for index := range extent.resolved {
 		indexes = append(indexes, index)
 	}
 	current.peers.get(exnode.DepotID{}).asSource.doublings = 1
-	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}).indexes, wire.MaxChainLength)
+	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}).indexes, wire.MaxSourceCount)
 }
 
 func TestLastReplicaIsCopiedFromARunningDepotThatIsKeptOffline(t *testing.T) {

@@ -62,13 +62,13 @@ func (f fixture) storeExtent(path string, leaseDuration time.Duration, depotNumb
 	digest := exnode.ComputeDigest(extentData)
 	extent := catalogtest.NewExtent(0, depotNumbers...)
 	extent.Length, extent.Digest = int64(len(extentData)), digest[:]
-	request := depotclient.StoreRequest{Lease: leaseDuration, StallTimeout: time.Minute, Items: []depotclient.StoreItem{{Length: extent.GetLength(), Body: bytes.NewReader(extentData)}}}
 	for _, replica := range extent.GetReplicas() {
-		request.Chain = append(request.Chain, f.depots[replica.GetDepotNumber()].Depot)
-		request.Items[0].Keys = append(request.Items[0].Keys, f.deriveKey(path, replica).WriteKey())
+		item := depotclient.StoreItem{Key: f.deriveKey(path, replica).WriteKey(), Length: extent.GetLength(), Body: bytes.NewReader(extentData)}
+		_, err := f.service.depots.Store(f.ctx, depotclient.StoreRequest{
+			Target: f.depots[replica.GetDepotNumber()].Depot, Lease: leaseDuration, StallTimeout: time.Minute, Items: []depotclient.StoreItem{item},
+		})
+		require.NoError(f.t, err)
 	}
-	_, err := f.service.depots.Store(f.ctx, request)
-	require.NoError(f.t, err)
 	return &pb.FileUpdate{Path: []byte(path), Extents: []*pb.StoredExtent{extent}}
 }
 

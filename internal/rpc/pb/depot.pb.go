@@ -93,7 +93,7 @@ const (
 	DepotActivity_DEPOT_ACTIVITY_UNSPECIFIED DepotActivity = 0
 	DepotActivity_DEPOT_ACTIVITY_RECEIVING   DepotActivity = 1 // bytes from the sender
 	DepotActivity_DEPOT_ACTIVITY_DISK        DepotActivity = 2 // the depot's own disk
-	DepotActivity_DEPOT_ACTIVITY_FORWARDING  DepotActivity = 3 // the next depot
+	DepotActivity_DEPOT_ACTIVITY_FORWARDING  DepotActivity = 3 // the target of a copy
 	DepotActivity_DEPOT_ACTIVITY_THROTTLED   DepotActivity = 4 // user transfers, which have priority
 	DepotActivity_DEPOT_ACTIVITY_QUEUED      DepotActivity = 5 // its turn in a queue of this depot or of a source; the wait counts as progress
 )
@@ -932,7 +932,7 @@ type CopyRequest struct {
 	Background        bool                   `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	StallTimeoutNanos int64                  `protobuf:"varint,6,opt,name=stall_timeout_nanos,json=stallTimeoutNanos,proto3" json:"stall_timeout_nanos,omitempty"`
 	Tag               uint64                 `protobuf:"varint,7,opt,name=tag,proto3" json:"tag,omitempty"`  // of the new allocations; see InventoryService.FenceTags
-	Next              []*CopyRequest_Target  `protobuf:"bytes,8,rep,name=next,proto3" json:"next,omitempty"` // the target forwards to these, as in a store
+	Next              [][]byte               `protobuf:"bytes,8,rep,name=next,proto3" json:"next,omitempty"` // further targets, which are refused
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1016,7 +1016,7 @@ func (x *CopyRequest) GetTag() uint64 {
 	return 0
 }
 
-func (x *CopyRequest) GetNext() []*CopyRequest_Target {
+func (x *CopyRequest) GetNext() [][]byte {
 	if x != nil {
 		return x.Next
 	}
@@ -1029,9 +1029,6 @@ type CopyResponse struct {
 	Progress      *DepotProgress         `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	Results       []*CopyResponse_Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	TargetFailure *DepotFailure          `protobuf:"bytes,3,opt,name=target_failure,json=targetFailure,proto3" json:"target_failure,omitempty"` // why the target did not answer
-	// One for each of the request's next, without source outcomes. An item that has neither
-	// an outcome nor a target_failure there has an unknown result, because the chain broke earlier.
-	Next          []*CopyResponse `protobuf:"bytes,4,rep,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,13 +1080,6 @@ func (x *CopyResponse) GetResults() []*CopyResponse_Result {
 func (x *CopyResponse) GetTargetFailure() *DepotFailure {
 	if x != nil {
 		return x.TargetFailure
-	}
-	return nil
-}
-
-func (x *CopyResponse) GetNext() []*CopyResponse {
-	if x != nil {
-		return x.Next
 	}
 	return nil
 }
@@ -1700,12 +1690,11 @@ func (x *GetDepotStatusResponse) GetIsAcceptingConnections() bool {
 // or outcomes and a lease, or a failure.
 type StoreEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hop           uint32                 `protobuf:"varint,1,opt,name=hop,proto3" json:"hop,omitempty"` // index in the chain of the depot that the event is about
 	Progress      *DepotProgress         `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
-	Outcomes      []ItemOutcome          `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=depotfs.v1.ItemOutcome" json:"outcomes,omitempty"` // of the hop's next items, in order
+	Outcomes      []ItemOutcome          `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=depotfs.v1.ItemOutcome" json:"outcomes,omitempty"` // of the next items, in order
 	LeaseNanos    int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Failure       *DepotFailure          `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"` // why the previous hop gave up on this one
-	Load          *DepotLoad             `protobuf:"bytes,210,opt,name=load,proto3" json:"load,omitempty"`     // of the first hop, in a request that names a coordinator
+	Failure       *DepotFailure          `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"` // why the depot ends the request
+	Load          *DepotLoad             `protobuf:"bytes,210,opt,name=load,proto3" json:"load,omitempty"`     // in a request that names a coordinator
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1738,13 +1727,6 @@ func (x *StoreEvent) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoreEvent.ProtoReflect.Descriptor instead.
 func (*StoreEvent) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *StoreEvent) GetHop() uint32 {
-	if x != nil {
-		return x.Hop
-	}
-	return 0
 }
 
 func (x *StoreEvent) GetProgress() *DepotProgress {
@@ -1891,8 +1873,7 @@ type CopyRequest_Item struct {
 	ReadKey       []byte                 `protobuf:"bytes,1,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`    // on the source
 	WriteKey      []byte                 `protobuf:"bytes,2,opt,name=write_key,json=writeKey,proto3" json:"write_key,omitempty"` // on the target
 	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	AllocationId  []byte                 `protobuf:"bytes,4,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`      // from a manager only; replaces read_key
-	NextWriteKeys []byte                 `protobuf:"bytes,5,opt,name=next_write_keys,json=nextWriteKeys,proto3" json:"next_write_keys,omitempty"` // one for each of next
+	AllocationId  []byte                 `protobuf:"bytes,4,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"` // from a manager only; replaces read_key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,65 +1936,6 @@ func (x *CopyRequest_Item) GetAllocationId() []byte {
 	return nil
 }
 
-func (x *CopyRequest_Item) GetNextWriteKeys() []byte {
-	if x != nil {
-		return x.NextWriteKeys
-	}
-	return nil
-}
-
-type CopyRequest_Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyRequest_Target) Reset() {
-	*x = CopyRequest_Target{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyRequest_Target) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyRequest_Target) ProtoMessage() {}
-
-func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyRequest_Target.ProtoReflect.Descriptor instead.
-func (*CopyRequest_Target) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 1}
-}
-
-func (x *CopyRequest_Target) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *CopyRequest_Target) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
 type CopyResponse_Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        ItemOutcome            `protobuf:"varint,1,opt,name=source,proto3,enum=depotfs.v1.ItemOutcome" json:"source,omitempty"`
@@ -2025,7 +1947,7 @@ type CopyResponse_Result struct {
 
 func (x *CopyResponse_Result) Reset() {
 	*x = CopyResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +1959,7 @@ func (x *CopyResponse_Result) String() string {
 func (*CopyResponse_Result) ProtoMessage() {}
 
 func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2007,7 @@ type FillRequest_SourceDepot struct {
 
 func (x *FillRequest_SourceDepot) Reset() {
 	*x = FillRequest_SourceDepot{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2019,7 @@ func (x *FillRequest_SourceDepot) String() string {
 func (*FillRequest_SourceDepot) ProtoMessage() {}
 
 func (x *FillRequest_SourceDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2066,7 @@ type FillRequest_Source struct {
 
 func (x *FillRequest_Source) Reset() {
 	*x = FillRequest_Source{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2078,7 @@ func (x *FillRequest_Source) String() string {
 func (*FillRequest_Source) ProtoMessage() {}
 
 func (x *FillRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2123,7 @@ type FillRequest_Item struct {
 
 func (x *FillRequest_Item) Reset() {
 	*x = FillRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2135,7 @@ func (x *FillRequest_Item) String() string {
 func (*FillRequest_Item) ProtoMessage() {}
 
 func (x *FillRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2197,7 @@ type FillResponse_Result struct {
 
 func (x *FillResponse_Result) Reset() {
 	*x = FillResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[33]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2209,7 @@ func (x *FillResponse_Result) String() string {
 func (*FillResponse_Result) ProtoMessage() {}
 
 func (x *FillResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[33]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2304,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\vFreeRequest\x12\x1f\n" +
 	"\vmanage_keys\x18\x01 \x01(\fR\n" +
 	"manageKeys\"\x0e\n" +
-	"\fFreeResponse\"\x96\x04\n" +
+	"\fFreeResponse\"\xa0\x03\n" +
 	"\vCopyRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.CopyRequest.ItemR\x05items\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12%\n" +
@@ -2393,27 +2315,22 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12.\n" +
 	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x12\x10\n" +
-	"\x03tag\x18\a \x01(\x04R\x03tag\x122\n" +
-	"\x04next\x18\b \x03(\v2\x1e.depotfs.v1.CopyRequest.TargetR\x04next\x1a\xa3\x01\n" +
+	"\x03tag\x18\a \x01(\x04R\x03tag\x12\x12\n" +
+	"\x04next\x18\b \x03(\fR\x04next\x1a\x81\x01\n" +
 	"\x04Item\x12\x19\n" +
 	"\bread_key\x18\x01 \x01(\fR\areadKey\x12\x1b\n" +
 	"\twrite_key\x18\x02 \x01(\fR\bwriteKey\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12#\n" +
-	"\rallocation_id\x18\x04 \x01(\fR\fallocationId\x12&\n" +
-	"\x0fnext_write_keys\x18\x05 \x01(\fR\rnextWriteKeys\x1a2\n" +
-	"\x06Target\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfd\x02\n" +
+	"\rallocation_id\x18\x04 \x01(\fR\fallocationIdJ\x04\b\x05\x10\x06\"\xd5\x02\n" +
 	"\fCopyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
 	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.CopyResponse.ResultR\aresults\x12?\n" +
-	"\x0etarget_failure\x18\x03 \x01(\v2\x18.depotfs.v1.DepotFailureR\rtargetFailure\x12,\n" +
-	"\x04next\x18\x04 \x03(\v2\x18.depotfs.v1.CopyResponseR\x04next\x1a\x8b\x01\n" +
+	"\x0etarget_failure\x18\x03 \x01(\v2\x18.depotfs.v1.DepotFailureR\rtargetFailure\x1a\x8b\x01\n" +
 	"\x06Result\x12/\n" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xb9\a\n" +
+	"leaseNanosJ\x04\b\x04\x10\x05\"\xb9\a\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2494,16 +2411,15 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x0fmax_lease_nanos\x18\x06 \x01(\x03R\rmaxLeaseNanos\x12)\n" +
 	"\x10active_transfers\x18\a \x01(\rR\x0factiveTransfers\x12)\n" +
 	"\x04load\x18\b \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\x128\n" +
-	"\x18is_accepting_connections\x18\t \x01(\bR\x16isAcceptingConnections\"\x8b\x02\n" +
+	"\x18is_accepting_connections\x18\t \x01(\bR\x16isAcceptingConnections\"\xff\x01\n" +
 	"\n" +
-	"StoreEvent\x12\x10\n" +
-	"\x03hop\x18\x01 \x01(\rR\x03hop\x125\n" +
+	"StoreEvent\x125\n" +
 	"\bprogress\x18\x02 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x123\n" +
 	"\boutcomes\x18\x03 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\boutcomes\x12\x1f\n" +
 	"\vlease_nanos\x18\x04 \x01(\x03R\n" +
 	"leaseNanos\x122\n" +
 	"\afailure\x18\x05 \x01(\v2\x18.depotfs.v1.DepotFailureR\afailure\x12*\n" +
-	"\x04load\x18\xd2\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load*\xe1\x01\n" +
+	"\x04load\x18\xd2\x01 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04loadJ\x04\b\x01\x10\x02*\xe1\x01\n" +
 	"\vItemOutcome\x12\x1c\n" +
 	"\x18ITEM_OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fITEM_OUTCOME_OK\x10\x01\x12\x17\n" +
@@ -2545,7 +2461,7 @@ func file_depotfs_v1_depot_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_depot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_depotfs_v1_depot_proto_goTypes = []any{
 	(ItemOutcome)(0),                  // 0: depotfs.v1.ItemOutcome
 	(DepotActivity)(0),                // 1: depotfs.v1.DepotActivity
@@ -2577,14 +2493,13 @@ var file_depotfs_v1_depot_proto_goTypes = []any{
 	(*AllocateRequest_Item)(nil),      // 27: depotfs.v1.AllocateRequest.Item
 	(*RefreshResponse_Exception)(nil), // 28: depotfs.v1.RefreshResponse.Exception
 	(*CopyRequest_Item)(nil),          // 29: depotfs.v1.CopyRequest.Item
-	(*CopyRequest_Target)(nil),        // 30: depotfs.v1.CopyRequest.Target
-	(*CopyResponse_Result)(nil),       // 31: depotfs.v1.CopyResponse.Result
-	(*FillRequest_SourceDepot)(nil),   // 32: depotfs.v1.FillRequest.SourceDepot
-	(*FillRequest_Source)(nil),        // 33: depotfs.v1.FillRequest.Source
-	(*FillRequest_Item)(nil),          // 34: depotfs.v1.FillRequest.Item
-	(*FillResponse_Result)(nil),       // 35: depotfs.v1.FillResponse.Result
-	(*GetRateHistoryRequest)(nil),     // 36: depotfs.v1.GetRateHistoryRequest
-	(*GetRateHistoryResponse)(nil),    // 37: depotfs.v1.GetRateHistoryResponse
+	(*CopyResponse_Result)(nil),       // 30: depotfs.v1.CopyResponse.Result
+	(*FillRequest_SourceDepot)(nil),   // 31: depotfs.v1.FillRequest.SourceDepot
+	(*FillRequest_Source)(nil),        // 32: depotfs.v1.FillRequest.Source
+	(*FillRequest_Item)(nil),          // 33: depotfs.v1.FillRequest.Item
+	(*FillResponse_Result)(nil),       // 34: depotfs.v1.FillResponse.Result
+	(*GetRateHistoryRequest)(nil),     // 35: depotfs.v1.GetRateHistoryRequest
+	(*GetRateHistoryResponse)(nil),    // 36: depotfs.v1.GetRateHistoryResponse
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.LinkLimit.link:type_name -> depotfs.v1.SiteLink
@@ -2597,56 +2512,54 @@ var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	4,  // 7: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
 	6,  // 8: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
 	29, // 9: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
-	30, // 10: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
-	4,  // 11: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	31, // 12: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
-	5,  // 13: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
-	18, // 14: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
-	34, // 15: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
-	32, // 16: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
-	32, // 17: depotfs.v1.FillRequest.coordinator:type_name -> depotfs.v1.FillRequest.SourceDepot
-	4,  // 18: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
-	35, // 19: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
-	21, // 20: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
-	21, // 21: depotfs.v1.DepotLoad.peers:type_name -> depotfs.v1.DepotLoad
-	21, // 22: depotfs.v1.ExchangeLoadRequest.load:type_name -> depotfs.v1.DepotLoad
-	21, // 23: depotfs.v1.ExchangeLoadResponse.load:type_name -> depotfs.v1.DepotLoad
-	21, // 24: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
-	4,  // 25: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 26: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	5,  // 27: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	21, // 28: depotfs.v1.StoreEvent.load:type_name -> depotfs.v1.DepotLoad
-	0,  // 29: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 30: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 31: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	33, // 32: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
-	0,  // 33: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 34: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
-	7,  // 35: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	9,  // 36: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	11, // 37: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	13, // 38: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	15, // 39: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	17, // 40: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	19, // 41: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
-	24, // 42: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	36, // 43: depotfs.v1.DepotService.GetRateHistory:input_type -> depotfs.v1.GetRateHistoryRequest
-	22, // 44: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
-	8,  // 45: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	10, // 46: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	12, // 47: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	14, // 48: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	16, // 49: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	18, // 50: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	20, // 51: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
-	25, // 52: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	37, // 53: depotfs.v1.DepotService.GetRateHistory:output_type -> depotfs.v1.GetRateHistoryResponse
-	23, // 54: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
-	45, // [45:55] is the sub-list for method output_type
-	35, // [35:45] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 10: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
+	30, // 11: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
+	5,  // 12: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
+	33, // 13: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
+	31, // 14: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
+	31, // 15: depotfs.v1.FillRequest.coordinator:type_name -> depotfs.v1.FillRequest.SourceDepot
+	4,  // 16: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
+	34, // 17: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
+	21, // 18: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
+	21, // 19: depotfs.v1.DepotLoad.peers:type_name -> depotfs.v1.DepotLoad
+	21, // 20: depotfs.v1.ExchangeLoadRequest.load:type_name -> depotfs.v1.DepotLoad
+	21, // 21: depotfs.v1.ExchangeLoadResponse.load:type_name -> depotfs.v1.DepotLoad
+	21, // 22: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
+	4,  // 23: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 24: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	5,  // 25: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	21, // 26: depotfs.v1.StoreEvent.load:type_name -> depotfs.v1.DepotLoad
+	0,  // 27: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 28: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 29: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	32, // 30: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 31: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 32: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	7,  // 33: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	9,  // 34: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	11, // 35: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	13, // 36: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	15, // 37: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	17, // 38: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	19, // 39: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	24, // 40: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	35, // 41: depotfs.v1.DepotService.GetRateHistory:input_type -> depotfs.v1.GetRateHistoryRequest
+	22, // 42: depotfs.v1.DepotService.ExchangeLoad:input_type -> depotfs.v1.ExchangeLoadRequest
+	8,  // 43: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	10, // 44: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	12, // 45: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	14, // 46: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	16, // 47: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	18, // 48: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	20, // 49: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	25, // 50: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	36, // 51: depotfs.v1.DepotService.GetRateHistory:output_type -> depotfs.v1.GetRateHistoryResponse
+	23, // 52: depotfs.v1.DepotService.ExchangeLoad:output_type -> depotfs.v1.ExchangeLoadResponse
+	43, // [43:53] is the sub-list for method output_type
+	33, // [33:43] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
@@ -2662,7 +2575,7 @@ func file_depotfs_v1_depot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_depot_proto_rawDesc), len(file_depotfs_v1_depot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -84,8 +84,8 @@ func (o Options) validate() error {
 		return newInvalidArgumentError("a part needs an attempt ID, which all parts of one job share and no other job has")
 	case o.Attempt != "" && o.PartCount == 0 && o.Watch == nil || len(o.Attempt) > maxAttemptIDLength:
 		return newInvalidArgumentError("an attempt ID needs a watch or a part, and has at most %d bytes", maxAttemptIDLength)
-	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxChainLength:
-		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxChainLength)
+	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxSourceCount:
+		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxSourceCount)
 	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):
 		return newInvalidArgumentError("extent size is %d bytes, expected %d to %d", o.ExtentSize, exnode.MinExtentSize, exnode.MaxExtentSize)
 	}

@@ -234,10 +234,10 @@ func (f *fakeFill) waitForBytes(ctx context.Context, idleTimeout time.Duration, 
 
 func (c fakeClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
 	c.storeCount.Add(1)
-	depot, fill := request.Chain[0], &fakeFill{onBytes: func(int64) {}, isComplete: make(chan struct{})}
+	depot, fill := request.Target, &fakeFill{onBytes: func(int64) {}, isComplete: make(chan struct{})}
 	results := make([]depotclient.StoreResult, len(request.Items))
 	for index := range results {
-		results[index].Hops = []depotclient.HopResult{{Err: depotclient.ErrUnknown}}
+		results[index].Err = depotclient.ErrUnknown
 	}
 	for index, item := range request.Items {
 		data, err := io.ReadAll(item.Body)
@@ -249,15 +249,15 @@ func (c fakeClient) Store(ctx context.Context, request depotclient.StoreRequest)
 	current, err := c.sendRequest(ctx, depot, request.StallTimeout)
 	if err == nil {
 		defer c.network.startFlow(c.newFlow(c.host, depot, fill, fill.size))()
-		fill.waitForBytes(ctx, 0, func(byteCount int64) { request.OnProgress(depotclient.HopProgress{ReceivedBytes: byteCount}) })
+		fill.waitForBytes(ctx, 0, func(byteCount int64) { request.OnProgress(&pb.DepotProgress{ProcessedBytes: byteCount}) })
 	}
 	if ctx.Err() != nil {
 		return results, ctx.Err()
 	}
 	for index, item := range request.Items {
-		result := &results[index].Hops[0]
+		result := &results[index]
 		if result.Err = cmp.Or(err, current.itemErr); result.Err == nil {
-			result.Deadline = c.writeAllocation(depot, item.Keys[0], results[index].Digest)
+			result.Deadline = c.writeAllocation(depot, item.Key, results[index].Digest)
 		}
 	}
 	return results, nil

@@ -63,26 +63,26 @@ func (s *Scheduler) computeStallTimeout(b *batch) time.Duration {
 // prepareStore requires s.mutex, and returns a function that must run without it.
 func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
 	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
-	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
+	request := depotclient.StoreRequest{Target: h.target.Depot, Tag: s.config.Epoch, StallTimeout: stallTimeout}
 	request.Coordinator, request.OnLoad = h.target.Coordinator, func(load *pb.DepotLoad) { s.recordLoad(h, load) }
 	request.IsLocal = h.isLocal
-	request.OnProgress = func(progress depotclient.HopProgress) {
-		stream.Advance(progress.ReceivedBytes)
+	request.OnProgress = func(progress *pb.DepotProgress) {
+		stream.Advance(progress.ProcessedBytes)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		h.isInDiskQueue = progress.IsDiskQueue
-		s.recordProgress(b, h, progress.ReceivedBytes)
+		s.recordProgress(b, h, progress.ProcessedBytes)
 	}
 	bodies := newBodyReaders(h.extents, outcomes)
 	for index, extent := range h.extents {
-		keys := []exnode.WriteKey{h.replicas[index].Key.WriteKey()}
-		request.Items = append(request.Items, depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest})
+		key := h.replicas[index].Key.WriteKey()
+		request.Items = append(request.Items, depotclient.StoreItem{Key: key, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest})
 	}
 	return func() []outcome {
 		// The call's error is that of h.ctx or of a body, and the results are complete even then.
 		results, _ := s.config.Depots.Store(h.ctx, request)
 		for index, result := range results {
-			outcomes[index].err, outcomes[index].digest = result.Hops[0].Err, result.Digest
+			outcomes[index].err, outcomes[index].digest = result.Err, result.Digest
 		}
 		stream.Finish(outcomes[0].err == nil)
 		return outcomes
@@ -146,7 +146,7 @@ func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
 			if items[index].Sources = s.listSources(b, extent); len(items[index].Sources) == 0 {
 				items[index].Sources = extent.Sources
 			}
-			items[index].Sources = items[index].Sources[:min(len(items[index].Sources), wire.MaxChainLength)] // a depot refuses more
+			items[index].Sources = items[index].Sources[:min(len(items[index].Sources), wire.MaxSourceCount)] // a depot refuses more
 		}
 	}
 	return items

@@ -30,13 +30,13 @@ func (c hungSyncClient) Fill(ctx context.Context, request depotclient.FillReques
 
 func (c hungSyncClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
 	results, err := c.fakeClient.Store(ctx, request)
-	if err != nil || request.Chain[0].Site != c.site {
+	if err != nil || request.Target.Site != c.site {
 		return results, err
 	}
 	for sleep(ctx, wire.ProgressInterval) == nil {
-		request.OnProgress(depotclient.HopProgress{ReceivedBytes: request.Items[0].Length})
+		request.OnProgress(&pb.DepotProgress{ProcessedBytes: request.Items[0].Length})
 	}
-	results[0].Hops[0].Err = depotclient.ErrUnknown
+	results[0].Err = depotclient.ErrUnknown
 	return results, ctx.Err()
 }
 
@@ -56,15 +56,15 @@ type slowDiskClient struct{ fakeClient }
 
 func (c slowDiskClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
 	results, err := c.fakeClient.Store(ctx, request)
-	if err != nil || request.Chain[0].Site != c.site {
+	if err != nil || request.Target.Site != c.site {
 		return results, err
 	}
 	for sleep(ctx, wire.ProgressInterval) == nil {
 		request.OnLoad(&pb.DepotLoad{FreeBytes: 1 << 40, UnsealedBytes: request.Items[0].Length, DiskRate: 10e3, Saturated: true})
-		request.OnProgress(depotclient.HopProgress{ReceivedBytes: MaxBatchBytes, Activity: depotclient.ActivityQueued, IsDiskQueue: true})
+		request.OnProgress(&pb.DepotProgress{ProcessedBytes: MaxBatchBytes, Activity: depotclient.ActivityQueued, IsDiskQueue: true})
 		depotclient.ReportQueued(ctx)
 	}
-	results[0].Hops[0].Err = depotclient.ErrUnknown
+	results[0].Err = depotclient.ErrUnknown
 	return results, ctx.Err()
 }
 
