@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-func TestBandwidthLimitHoldsInEachDirection(t *testing.T) {
+func TestBandwidthLimitIsKeptInEachDirection(t *testing.T) {
 	const maxRate, transferCount, callCount = 2e6, 2, 50
 	for _, byteCount := range []int{100e3, 1e6} {
 		synctest.Test(t, func(t *testing.T) {

@@ -177,7 +177,7 @@ func TestInvalidFillIsRejected(t *testing.T) {
 	}
 }
 
-func TestFillsOfOneCallerHoldBoundedMemoryAndFiles(t *testing.T) {
+func TestFillsOfOneCallerUseBoundedMemoryAndFiles(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	request := f.buildFillRequest(f.generateExtents(chunk.Size), 0)

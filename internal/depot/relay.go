@@ -55,7 +55,7 @@ func (r *relay) findNode(address string) *pb.ListNodesResponse_Node {
 	return nil
 }
 
-// authorizeTunnel admits a member to any node, and the holder of a ticket to the managers.
+// authorizeTunnel admits a member to any node, and a caller with a ticket to the managers.
 func (r *relay) authorizeTunnel(request *http.Request) (*pb.ListNodesResponse_Node, error) {
 	isMember := transport.GetPeer(request.Context()).Role != ""
 	if !isMember && !r.server.config.Dialer.Credentials.AcceptsRelayTicket(request.Header.Get(transport.RelayTicketHeader)) {

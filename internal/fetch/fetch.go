@@ -34,8 +34,8 @@ const (
 var (
 	// ErrMissing means that no replica of an extent could be read.
 	ErrMissing = errors.New("no readable replica")
-	// ErrSuperseded means that the catalog no longer lists an extent.
-	ErrSuperseded error = connect.NewError(connect.CodeAborted, errors.New("the file was replaced or removed while it was being read"))
+	// ErrContentReplaced means that the catalog no longer lists an extent.
+	ErrContentReplaced error = connect.NewError(connect.CodeAborted, errors.New("the file was replaced or removed while it was being read"))
 	// ErrCutOff means that neither a depot nor a manager has answered for the whole timeout.
 	ErrCutOff error = connect.NewError(connect.CodeUnavailable, errors.New("no depot and no manager has answered within the timeout"))
 )
@@ -53,7 +53,7 @@ type CacheLoader interface {
 // Catalog is what a Fetcher needs from the managers.
 type Catalog interface {
 	// ReadExtents returns up to limit current extents of content, starting at the
-	// first that ends after offset. It returns ErrSuperseded if content is gone.
+	// first that ends after offset. It returns ErrContentReplaced if content is gone.
 	ReadExtents(ctx context.Context, content exnode.ContentID, offset int64, limit int) ([]exnode.Extent, error)
 	// ReportReplica asks for an absent or corrupt replica to be checked. It must not block.
 	ReportReplica(content exnode.ContentID, extentOffset int64, allocation exnode.AllocationID)
@@ -109,7 +109,7 @@ type Range struct {
 	Timeout time.Duration
 
 	// Err is set by Fetch. If it is nil, all bytes were delivered and verified. Otherwise
-	// it matches ErrMissing, ErrSuperseded, ErrCutOff, or the error of OnBlock or of the context.
+	// it matches ErrMissing, ErrContentReplaced, ErrCutOff, or the error of OnBlock or of the context.
 	Err error
 	// Failures has the last error of each source that failed, even if others completed the range.
 	Failures map[exnode.DepotID]error

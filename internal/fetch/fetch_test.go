@@ -226,9 +226,9 @@ func TestAbsentExtentFailsWithoutWaitingForTheTimeout(t *testing.T) {
 		require.ErrorIs(t, err, ErrMissing)
 		require.Less(t, elapsed, time.Second)
 
-		f.readExtents = func(context.Context) ([]exnode.Extent, error) { return nil, ErrSuperseded }
+		f.readExtents = func(context.Context) ([]exnode.Extent, error) { return nil, ErrContentReplaced }
 		_, err = f.fetchExtent(1)
-		require.ErrorIs(t, err, ErrSuperseded)
+		require.ErrorIs(t, err, ErrContentReplaced)
 	})
 }
 
@@ -278,7 +278,7 @@ func TestWaitForDepotsIsReportedOnceAndPromptly(t *testing.T) {
 	}
 }
 
-func TestRateLimitHolds(t *testing.T) {
+func TestRateLimitIsKept(t *testing.T) {
 	for _, maxRate := range []int64{50e3, 1e6, 20e6} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.fetcher = New(Config{Loader: f.Network, Timeout: testTimeout, Network: link.NewNetwork(t.Context(), link.Config{MaxRate: maxRate})})

@@ -154,7 +154,7 @@ func lookUpContent(ctx context.Context, catalog Catalog, content exnode.ContentI
 		}
 		lookup.extent, lookup.err = current, err
 		if err == nil && (current.Offset != known.Offset || current.Digest != known.Digest) {
-			lookup.err = ErrSuperseded // an open upload replaced the extent
+			lookup.err = ErrContentReplaced // an open upload replaced the extent
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (j *job) applyLookups(lookups []lookup, now time.Time) {
 		j.hasReachedCatalog = j.hasReachedCatalog || lookup.err == nil
 		switch task := lookup.task; {
 		case task.isFinished():
-		case errors.Is(lookup.err, ErrSuperseded):
+		case errors.Is(lookup.err, ErrContentReplaced):
 			task.Err = lookup.err
 		case connect.CodeOf(lookup.err) == connect.CodeUnauthenticated: // depots refuse a revoked login too, for every task
 			j.removeFinishedTasks(lookup.err)

@@ -28,9 +28,9 @@ const (
 	additiveRaise = 0.25
 	// A raise is useful if goodput rises by this part of it.
 	usefulGain = 0.25
-	// After a useless raise, the limit decays for holdIntervals, unless goodput falls below holdTolerance of what it was.
-	holdIntervals        = 8
-	holdTolerance        = 0.9
+	// After a useless raise, the limit decays for backoffIntervals, unless goodput falls below backoffTolerance of what it was.
+	backoffIntervals     = 8
+	backoffTolerance     = 0.9
 	decayFactor          = 0.95
 	queueMemoryIntervals = 4
 	// peakDecay is how fast the highest recent goodput and queue are forgotten, per interval.
@@ -77,11 +77,11 @@ type Limit struct {
 	// isSettling skips the interval in which new streams shake hands and go through slow start.
 	isSettling bool
 	// raiseFactor is that of a raise that has not been judged yet, or zero.
-	raiseFactor float64
-	holdCount   int // intervals
+	raiseFactor  float64
+	backoffCount int // intervals
 	// queueMemory counts down the intervals in which a recent queue explains a useless raise: other clients rose too.
 	queueMemory int
-	// referenceGoodput is the goodput before the raise, or at the start of the hold.
+	// referenceGoodput is the goodput before the raise, or at the start of the backoff.
 	referenceGoodput float64
 }
 
@@ -145,12 +145,12 @@ func (l *Limit) Update(measured Interval) {
 		l.value = max(maxRaise*l.value, min(l.getInitialStreams(), l.countStreams(goodput, minQueuedWindow)))
 	case measured.IsEnding && l.intervalCount <= startupIntervals:
 	case raiseFactor > 0 && l.queueMemory == 0 && goodput < l.referenceGoodput*(1+usefulGain*(raiseFactor-1)):
-		if goodput >= holdTolerance*l.referenceGoodput { // otherwise the path has changed, and the raise may have been right
+		if goodput >= backoffTolerance*l.referenceGoodput { // otherwise the path has changed, and the raise may have been right
 			l.value = max(l.value/math.Sqrt(raiseFactor), l.baseStreams)
 		}
-		l.hasFoundCapacity, l.holdCount, l.referenceGoodput, l.peakGoodput = true, holdIntervals, goodput, goodput
-	case l.holdCount > 0 && goodput >= holdTolerance*l.referenceGoodput:
-		l.holdCount--
+		l.hasFoundCapacity, l.backoffCount, l.referenceGoodput, l.peakGoodput = true, backoffIntervals, goodput, goodput
+	case l.backoffCount > 0 && goodput >= backoffTolerance*l.referenceGoodput:
+		l.backoffCount--
 		l.value = max(decayFactor*l.value, l.baseStreams)
 	default:
 		l.raise(goodput)
@@ -166,7 +166,7 @@ func (l *Limit) isFull(queueDelay time.Duration) bool {
 func (l *Limit) yieldToQueue() {
 	share := max(l.getInitialStreams(), l.countStreams(l.peakGoodput, maxWindow))
 	l.value = min(max(decayFactor*l.value, share), l.countStreams(l.peakGoodput, minQueuedWindow))
-	l.hasFoundCapacity, l.holdCount, l.queueMemory = true, 0, queueMemoryIntervals
+	l.hasFoundCapacity, l.backoffCount, l.queueMemory = true, 0, queueMemoryIntervals
 }
 
 // raise aims above the recent peak. New connections are faster than old ones on a lossy path, so the
@@ -182,5 +182,5 @@ func (l *Limit) raise(goodput float64) {
 	if raised > l.value {
 		l.raiseFactor, l.referenceGoodput, l.isSettling = raised/l.value, goodput, true
 	}
-	l.value, l.holdCount = raised, 0
+	l.value, l.backoffCount = raised, 0
 }

@@ -13,7 +13,7 @@ func TestLimitKeepsItsBaseStreamsThroughAStall(t *testing.T) {
 		limit := NewLimit(baseStreams, 0)
 		limit.SetRoundTrip(time.Millisecond)
 		limit.SkipStartup()
-		for index := range activeIntervals + 5*holdIntervals {
+		for index := range activeIntervals + 5*backoffIntervals {
 			measured := Interval{MeanStreams: float64(limit.Get())}
 			if index < activeIntervals {
 				measured.Goodput = 1e9

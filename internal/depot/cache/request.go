@@ -49,7 +49,7 @@ type request struct {
 	activeFills sync.WaitGroup
 	file        fileHandle
 	buffer      *[maxRecordSize]byte
-	held        *block // the block in memory that readPart returned last, or nil
+	pinned      *block // the block in memory that readPart returned last, or nil
 	keepalives  *time.Ticker
 	// prefetchedEnd follows the last block of the current item that has been read from the disk into the page cache.
 	prefetchedEnd int
@@ -73,7 +73,7 @@ func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, response Respon
 	}
 	defer recordBuffers.Put(r.buffer)
 	defer r.file.close()
-	defer r.holdBlock(nil)
+	defer r.pinBlock(nil)
 	defer r.activeFills.Wait()
 	defer cancel()
 	for index, item := range load.Items {
@@ -161,7 +161,7 @@ func (r *request) readPart(next *part, item wire.CachedLoadItem) ([]byte, error)
 		var awaited *fill
 		if found != nil {
 			if pending, awaited = found.done, found.fill; pending == nil {
-				r.holdBlock(found)
+				r.pinBlock(found)
 			}
 		}
 		hasFailed := next.claimed != nil && next.claimed.loadedAt.IsZero()
@@ -210,13 +210,13 @@ func (r *request) prefetchRecords(file *extentFile, first blockKey, item wire.Ca
 	return r.cache.config.DiskQueue.Prefetch(requester, diskqueue.Range{Path: r.cache.getPath(file), Offset: offset, Length: end - offset})
 }
 
-// holdBlock replaces the request's reference to a block. Unless held is nil, it requires the cache's mutex.
-func (r *request) holdBlock(held *block) {
-	if held != nil {
-		held.referenceCount.Add(1)
+// pinBlock replaces the request's reference to a block. Unless pinned is nil, it requires the cache's mutex.
+func (r *request) pinBlock(pinned *block) {
+	if pinned != nil {
+		pinned.referenceCount.Add(1)
 	}
-	r.held.release()
-	r.held = held
+	r.pinned.release()
+	r.pinned = pinned
 }
 
 // waitForBlock returns when pending is closed, or when a keepalive is due. pending and its fill, awaited, may be nil.

@@ -34,8 +34,8 @@ const (
 	slowRequestCount = 2
 	// fastRequestCount saturates any disk.
 	fastRequestCount = 256
-	// maxHoldTime ends the admission of I/O that still runs, so that one unreadable sector does not block the others.
-	maxHoldTime = 5 * time.Second
+	// maxStepTime ends the admission of I/O that still runs, so that one unreadable sector does not block the others.
+	maxStepTime = 5 * time.Second
 	// ReportInterval is the period of Requester.OnWait.
 	ReportInterval = 200 * time.Millisecond
 )

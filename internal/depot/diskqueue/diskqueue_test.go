@@ -248,7 +248,7 @@ func TestDiskThatIsMostlyPausedStreamsWhileItRuns(t *testing.T) {
 		byteCount := f.startReaders(Requester{}, 30, extentSize)
 		for range cycleCount {
 			f.disk.SetSpeed(0)
-			time.Sleep(3 * maxHoldTime)
+			time.Sleep(3 * maxStepTime)
 			f.disk.SetSpeed(1)
 			time.Sleep(time.Second)
 		}
@@ -275,7 +275,7 @@ func TestBlockedRequestDelaysOthersOnlyOnce(t *testing.T) {
 		f.readers.Go(func() { assert.Error(t, f.WriteBack(Requester{}, blockedFile{ctx: f.ctx}, 0, 4*extentSize)) })
 		synctest.Wait()
 		byteCount := f.startReaders(Requester{}, 4, extentSize)
-		time.Sleep(maxHoldTime + 10*time.Second)
+		time.Sleep(maxStepTime + 10*time.Second)
 
 		require.Greater(t, computeShare(byteCount, 10*time.Second), 0.8)
 	})

@@ -98,7 +98,7 @@ func (r *request) submitTurn(releaseUser func()) error {
 			q.express.waitForEarlier()
 		}
 		releaseWindow = sync.OnceFunc(releaseWindow)
-		timer := time.AfterFunc(maxHoldTime, func() {
+		timer := time.AfterFunc(maxStepTime, func() {
 			r.hasOverdueStep.Store(true)
 			releaseWindow()
 			releaseTurn()

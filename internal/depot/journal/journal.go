@@ -177,7 +177,7 @@ func (j *Journal) Rewrite(payloads [][]byte) error {
 	if err := writeHeader(spare, 0, encodeHeader(j.generation)); err != nil {
 		return err
 	}
-	// The rewrite is committed, so a fault of the superseded file must not fail it.
+	// The rewrite is committed, so a fault of the older file must not fail it.
 	_ = writeHeader(j.files[j.active], headerCopyOffset, encodeHeader(j.generation))
 	j.active, j.end, j.replayedEnd = 1-j.active, end, 0
 	j.writeEndRecord()

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// fileCheckPageSize is the number of entries that are copied under one hold of the mutex.
+	// fileCheckPageSize is the number of entries that are copied while the mutex is locked once.
 	fileCheckPageSize = 512
 	// refreshCheckTimeout bounds the file checks of one refresh, so that a slow disk cannot
 	// make renewal time out. The background scan checks the files that were left out.

@@ -92,7 +92,7 @@ func (s *Store) rewriteMetadata() error {
 	if err != nil {
 		return err
 	}
-	// The replay only finds the generation that the new snapshot must supersede.
+	// The replay only finds the generation that the new snapshot must replace.
 	if _, err = reopened.Replay(func([]byte) error { return nil }); err == nil || errors.Is(err, journal.ErrNoSnapshot) {
 		err = reopened.Resize(s.journal.GetSize())
 	}

@@ -43,7 +43,7 @@ func (s *Store) recoverState() (err error) {
 
 func (s *Store) replayJournal() error {
 	replay := replayer{index: newIndex(), slotLimit: maxAllocations, stamp: clockStamp{machine: s.readMachineTime()}}
-	// Even a journal that is discarded is replayed, so that the next generation supersedes it.
+	// Even a journal that is discarded is replayed, so that the next generation replaces it.
 	frameCount := 0
 	damagedCount, err := s.journal.Replay(func(frame []byte) error {
 		frameCount++

@@ -60,7 +60,7 @@ func (c *catalog) ReadExtents(ctx context.Context, content exnode.ContentID, off
 
 func convertContentError(err error) error {
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		return fetch.ErrSuperseded
+		return fetch.ErrContentReplaced
 	}
 	return err
 }

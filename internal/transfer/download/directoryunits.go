@@ -164,7 +164,7 @@ func (m *mirror) compareWithRecord(ctx context.Context, delivery changefeed.Deli
 }
 
 // listUnit yields the entries that a directory unit requires. It computes the delivery's digest and result.matches,
-// and ends with [fetch.ErrSuperseded] if the directory is no longer that of delivery.
+// and ends with [fetch.ErrContentReplaced] if the directory is no longer that of delivery.
 func (m *mirror) listUnit(ctx context.Context, delivery changefeed.Delivery, includeExtents bool,
 	result *deliveryResult,
 ) iter.Seq2[exnode.ExNode, error] {
@@ -188,7 +188,7 @@ func (m *mirror) listUnit(ctx context.Context, delivery changefeed.Delivery, inc
 		current, err := m.catalog.Stat(ctx, delivery.ResolvedPath, false)
 		isSameOutput := delivery.OutputPath != "" && current.OutputPath != "" && current.LinkRevision == delivery.LinkRevision
 		if err == nil && !isSameOutput && current.Tree.Version != delivery.Tree.Version {
-			err = fetch.ErrSuperseded
+			err = fetch.ErrContentReplaced
 		}
 		if err != nil {
 			yield(exnode.ExNode{}, err)
@@ -236,9 +236,9 @@ func (m *mirror) deliverDirectory(ctx context.Context, delivery changefeed.Deliv
 	result.err = cmp.Or(context.Cause(ctx), errors.Join(result.err, staged.results.toError()))
 	switch {
 	case !m.tree.HasStaging(name): // another download has adopted it
-		result.err = fetch.ErrSuperseded
+		result.err = fetch.ErrContentReplaced
 	case errors.Is(result.err, syscall.EISDIR) || errors.Is(result.err, syscall.ENOTDIR): // another version was prefetched
-		result.err = cmp.Or(m.tree.DiscardStaging(name), fetch.ErrSuperseded)
+		result.err = cmp.Or(m.tree.DiscardStaging(name), fetch.ErrContentReplaced)
 	case result.err == nil:
 		if result.err = m.tree.PublishStaging(output); result.err == nil {
 			m.reportPublished(delivery, output, totals)

@@ -272,7 +272,7 @@ func (j *fileJob) closeFile() error {
 		defer j.partial.Close()
 		switch {
 		case j.hasSucceeded():
-		case errors.Is(j.err, fetch.ErrSuperseded) || j.transfer.discardsPartial(j.err):
+		case errors.Is(j.err, fetch.ErrContentReplaced) || j.transfer.discardsPartial(j.err):
 			j.transfer.results.addError(j.partial.Remove())
 		default:
 			j.partial.KeepForRetry()

@@ -96,7 +96,7 @@ func (e *Engine) restartSuperseded(ctx context.Context, t *treeDownload) error {
 			case entry.Unreadable:
 				t.results.addError(listing.NewUnreadableError(entry.File))
 			case restartCount == maxRestarts:
-				t.results.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
+				t.results.addError(fmt.Errorf("%q: %w", path, fetch.ErrContentReplaced))
 			default:
 				t.addEntry(ctx, e.catalog.newExNode(ctx, entry))
 			}

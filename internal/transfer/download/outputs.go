@@ -191,7 +191,7 @@ func (f *outputFollower) Prefetch(ctx context.Context, offer changefeed.Offer) {
 		return
 	}
 	// A pending file may have no parent yet.
-	if err := f.declareParents(ctx, offer.Unit); err == nil || errors.Is(err, fetch.ErrSuperseded) {
+	if err := f.declareParents(ctx, offer.Unit); err == nil || errors.Is(err, fetch.ErrContentReplaced) {
 		f.isCleanedUp = false
 		f.mirror.Prefetch(ctx, offer)
 	}

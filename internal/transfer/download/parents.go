@@ -9,7 +9,7 @@ import (
 )
 
 // declareParents looks up the directories above an output whose attributes the tree lacks, as after a restart, so that
-// none is created more open than it is in the cluster. It returns [fetch.ErrSuperseded] if one is absent or hidden.
+// none is created more open than it is in the cluster. It returns [fetch.ErrContentReplaced] if one is absent or hidden.
 func (f *outputFollower) declareParents(ctx context.Context, output string) error {
 	if err := f.restrictRootMode(ctx); err != nil {
 		return err
@@ -23,7 +23,7 @@ func (f *outputFollower) declareParents(ctx context.Context, output string) erro
 	entries, err := f.feed.StatPaths(ctx, paths)
 	for index, entry := range entries {
 		if entry.Path == "" || entry.Type != exnode.TypeDirectory {
-			err = fetch.ErrSuperseded
+			err = fetch.ErrContentReplaced
 			continue
 		}
 		entry.Path = paths[index]

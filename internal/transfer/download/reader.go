@@ -88,7 +88,7 @@ func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver fu
 	for isRetry := false; ; isRetry = true {
 		read := rangeRead{ctx: ctx, cache: r.cache, entry: &r.entry, start: offset, end: end}
 		err := read.run(deliver)
-		if !errors.Is(err, fetch.ErrSuperseded) || isRetry && read.offset == offset || !r.loadRemovedExtents(ctx, read.offset) {
+		if !errors.Is(err, fetch.ErrContentReplaced) || isRetry && read.offset == offset || !r.loadRemovedExtents(ctx, read.offset) {
 			return err
 		}
 		offset = read.offset

@@ -185,7 +185,7 @@ func TestReaderRecoversFromAnOutageAndNeverReadsAReplacement(t *testing.T) {
 
 		f.saveFile("/a", getLargeData()[1:1<<20+1], 1<<20)
 		_, err = reader.ReadAt(t.Context(), buffer, 1<<19)
-		require.ErrorIs(t, err, fetch.ErrSuperseded)
+		require.ErrorIs(t, err, fetch.ErrContentReplaced)
 	})
 }
 

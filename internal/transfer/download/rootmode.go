@@ -26,7 +26,7 @@ func CreateStateDirectory(localDirectory string) error {
 }
 
 // restrictRootMode removes the group's and others' permissions that the remote root lacks from a directory that
-// CreateStateDirectory has created. It returns [fetch.ErrSuperseded] if the remote root is absent or hidden.
+// CreateStateDirectory has created. It returns [fetch.ErrContentReplaced] if the remote root is absent or hidden.
 func (f *outputFollower) restrictRootMode(ctx context.Context) error {
 	if f.isRootModeFinal {
 		return nil
@@ -38,7 +38,7 @@ func (f *outputFollower) restrictRootMode(ctx context.Context) error {
 	}
 	entries, err := f.feed.StatPaths(ctx, []string{f.remoteRoot})
 	if err != nil || entries[0].Path == "" {
-		return cmp.Or(err, fetch.ErrSuperseded)
+		return cmp.Or(err, fetch.ErrContentReplaced)
 	}
 	info, err := os.Stat(f.localPath)
 	if err != nil {

@@ -257,7 +257,7 @@ func affectsEveryFile(err error) bool {
 
 func (t *treeDownload) recordError(remotePath string, err error) {
 	switch {
-	case errors.Is(err, fetch.ErrSuperseded):
+	case errors.Is(err, fetch.ErrContentReplaced):
 		t.results.addSuperseded(remotePath)
 	case affectsEveryFile(err), errors.Is(err, fetch.ErrCutOff):
 		t.abort(err)

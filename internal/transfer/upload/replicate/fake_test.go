@@ -28,7 +28,7 @@ const (
 	testLease       = 20 * time.Second
 	testTimeout     = time.Minute
 	testStreamCount = 8
-	testEpoch       = 7
+	testTag         = 7
 	transferTime    = 50 * time.Millisecond
 )
 
@@ -120,7 +120,7 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
 		Depots: fakeClient{f, host{"site-0", "client"}}, Candidates: f.candidates,
-		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
+		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Tag: testTag, Timeout: testTimeout,
 		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxRate: f.maxRate, MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
 		GetRemainingBytes: func() int64 { return 0 },
 		OnSent: func(sentBytes, repeatedBytes int64) {
@@ -513,7 +513,7 @@ func (f *fakeDepots) requireReplicated(t *testing.T, job *Job) {
 		}
 		sites := map[exnode.Site]bool{}
 		for _, replica := range extent.Replicas {
-			key := replica.Seed.DeriveManageKey(testEpoch, job.Path, extent.Offset)
+			key := replica.Seed.DeriveManageKey(testTag, job.Path, extent.Offset)
 			require.True(t, f.hasAllocation(replica.Depot.Depot, key.ReadKey(), extent.Digest), "offset %d", extent.Offset)
 			sites[replica.Depot.Site] = true
 		}

@@ -33,7 +33,7 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 	h.ctx, h.cancel = context.WithCancel(depotclient.WithQueueHandler(s.ctx, func() { s.recordQueued(b, h) }))
 	for _, extent := range h.extents {
 		seed := exnode.NewKeySeed()
-		h.replicas = append(h.replicas, Replica{Depot: s.known[h.target.ID], Seed: seed, Key: seed.DeriveManageKey(s.config.Epoch, extent.job.Path, extent.Offset)})
+		h.replicas = append(h.replicas, Replica{Depot: s.known[h.target.ID], Seed: seed, Key: seed.DeriveManageKey(s.config.Tag, extent.job.Path, extent.Offset)})
 	}
 	s.leases.startRefreshing(h.replicas)
 	s.pool.StartTransfer(h.target.ID, b.byteCount)
@@ -63,7 +63,7 @@ func (s *Scheduler) computeStallTimeout(b *batch) time.Duration {
 // prepareStore requires s.mutex, and returns a function that must run without it.
 func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
 	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
-	request := depotclient.StoreRequest{Target: h.target.Depot, Tag: s.config.Epoch, StallTimeout: stallTimeout}
+	request := depotclient.StoreRequest{Target: h.target.Depot, Tag: s.config.Tag, StallTimeout: stallTimeout}
 	request.Coordinator, request.OnLoad = h.target.Coordinator, func(load *pb.DepotLoad) { s.recordLoad(h, load) }
 	request.IsLocal = h.isLocal
 	request.OnProgress = func(progress *pb.DepotProgress) {
@@ -91,7 +91,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 
 // prepareFill requires s.mutex, and returns a function that must run without it.
 func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
-	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, IsLocal: h.isLocal, Coordinator: h.target.Coordinator}
+	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Tag, IsLocal: h.isLocal, Coordinator: h.target.Coordinator}
 	request.MaxQueuedBytes, request.MaxUnsealedBytes = h.target.MaxQueuedBytes, h.target.MaxUnsealedBytes
 	request.StallTimeout, request.IsRelay = stallTimeout, len(b.listSites())+1 < s.countRequiredSites(b)
 	if h.isLocal && request.IsRelay {

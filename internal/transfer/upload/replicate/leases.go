@@ -22,14 +22,14 @@ type leaseRefresher struct {
 	health   *link.Health
 	requests sync.WaitGroup
 
-	mutex      sync.Mutex
-	held       map[exnode.Depot]*heldLeases
-	discarded  map[exnode.Depot][]exnode.ManageKey
-	hasOrphans map[exnode.DepotID]bool // allocations that may be neither listed nor freed
+	mutex        sync.Mutex
+	unregistered map[exnode.Depot]*depotLeases
+	discarded    map[exnode.Depot][]exnode.ManageKey
+	hasOrphans   map[exnode.DepotID]bool // allocations that may be neither listed nor freed
 }
 
-// heldLeases are the unregistered allocations on one depot, which are refreshed together.
-type heldLeases struct {
+// depotLeases are the unregistered allocations on one depot, which are refreshed together.
+type depotLeases struct {
 	keys      map[exnode.ManageKey]struct{}
 	maxLease  time.Duration
 	refreshAt time.Time
@@ -38,7 +38,7 @@ type heldLeases struct {
 func newLeaseRefresher(client DepotClient, health *link.Health) *leaseRefresher {
 	return &leaseRefresher{
 		client: client, health: health,
-		held: map[exnode.Depot]*heldLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
+		unregistered: map[exnode.Depot]*depotLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
 	}
 }
 
@@ -48,11 +48,11 @@ func (r *leaseRefresher) startRefreshing(replicas []Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
-		leases := r.held[replica.Depot.Depot]
+		leases := r.unregistered[replica.Depot.Depot]
 		if leases == nil {
 			maxLease := replica.Depot.MaxLease
-			leases = &heldLeases{keys: map[exnode.ManageKey]struct{}{}, maxLease: maxLease, refreshAt: time.Now().Add(maxLease / 4)}
-			r.held[replica.Depot.Depot] = leases
+			leases = &depotLeases{keys: map[exnode.ManageKey]struct{}{}, maxLease: maxLease, refreshAt: time.Now().Add(maxLease / 4)}
+			r.unregistered[replica.Depot.Depot] = leases
 		}
 		leases.keys[replica.Key] = struct{}{}
 	}
@@ -62,10 +62,10 @@ func (r *leaseRefresher) stopRefreshing(replicas []Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
-		if leases := r.held[replica.Depot.Depot]; leases != nil {
+		if leases := r.unregistered[replica.Depot.Depot]; leases != nil {
 			delete(leases.keys, replica.Key)
 			if len(leases.keys) == 0 {
-				delete(r.held, replica.Depot.Depot)
+				delete(r.unregistered, replica.Depot.Depot)
 			}
 		}
 	}
@@ -86,7 +86,7 @@ func (r *leaseRefresher) discard(replicas []Replica) {
 func (r *leaseRefresher) sendDueRequests(ctx context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for depot, leases := range r.held {
+	for depot, leases := range r.unregistered {
 		if time.Now().Before(leases.refreshAt) {
 			continue
 		}

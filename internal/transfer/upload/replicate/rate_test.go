@@ -10,7 +10,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-func TestRateLimitHolds(t *testing.T) {
+func TestRateLimitIsKept(t *testing.T) {
 	for _, test := range []struct {
 		maxRate, extentSize int64
 		extentCount         int

@@ -38,8 +38,8 @@ type Config struct {
 	Candidates []placement.Candidate
 	Policy     exnode.Policy
 	WriterSite exnode.Site
-	// Epoch is the upload's epoch: an input of the manage keys, and the tag of the allocations.
-	Epoch uint64
+	// Tag identifies this attempt of the upload. It is an input of the manage keys, and the tag of the allocations.
+	Tag uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
@@ -90,7 +90,7 @@ type Scheduler struct {
 func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
-		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
+		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Tag, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
 		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant},
 		streams:     streamCounts{byDepot: map[exnode.DepotID]int{}},
 		slowSites:   map[exnode.Site]*probation{},

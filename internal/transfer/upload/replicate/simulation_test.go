@@ -98,7 +98,7 @@ func (c collaboration) newDepots() *fakeDepots {
 }
 
 // saveRun saves byteCount bytes from writer, in the extents of files of 256 MiB. Their bytes are never read.
-func (f *fakeDepots) saveRun(t *testing.T, writer host, epoch uint64, byteCount int64, onProgress func(int64)) {
+func (f *fakeDepots) saveRun(t *testing.T, writer host, tag uint64, byteCount int64, onProgress func(int64)) {
 	site := writer.site
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(byteCount)
@@ -110,7 +110,7 @@ func (f *fakeDepots) saveRun(t *testing.T, writer host, epoch uint64, byteCount 
 	})
 	scheduler := Start(t.Context(), Config{
 		Depots: fakeClient{f, writer}, Candidates: f.candidates, Network: network, Policy: exnode.Policy{MinReplicas: 3}, WriterSite: site,
-		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load,
+		Tag: tag, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load,
 		OnSent: func(sentBytes, _ int64) { f.sentBytes.Add(sentBytes) },
 	})
 	defer scheduler.Close()

@@ -161,7 +161,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
 		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(s.depots),
-		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
+		WriterSite: cluster.Site, Tag: s.token.GetEpoch(), Timeout: cluster.Timeout,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            s.addSentBytes,
 	}}
