@@ -81,13 +81,10 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 		}
 		var err error
 		if h.target, err = s.chooseTarget(b, now); err == nil {
-			if b.hasData() && now.Before(s.lacksFillUntil[h.target.ID]) {
-				h = &hop{method: methodStore, target: h.target}
-			}
 			if h.method != methodPull {
 				s.isPushingLocally = h.target.Site == s.config.WriterSite
 			}
-			if h.method == methodStore && !s.mayStore(b.byteCount) {
+			if h.method == methodStore && !s.mayStore(b.byteCount) { // which depends on isPushingLocally
 				return
 			}
 			s.startHop(b, h, now)

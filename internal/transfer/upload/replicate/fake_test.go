@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -41,7 +40,6 @@ type fault struct {
 	// blocksOutbound makes every connection that the depot opens time out, as a firewall does.
 	blocksOutbound bool
 	dropsWrites    bool // the connection of each write is dead
-	lacksFill      bool // as in an earlier release
 }
 
 var paused = fault{silence: 1000 * time.Hour}
@@ -436,8 +434,6 @@ func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (
 	switch {
 	case err != nil:
 		return nil, err
-	case current.lacksFill:
-		return nil, connect.NewError(connect.CodeUnimplemented, depotclient.ErrUnreachable)
 	case current.itemErr != nil:
 		return slices.Repeat([]depotclient.FillResult{{Err: current.itemErr}}, len(request.Items)), nil
 	}

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/statistics"
@@ -22,8 +19,6 @@ const (
 	// failureAvoidance applies to a depot that answers this client, but is full or fails with other nodes. It doubles
 	// if that recurs. The first period is short, because the only alternative may be a slow site.
 	failureAvoidance = 4 * time.Second
-	// fillRetryInterval is how long a depot of a release without Fill gets only stores, and only if there are too few others.
-	fillRetryInterval = time.Minute
 )
 
 // The methods in this file require s.mutex.
@@ -138,10 +133,6 @@ func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 func (s *Scheduler) recordFailure(b *batch, h *hop, err error) {
 	b.lastErr = err
 	switch {
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		b.lastErr = fmt.Errorf("depot %s at site %s must be upgraded before it can copy from other depots", h.target.Address, h.target.Site)
-		s.lacksFillUntil[h.target.ID], b.nextOfferAt = time.Now().Add(fillRetryInterval), h.startedAt.Add(tickInterval)
-		s.health.Avoid(h.target.ID, fillRetryInterval)
 	case errors.Is(err, depotclient.ErrNoSpace):
 		s.health.Avoid(h.target.ID, failureAvoidance)
 		s.suspectDepot(h.target.Depot, err)

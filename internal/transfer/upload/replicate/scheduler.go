@@ -60,18 +60,17 @@ type Scheduler struct {
 	health     *link.Health
 
 	// mutex guards the fields below.
-	mutex          sync.Mutex
-	queue          []*Extent // in no batch yet, oldest first
-	batches        []*batch  // open, oldest first
-	streams        streamCounts
-	batchLimit     int64 // bytes; lets tiny depots fill evenly
-	pool           *placement.Pool
-	known          map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
-	isSurveying    map[exnode.DepotID]bool
-	lacksFillUntil map[exnode.DepotID]time.Time
-	slowSites      map[exnode.Site]*probation
-	trial          directTrial
-	endedRates     []endedRate
+	mutex       sync.Mutex
+	queue       []*Extent // in no batch yet, oldest first
+	batches     []*batch  // open, oldest first
+	streams     streamCounts
+	batchLimit  int64 // bytes; lets tiny depots fill evenly
+	pool        *placement.Pool
+	known       map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
+	isSurveying map[exnode.DepotID]bool
+	slowSites   map[exnode.Site]*probation
+	trial       directTrial
+	endedRates  []endedRate
 	// goodput measures the bytes that leave the writer's site, and pushed those that the client sends.
 	goodput, pushed placement.RateMeter
 	// diskWindowBytes bounds the size of the open batches. It is zero while the disks are no limit.
@@ -94,7 +93,7 @@ func Start(ctx context.Context, config Config) *Scheduler {
 		known: map[exnode.DepotID]*placement.Candidate{}, pushed: placement.RateMeter{TimeConstant: goodputTimeConstant},
 		streams:     streamCounts{byDepot: map[exnode.DepotID]int{}},
 		slowSites:   map[exnode.Site]*probation{},
-		isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
+		isSurveying: map[exnode.DepotID]bool{},
 	}
 	s.UpdateCandidates(config.Candidates)
 	s.isPushingLocally = slices.ContainsFunc(config.Candidates, func(c placement.Candidate) bool { return c.Site == config.WriterSite })

@@ -320,18 +320,6 @@ func TestWriteOnADeadConnectionIsRepeatedAtAnIrreplaceableDepot(t *testing.T) {
 	})
 }
 
-func TestDepotsWithoutFillTakeDataButNoCopies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		depots := newFakeDepots(3, 1)
-		depots.setFault(fault{lacksFill: true}, 0, 1)
-		scheduler, job := depots.startScheduler(t), newRandomJob(2, 2*MaxBatchBytes)
-		require.Less(t, depots.mustRunJob(t, scheduler, job), time.Second)
-		stored := job.Extents[0]
-		_, err := runJob(t, scheduler, &Job{Path: "/copy", Extents: []*Extent{{Length: stored.Length, Digest: stored.Digest, Sources: stored.Sources}}})
-		require.ErrorContains(t, err, "must be upgraded")
-	})
-}
-
 func TestEveryExtentGetsALongLease(t *testing.T) {
 	for range 40 { // the order of a site's depots depends on their random IDs
 		synctest.Test(t, func(t *testing.T) {
