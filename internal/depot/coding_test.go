@@ -193,7 +193,7 @@ func TestInvalidEncodedBodyStoresNothing(t *testing.T) {
 	require.Contains(t, sendBody(compression.Coding, decodedLength-1, encoded.Bytes()), "decodes to more bytes")
 	require.Contains(t, sendBody(compression.Coding, decodedLength, encoded.Bytes()[:encoded.Len()-1]), "unexpected EOF")
 	require.Contains(t, sendBody(compression.Coding, decodedLength, bytes.Repeat([]byte{1}, 100)), "frame's decoded length")
-	f.waitUntilUsedBytes(0, 0)
+	f.waitUntilUsedBytes(0)
 	sendBody(compression.Coding, decodedLength, encoded.Bytes())
-	f.waitUntilUsedBytes(0, exnode.BlockSize)
+	f.waitUntilUsedBytes(exnode.BlockSize)
 }

@@ -53,7 +53,7 @@ func (f *EpochFence) GetLiveEpoch() uint64 {
 	return f.liveEpoch
 }
 
-// checkRequest admits a request that names no epoch, as those of users and of earlier releases.
+// checkRequest admits a request that names no epoch, as those of users do.
 func (f *EpochFence) checkRequest(request *http.Request, maxLease time.Duration) error {
 	epoch, err := strconv.ParseUint(request.Header.Get(wire.EpochHeader), 10, 64)
 	if isFenced := err == nil && slices.Contains(fencedProcedures, request.URL.Path); !isFenced {

@@ -139,11 +139,11 @@ func TestUnfinishedFillReturnsItsSpace(t *testing.T) {
 	require.EqualValues(t, largeLength, f.depots[0].GetStatus().UsedBytes)
 	cancel()
 	require.ErrorIs(t, <-done, context.Canceled)
-	f.waitUntilUsedBytes(0, 0)
+	f.waitUntilUsedBytes(0)
 
 	request.IdleTimeout = time.Millisecond
 	require.ErrorIs(t, <-f.startFill(t.Context(), request), depotclient.ErrIncomplete)
-	f.waitUntilUsedBytes(0, 0)
+	f.waitUntilUsedBytes(0)
 }
 
 func TestFillIsRefusedWhileTheQueueIsLongerThanItAllows(t *testing.T) {

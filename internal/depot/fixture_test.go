@@ -155,9 +155,9 @@ func (f *fixture) probeExtent(depotIndex int, extent testExtent) depotclient.All
 	return allocations[0]
 }
 
-func (f *fixture) waitUntilUsedBytes(depotIndex int, expected int64) {
+func (f *fixture) waitUntilUsedBytes(expected int64) {
 	f.t.Helper()
-	require.Eventually(f.t, func() bool { return f.depots[depotIndex].GetStatus().UsedBytes == expected }, longTimeout, time.Millisecond)
+	require.Eventually(f.t, func() bool { return f.depots[0].GetStatus().UsedBytes == expected }, longTimeout, time.Millisecond)
 }
 
 // callbackReader is an empty reader that runs a function when it is reached.

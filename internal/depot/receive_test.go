@@ -50,7 +50,7 @@ func TestCrashedDepotIsUnreachableAndKeepsNoPartialCopy(t *testing.T) {
 	extents := f.generateExtents(4<<20, smallLength)
 	request := f.buildStoreRequest(extents)
 	interruptBody(&request.Items[0], func() {
-		f.waitUntilUsedBytes(0, 4<<20)
+		f.waitUntilUsedBytes(4 << 20)
 		f.depots[0].Stop()
 	})
 	// The second request finds the depot already down.
@@ -69,7 +69,7 @@ func TestPausedDepotStallsAStore(t *testing.T) {
 	interruptBody(&request.Items[0], f.depots[0].Pause)
 	require.ErrorIs(t, f.sendStoreRequest(request)[0].Err, depotclient.ErrStalled)
 	f.depots[0].Resume()
-	f.waitUntilUsedBytes(0, 0)
+	f.waitUntilUsedBytes(0)
 }
 
 func TestSlowBodyIsNotChargedToDepotOrLease(t *testing.T) {
@@ -185,9 +185,9 @@ func TestCallerFailureIsNotChargedToDepot(t *testing.T) {
 		{io.ErrUnexpectedEOF, func(item *depotclient.StoreItem) { item.Length++ }},
 		{context.Canceled, func(item *depotclient.StoreItem) {
 			interruptBody(item, func() {
-				f.waitUntilUsedBytes(0, item.Length)
+				f.waitUntilUsedBytes(item.Length)
 				cancel()
-				f.waitUntilUsedBytes(0, 0)
+				f.waitUntilUsedBytes(0)
 			})
 		}},
 	} {
@@ -196,6 +196,6 @@ func TestCallerFailureIsNotChargedToDepot(t *testing.T) {
 		results, err := f.client.Store(ctx, request)
 		require.Equal(t, test.expected, err)
 		require.ErrorIs(t, results[0].Err, depotclient.ErrUnknown)
-		f.waitUntilUsedBytes(0, 0)
+		f.waitUntilUsedBytes(0)
 	}
 }

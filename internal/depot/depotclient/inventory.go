@@ -14,10 +14,9 @@ import (
 
 // InventoryItem is a stored allocation, as its depot describes it.
 type InventoryItem struct {
-	ID     exnode.AllocationID
-	Digest exnode.Digest
-	Length int64
-	// Tag and LeaseRemaining are zero if the depot is too old to report them.
+	ID             exnode.AllocationID
+	Digest         exnode.Digest
+	Length         int64
 	Tag            uint64
 	LeaseRemaining time.Duration
 }
