@@ -9,12 +9,12 @@ import (
 )
 
 // decodeAnnouncedExtents returns the extents that an update passes to followers before their replicas are sealed. Only the
-// change log has them. Their keys derive from the upload's epoch, so they name no allocation of another upload.
+// change log has them. Their keys derive from the upload's generation, so they name no allocation of another upload.
 func (s *fileSaver) decodeAnnouncedExtents(update *pb.FileUpdate) ([]Extent, error) {
 	if len(update.GetAnnouncedExtents()) == 0 {
 		return nil, nil
 	}
-	extents, err := decodeStoredExtents(&pb.FileUpdate{Path: update.GetPath(), Extents: update.GetAnnouncedExtents()}, s.upload.Epoch)
+	extents, err := decodeStoredExtents(&pb.FileUpdate{Path: update.GetPath(), Extents: update.GetAnnouncedExtents()}, s.upload.Generation)
 	for _, extent := range extents {
 		for index, replica := range extent.Replicas {
 			if _, isKnown := s.depots.Get(replica.Depot); !isKnown {

@@ -188,7 +188,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if err := t.beginCommand(command); err != nil {
 		return nil, err
 	}
-	result, err = t.executeWithinBudget(countPricedRows(command, len(entry.Command)), func() (result *pb.CommandResult, err error) {
+	result, err = t.executeWithinBudget(countPricedRows(len(entry.Command), isBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
 		if result, err = t.executeCommand(command); err == nil {
 			err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
 		}

@@ -65,7 +65,7 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if err != nil {
 		return nil, cmp.Or(c.confirmAbsence(ctx, command, err), err)
 	}
-	return result, c.waitForLeaseHolders(ctx, command, Revision(result.GetRevision()), confirmedPath)
+	return result, c.waitForCaches(ctx, command, Revision(result.GetRevision()), confirmedPath)
 }
 
 func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {

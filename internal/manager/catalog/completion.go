@@ -36,8 +36,8 @@ func countCommitted(response *pb.SaveFilesResponse) (commitCount uint32) {
 	return commitCount
 }
 
-// closeEndedEpoch handles the CloseUpload of a client whose epoch has already ended, as by a completion or a move.
-func (t *transaction) closeEndedEpoch(request *pb.CloseUploadRequest) (err error) {
+// closeEndedGeneration handles the CloseUpload of a client whose generation has already ended, as by a completion or a move.
+func (t *transaction) closeEndedGeneration(request *pb.CloseUploadRequest) (err error) {
 	if len(request.GetOrphanDepotNumbers()) > 0 && !t.isFormat1Command {
 		err = t.enqueueOrphansIfEnded(request.GetOrphanDepotNumbers(), request.GetToken().GetEpoch())
 	}
@@ -47,15 +47,15 @@ func (t *transaction) closeEndedEpoch(request *pb.CloseUploadRequest) (err error
 	return err
 }
 
-// enqueueOrphansIfEnded ignores an epoch that is, or may become, that of an open upload.
-func (t *transaction) enqueueOrphansIfEnded(depotNumbers []uint32, epoch uint64) error {
+// enqueueOrphansIfEnded ignores a generation that is, or may become, that of an open upload.
+func (t *transaction) enqueueOrphansIfEnded(depotNumbers []uint32, generation uint64) error {
 	for upload, err := range t.ScanUploads() {
-		if err != nil || upload.Epoch == epoch {
+		if err != nil || upload.Generation == generation {
 			return err
 		}
 	}
-	if epoch != 0 && epoch < uint64(t.revision) {
-		t.enqueueOrphansOn(depotNumbers, epoch)
+	if generation != 0 && generation < uint64(t.revision) {
+		t.enqueueOrphansOn(depotNumbers, generation)
 	}
 	return nil
 }

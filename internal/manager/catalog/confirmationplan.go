@@ -129,7 +129,7 @@ func (r *reader) PlanRepeatedSaveFiles(request *pb.SaveFilesRequest) *Confirmati
 }
 
 func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
-	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
+	extents, _ := decodeStoredExtents(update, upload.Generation) // the state machine reports invalid extents
 	if commit := update.GetCommit(); commit.GetPrefixLength() > 0 {
 		if err := plan.addContent(exnode.ContentID(commit.GetPrefixContentId()), r.scanPrefix(commit), nil); err != nil {
 			return err

@@ -186,7 +186,7 @@ func (t *transaction) confirmName(upload Upload, directory Entry, name string) e
 			return err
 		}
 	}
-	return t.visitMarksWithName(directory, name, func(id markID, record *pb.MarkRecord) error {
+	return t.visitMarksWithName(markedDirectory{directory.Directory, directory.Path}, name, func(id markID, record *pb.MarkRecord) error {
 		switch {
 		case string(record.GetFileName()) == name && name != "" && upload.isTree() && upload.SendsDeclarations:
 			t.recordChange(Change{Kind: UploadChanged, Path: directory.Path})

@@ -67,7 +67,7 @@ func (t *transaction) revokeDevice(user *pb.Principal, name string) error {
 	user.Devices = ListDevices(user)
 	device := findDevice(user, name)
 	switch {
-	case !t.access.IsOwner(user.GetName()):
+	case !t.mayModify(user.GetName()):
 		return reject(connect.CodePermissionDenied, "%s may not revoke a device of %s", t.caller.GetName(), user.GetName())
 	case device == nil:
 		return reject(connect.CodeNotFound, "%s has no device named %q", user.GetName(), name)

@@ -300,11 +300,17 @@ func (d *Directory) applyChange(change *treeChange, revision Revision) {
 	d.hasNoOnlyCopy = d.hasNoOnlyCopy && !change.hasOnlyCopy
 }
 
-func (t *transaction) flushDirectories() error {
+// flushTrees ends a command. It writes what the command has left in memory of the trees that it has changed.
+func (t *transaction) flushTrees() error {
 	if err := t.propagateChanges(); err != nil {
 		return err
 	}
 	t.unpublishChangedOutputs()
+	return t.flushDirectories()
+}
+
+// flushDirectories writes the records of the changed directories. It must follow the last propagateChanges.
+func (t *transaction) flushDirectories() error {
 	for _, id := range slices.Sorted(maps.Keys(t.changedDirectories)) {
 		directory := t.changedDirectories[id]
 		if directory == nil {

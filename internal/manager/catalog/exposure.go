@@ -162,11 +162,11 @@ func (t *transaction) recordFormerAncestors(upload Upload) error {
 	return nil
 }
 
-// recordSupersededAncestors gives a new upload the protection of each private directory
+// recordTakenAncestors gives a new upload the protection of each private directory
 // that the caller had at or above its root, and whose path an excluded user has taken since.
-func (t *transaction) recordSupersededAncestors(upload *Upload) error {
+func (t *transaction) recordTakenAncestors(upload *Upload) error {
 	deepest, err := t.access.findDeepestEntry(upload.Root, false)
-	protections, listErr := t.access.listSupersededProtections(cmp.Or(deepest.self, deepest.above))
+	protections, listErr := t.access.listTakenPathProtections(cmp.Or(deepest.self, deepest.above))
 	for _, next := range protections {
 		upload.addFormerProtection(next)
 	}
@@ -270,7 +270,7 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 	}
 	var former []protection
 	if !t.predatesFormat(4) { // an upload of the gateway or of Python has the root "/"
-		if former, err = t.access.listSupersededProtections(parent.self); err != nil {
+		if former, err = t.access.listTakenPathProtections(parent.self); err != nil {
 			return entry, err
 		}
 	}

@@ -37,6 +37,9 @@ type markIndex struct {
 	changedUploads []UploadID
 }
 
+// expectUpdates takes the updates of a SaveFiles command, before it executes them.
+func (t *transaction) expectUpdates(updates []*pb.FileUpdate) { t.markIndexes.updates = updates }
+
 func (m *markIndexes) listNames(directoryPath string) []string {
 	if m.namesByPath == nil {
 		m.namesByPath = map[string][]string{}
@@ -57,22 +60,18 @@ func (m *markIndexes) listNames(directoryPath string) []string {
 	return slices.Compact(names)
 }
 
-// recordWrite keeps the indexes current.
-func (m *markIndexes) recordWrite(rowKey key) {
-	if len(m.byDirectory) == 0 || rowKey[0] != tableMark && rowKey[0] != tableFormat4Missing {
-		return
-	}
-	upload, directory := UploadID(decodeInt64(rowKey[1:])), DirectoryID(decodeInt64(rowKey[len(encodeMarkPrefix(0)):]))
-	if index := m.byDirectory[directory]; index != nil {
-		if position, found := slices.BinarySearch(index.changedUploads, upload); !found {
-			index.changedUploads = slices.Insert(index.changedUploads, position, upload)
+// recordChange keeps the indexes current. It follows the creation of a mark, and each addition to its missing names.
+func (m *markIndexes) recordChange(id markID) {
+	if index := m.byDirectory[id.directory]; index != nil {
+		if position, found := slices.BinarySearch(index.changedUploads, id.upload); !found {
+			index.changedUploads = slices.Insert(index.changedUploads, position, id.upload)
 		}
 	}
 }
 
 // selectFormat4Uploads takes all unindexed uploads that have marked parent, in order.
 // It omits some of those for which name is neither a missing name nor the file name.
-func (t *transaction) selectFormat4Uploads(parent Entry, name string, unindexed []UploadID) ([]UploadID, error) {
+func (t *transaction) selectFormat4Uploads(parent markedDirectory, name string, unindexed []UploadID) ([]UploadID, error) {
 	if len(unindexed) < minIndexedMarks {
 		return unindexed, nil
 	}
@@ -90,15 +89,15 @@ func (t *transaction) selectFormat4Uploads(parent Entry, name string, unindexed 
 	return slices.Compact(uploads), nil
 }
 
-func (t *transaction) getMarkIndex(directory Entry, unindexed []UploadID) (*markIndex, error) {
-	if index := t.markIndexes.byDirectory[directory.Directory]; index != nil {
+func (t *transaction) getMarkIndex(directory markedDirectory, unindexed []UploadID) (*markIndex, error) {
+	if index := t.markIndexes.byDirectory[directory.id]; index != nil {
 		return index, nil
 	} else if t.markIndexes.byDirectory == nil {
 		t.markIndexes.byDirectory = map[DirectoryID]*markIndex{}
 	}
-	index := &markIndex{names: t.markIndexes.listNames(directory.Path), uploadsByName: map[string][]UploadID{}}
-	t.markIndexes.byDirectory[directory.Directory] = index
-	return index, t.visitMarksOf(unindexed, directory.Directory, func(id markID, record *pb.MarkRecord) (err error) {
+	index := &markIndex{names: t.markIndexes.listNames(directory.path), uploadsByName: map[string][]UploadID{}}
+	t.markIndexes.byDirectory[directory.id] = index
+	return index, t.visitMarksOf(unindexed, directory.id, func(id markID, record *pb.MarkRecord) (err error) {
 		var names []string
 		if record.GetMissingCount() > 0 {
 			names, err = t.selectMissingNames(id, index.names)

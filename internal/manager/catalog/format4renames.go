@@ -82,7 +82,7 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 	if err := cmp.Or(s.checkDetachable(entry), s.reviewMarks(entry.parent)); err != nil {
 		return err
 	}
-	if isPreserved, err := s.mayHoldOnlyCopy(entry); err != nil {
+	if isPreserved, err := s.mayContainOnlyCopy(entry); err != nil {
 		return err
 	} else if isPreserved {
 		return s.moveToNumberedName(entry)
@@ -94,7 +94,7 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 	return s.moveToTrash(entry, true)
 }
 
-func (t *transaction) mayHoldOnlyCopy(root Entry) (bool, error) {
+func (t *transaction) mayContainOnlyCopy(root Entry) (bool, error) {
 	if !root.IsDirectory() {
 		return t.mayBeOnlyCopy(&root), nil
 	}

@@ -172,9 +172,9 @@ func (a *Access) findOwnFormerDirectory(path string) (Entry, error) {
 	directories, err := a.listFormerDirectories(path)
 	var searchable Entry // by anyone, so it counts only if the caller had no other
 	for index, former := range directories {
-		isSuperseded := slices.ContainsFunc(directories[:index], func(later Entry) bool { return later.Owner == former.Owner })
+		isReplaced := slices.ContainsFunc(directories[:index], func(later Entry) bool { return later.Owner == former.Owner })
 		switch hidesAnything := former.getProtection().hidesAnything(); {
-		case isSuperseded || !a.Permits(RightSearch, former):
+		case isReplaced || !a.Permits(RightSearch, former):
 		case former.Owner == a.user:
 			return former, err
 		case a.isMember(former.Group) && (hidesAnything || a.MayWrite(former) && !a.reader.predatesFormat(4)):

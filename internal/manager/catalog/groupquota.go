@@ -117,7 +117,7 @@ func (r *reader) sumGroupUsage(group *pb.GroupRecord, change groupBytes) (usedBy
 func (t *transaction) checkGroupQuotas() error {
 	var checked string
 	for _, share := range t.charges.groups.listShares() {
-		if share.group == checked || t.charges.groups[share] < 0 || t.access.isAdmin && share.owner != t.caller.GetName() {
+		if share.group == checked || t.charges.groups[share] < 0 || t.isAdmin() && share.owner != t.caller.GetName() {
 			continue
 		}
 		checked = share.group

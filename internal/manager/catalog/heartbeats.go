@@ -33,7 +33,7 @@ func (t *transaction) recordHeartbeats(command *pb.RecordHeartbeatsCommand) erro
 		upload, found, err := t.GetUpload(UploadID(heartbeat.GetToken().GetId()))
 		if err != nil {
 			return err
-		} else if found && upload.Epoch == heartbeat.GetToken().GetEpoch() && upload.acceptsPlainHeartbeat() {
+		} else if found && upload.Generation == heartbeat.GetToken().GetEpoch() && upload.acceptsPlainHeartbeat() {
 			upload.LastHeartbeat, upload.Progress = t.time, cmp.Or(heartbeat.GetProgress(), upload.Progress)
 			t.writeUpload(upload)
 		}

@@ -46,10 +46,10 @@ const (
 	tableGarbage      = 'g' // content -> offset up to which its extents are deleted
 	tableDepotIndex   = 'i' // depot, content, offset, manage key
 	tableUnconfirmed  = 'j' // owner whose restored modes do not apply yet
-	tableRegistration = 'k' // upload epoch, path, offset, digest -> key prefixes
+	tableRegistration = 'k' // upload generation, path, offset, digest -> key prefixes
 	tableState        = 'm' // -> StateRecord
 	tablePending      = 'n' // upload, path -> content
-	tableOrphanQueue  = 'o' // depot, upload epoch
+	tableOrphanQueue  = 'o' // depot, upload generation
 	tableResult       = 'r' // period, caller, request ID -> CommandResult
 	tableUnsettled    = 's' // content, offset
 	tableUpload       = 'u' // upload -> UploadRecord

@@ -85,14 +85,14 @@ func (r *reader) listUploadsWithName(id DirectoryID, name string) ([]UploadID, e
 }
 
 // visitMarksWithName is visitMarks, except that it may skip the marks of which name is neither a missing name nor the file name.
-func (t *transaction) visitMarksWithName(parent Entry, name string, visit func(markID, *pb.MarkRecord) error) error {
-	directory, err := t.getDirectory(parent.Directory)
+func (t *transaction) visitMarksWithName(parent markedDirectory, name string, visit func(markID, *pb.MarkRecord) error) error {
+	directory, err := t.getDirectory(parent.id)
 	if err != nil {
 		return err
 	} else if len(directory.directMarks) < minIndexedMarks {
-		return t.visitMarks(parent.Directory, visit)
+		return t.visitMarks(parent.id, visit)
 	}
-	uploads, err := t.listUploadsWithName(parent.Directory, name)
+	uploads, err := t.listUploadsWithName(parent.id, name)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (t *transaction) visitMarksWithName(parent Entry, name string, visit func(m
 	if err != nil {
 		return err
 	}
-	return t.visitMarksOf(slices.Concat(selected, uploads[len(unindexed):]), parent.Directory, visit)
+	return t.visitMarksOf(slices.Concat(selected, uploads[len(unindexed):]), parent.id, visit)
 }
 
 // listMarksWithName describes the marks of the result of listUploadsWithName.

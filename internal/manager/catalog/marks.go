@@ -208,6 +208,7 @@ func (t *transaction) setMark(id DirectoryID, upload UploadID, record *pb.MarkRe
 		}
 		directory.directMarks = slices.Insert(directory.directMarks, index, upload)
 		t.setMessage(encodeMarkKey(upload, id), record)
+		t.markIndexes.recordChange(markID{upload, id})
 		if rowKey := t.getFileUploadKey(markID{upload, id}, record); rowKey != nil {
 			t.setNewRow(rowKey, nil)
 		}

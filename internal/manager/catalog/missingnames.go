@@ -126,6 +126,7 @@ func (t *transaction) addMissingNames(id markID, names [][]byte) error {
 			}
 		}
 		t.setNewRow(t.encodeMissingKey(id, string(name)), nil)
+		t.markIndexes.recordChange(id)
 		t.countMissingName(record, len(name), 1)
 	}
 	return t.recordMissingNamesChange(id.directory)

@@ -9,36 +9,36 @@ import (
 )
 
 // An orphan is an allocation that an upload stored, and that is not listed after
-// the upload's epoch has ended. Freeing one is safe:
+// the upload's generation has ended. Freeing one is safe:
 //
-//   - A client tags its allocations with its epoch, and derives their keys from it.
-//     Only a SaveFiles command with that epoch can therefore list them.
-//   - The command that puts an epoch in the orphan queue also ends it, and epochs are
+//   - A client tags its allocations with its generation, and derives their keys from it.
+//     Only a SaveFiles command with that generation can therefore list them.
+//   - The command that puts a generation in the orphan queue also ends it, and generations are
 //     never reused. A request with an unknown outcome has either taken effect before
 //     that command, or is rejected.
 //
-// So a view that has the queue's row has every listing of the epoch that there will ever be.
+// So a view that has the queue's row has every listing of the generation that there will ever be.
 
-func encodeOrphanKey(depot DepotNumber, epoch uint64) key {
-	return newKey(tableOrphanQueue).withDepot(depot).withUint64(epoch)
+func encodeOrphanKey(depot DepotNumber, generation uint64) key {
+	return newKey(tableOrphanQueue).withDepot(depot).withUint64(generation)
 }
 
-// enqueueOrphans has every depot searched for the orphans of an epoch that the current command ends. A user's command
+// enqueueOrphans has every depot searched for the orphans of a generation that the current command ends. A user's command
 // that ends too many leaves the rest to their leases, which nothing renews, and to the reclaimer.
-func (t *transaction) enqueueOrphans(epoch uint64) {
+func (t *transaction) enqueueOrphans(generation uint64) {
 	if !t.budget.canAffordRows(2 * len(t.depots.List())) { // setRow reads and writes
 		return
 	}
 	for _, depot := range t.depots.List() {
-		t.setRow(encodeOrphanKey(depot.Number, epoch), nil)
+		t.setRow(encodeOrphanKey(depot.Number, generation), nil)
 	}
 }
 
 // enqueueOrphansOn is enqueueOrphans for the depots that a client names. It ignores unknown ones.
-func (t *transaction) enqueueOrphansOn(depotNumbers []uint32, epoch uint64) {
+func (t *transaction) enqueueOrphansOn(depotNumbers []uint32, generation uint64) {
 	for _, number := range slices.Compact(slices.Sorted(slices.Values(depotNumbers))) {
 		if depot, isKnown := t.depots.Get(DepotNumber(number)); isKnown {
-			t.setRow(encodeOrphanKey(depot.Number, epoch), nil)
+			t.setRow(encodeOrphanKey(depot.Number, generation), nil)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (r *reader) ListDepotsWithOrphans() ([]DepotNumber, error) {
 	return r.listQueuedDepots(tableOrphanQueue)
 }
 
-// ScanOrphanQueue iterates over the ended epochs that may have left orphans on a depot.
+// ScanOrphanQueue iterates over the ended generations that may have left orphans on a depot.
 func (r *reader) ScanOrphanQueue(depot DepotNumber) Scan[uint64] {
 	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableOrphanQueue).withDepot(depot)), func(suffix, _ []byte) (uint64, error) {
 		return uint64(decodeInt64(suffix[depotNumberSize:])), nil
@@ -56,28 +56,28 @@ func (r *reader) ScanOrphanQueue(depot DepotNumber) Scan[uint64] {
 }
 
 // FindOrphans returns the unlisted allocations among tagged, which a depot holds with
-// one of epochs as their tag. It returns none unless this view proves that they can
-// never be listed: it has all the epochs in the depot's queue, and is not held.
-func (r *reader) FindOrphans(depot DepotNumber, epochs []uint64, tagged []exnode.AllocationID) ([]exnode.AllocationID, error) {
+// one of generations as their tag. It returns none unless this view proves that they can
+// never be listed: it has all the generations in the depot's queue, and is not held.
+func (r *reader) FindOrphans(depot DepotNumber, generations []uint64, tagged []exnode.AllocationID) ([]exnode.AllocationID, error) {
 	if isHeld, err := r.IsHeld(); isHeld || err != nil {
 		return nil, err
 	}
-	for _, epoch := range epochs {
-		if _, isQueued, err := rowstore.Get(&r.rows, encodeOrphanKey(depot, epoch), rowstore.DecodeKeySuffix); !isQueued {
+	for _, generation := range generations {
+		if _, isQueued, err := rowstore.Get(&r.rows, encodeOrphanKey(depot, generation), rowstore.DecodeKeySuffix); !isQueued {
 			return nil, err
 		}
 	}
 	return r.SubtractListed(depot, tagged)
 }
 
-// NewEndedEpochTest returns a function that reports whether a tag is an epoch that has ended in this view.
+// NewEndedEpochTest returns a function that reports whether a tag is a generation that has ended in this view.
 func (r *reader) NewEndedEpochTest() (func(tag uint64) bool, error) {
 	isOpen := map[uint64]bool{}
 	for upload, err := range r.ScanUploads() {
 		if err != nil {
 			return nil, err
 		}
-		isOpen[upload.Epoch] = true
+		isOpen[upload.Generation] = true
 	}
 	revision := uint64(r.revision)
 	return func(tag uint64) bool { return tag != 0 && tag <= revision && !isOpen[tag] }, nil

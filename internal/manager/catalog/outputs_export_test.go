@@ -23,7 +23,7 @@ func (s *Store) CountCommandRows(command *pb.Command) (int, error) {
 	_, err := t.executeWithinBudget(maxCommandRows, func() (*pb.CommandResult, error) {
 		result, err := t.executeCommand(command)
 		if err == nil {
-			err = t.flushDirectories()
+			err = t.flushTrees()
 		}
 		return result, err
 	})

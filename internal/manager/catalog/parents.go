@@ -53,9 +53,9 @@ func (t *transaction) restrictMissingParents(destination target) error {
 	if len(destination.missingParents) == 0 || t.predatesFormat(4) {
 		return nil
 	}
-	superseded, err := t.access.withoutAdminRights().listSupersededProtections(destination.ancestor.self)
+	taken, err := t.access.withoutAdminRights().listTakenPathProtections(destination.ancestor.self)
 	if err == nil {
-		destination.missingParents[0], err = t.restrictEntry(destination.missingParents[0], destination.ancestor, superseded)
+		destination.missingParents[0], err = t.restrictEntry(destination.missingParents[0], destination.ancestor, taken)
 	}
 	return err
 }

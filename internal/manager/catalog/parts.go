@@ -70,15 +70,15 @@ func describeLateChange(part uint32, path string) string {
 }
 
 // recordPartChange precedes a change to the upload's part of an output.
-func (s *fileSaver) recordPartChange(path string) error {
-	if !s.upload.hasParts() {
+func (w *outputWriter) recordPartChange(path string) error {
+	if !w.upload.hasParts() {
 		return nil
 	}
-	whole, _, err := s.getStagedEntry(s.upload, wholeVersion, path)
-	switch part := s.upload.Run.GetPart(); {
+	whole, _, err := w.getStagedEntry(w.upload, wholeVersion, path)
+	switch part := w.upload.Run.GetPart(); {
 	case err != nil || whole.output.GetFailure() != "":
 	case partSet(whole.output.GetSealedParts()).has(part):
-		s.editOutputRecord(&whole, func(record *pb.OutputRecord) { record.Failure = describeLateChange(part, path) })
+		w.editOutputRecord(&whole, func(record *pb.OutputRecord) { record.Failure = describeLateChange(part, path) })
 	case partSet(whole.output.GetSealingParts()).has(part):
 		err = reject(connect.CodeFailedPrecondition, "part %d of %q is being sealed, and cannot change", part, path)
 	}
@@ -117,10 +117,10 @@ func (r uploadRun) countUnsealedParts(whole Entry) (count uint32) {
 }
 
 // sealPart is sealOutput for one of several parts. own is nil unless the part has staged the output.
-func (s *fileSaver) sealPart(path string, own *Entry, seal *pb.Seal) (*pb.SealResult, error) {
-	part := s.upload.Run.GetPart()
-	_, wasSealed, tombstoneErr := s.getTombstone(encodeSealedOutputKey(s.upload, path))
-	whole, hasWhole, err := s.getStagedEntry(s.upload, wholeVersion, path)
+func (w *outputWriter) sealPart(path string, own *Entry, seal *pb.Seal) (*pb.SealResult, error) {
+	part := w.upload.Run.GetPart()
+	_, wasSealed, tombstoneErr := w.getTombstone(encodeSealedOutputKey(w.upload, path))
+	whole, hasWhole, err := w.getStagedEntry(w.upload, wholeVersion, path)
 	switch err = cmp.Or(tombstoneErr, err); {
 	case err != nil:
 	case wasSealed && own != nil:
@@ -130,9 +130,9 @@ func (s *fileSaver) sealPart(path string, own *Entry, seal *pb.Seal) (*pb.SealRe
 	case whole.output.GetFailure() != "" || partSet(whole.output.GetSealedParts()).has(part):
 	case !hasWhole && own == nil:
 		failure := fmt.Sprintf("no part has %q any longer", path) // another may have just closed the run
-		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_FAILED, Failure: failure}, s.checkSealedTotals(path, nil, seal)
+		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_FAILED, Failure: failure}, w.checkSealedTotals(path, nil, seal)
 	default:
-		whole, err = s.addPart(whole, own, path, seal)
+		whole, err = w.addPart(whole, own, path, seal)
 	}
 	if request, isRequest := errors.AsType[comparisonRequest](err); isRequest {
 		return &pb.SealResult{
@@ -141,38 +141,38 @@ func (s *fileSaver) sealPart(path string, own *Entry, seal *pb.Seal) (*pb.SealRe
 	} else if err != nil {
 		return nil, err
 	}
-	return s.publishIfSealed(s.run, whole)
+	return w.publishIfSealed(w.run, whole)
 }
 
 // addPart merges own, which may be nil, into whole, which may be the zero value. It returns the new whole.
-func (s *fileSaver) addPart(whole Entry, own *Entry, path string, seal *pb.Seal) (_ Entry, err error) {
-	part := s.upload.Run.GetPart()
+func (w *outputWriter) addPart(whole Entry, own *Entry, path string, seal *pb.Seal) (_ Entry, err error) {
+	part := w.upload.Run.GetPart()
 	if !partSet(whole.output.GetSealingParts()).has(part) {
-		if err := s.checkSealedTotals(path, own, seal); err != nil {
+		if err := w.checkSealedTotals(path, own, seal); err != nil {
 			return whole, err
 		}
 	}
 	switch {
 	case own == nil:
 	case whole.Path == "":
-		whole, err = s.createWhole(*own, path)
+		whole, err = w.createWhole(*own, path)
 	default:
-		s.editOutputRecord(&whole, func(record *pb.OutputRecord) {
+		w.editOutputRecord(&whole, func(record *pb.OutputRecord) {
 			record.SealingParts = partSet(record.GetSealingParts()).with(part)
 			record.NeedsEveryPart = record.GetNeedsEveryPart() || seal.GetNeedsEveryPart()
 		})
-		mergeErr := s.mergeEntry(*own, whole, seal)
-		if whole, _, err = s.GetEntry(whole.Path); err == nil {
+		mergeErr := w.mergeEntry(*own, whole, seal)
+		if whole, _, err = w.GetEntry(whole.Path); err == nil {
 			err = mergeErr
 		}
 	}
 	if conflict, isConflict := errors.AsType[partConflict](err); isConflict {
-		s.editOutputRecord(&whole, func(record *pb.OutputRecord) { record.Failure = conflict.Error() })
+		w.editOutputRecord(&whole, func(record *pb.OutputRecord) { record.Failure = conflict.Error() })
 		return whole, nil
 	} else if err != nil {
 		return whole, err
 	}
-	s.editOutputRecord(&whole, func(record *pb.OutputRecord) {
+	w.editOutputRecord(&whole, func(record *pb.OutputRecord) {
 		record.SealedParts = partSet(record.GetSealedParts()).with(part)
 		record.HasOrdinaryPart = record.GetHasOrdinaryPart() || own == nil || !seal.GetNeedsEveryPart()
 		record.NeedsEveryPart = record.GetNeedsEveryPart() || seal.GetNeedsEveryPart()
@@ -180,21 +180,21 @@ func (s *fileSaver) addPart(whole Entry, own *Entry, path string, seal *pb.Seal)
 	if own == nil {
 		return whole, nil
 	}
-	return whole, s.deleteEmptyStagingDirectory(*own.above)
+	return whole, w.deleteEmptyStagingDirectory(*own.above)
 }
 
-func (s *fileSaver) createWhole(own Entry, path string) (Entry, error) {
-	s.saving.isStaged = true
-	destination, err := s.findTarget(exnode.FormatStagedPath(path, s.upload.formatStagingName(wholeVersion)))
+func (w *outputWriter) createWhole(own Entry, path string) (Entry, error) {
+	w.saving.isStaged = true
+	destination, err := w.findTarget(exnode.FormatStagedPath(path, w.upload.formatStagingName(wholeVersion)))
 	if err != nil {
 		return Entry{}, err
 	}
-	return s.relinkEntry(own, s.createParents(destination, 0), own.name)
+	return w.relinkEntry(own, w.createParents(destination, 0), own.name)
 }
 
 // mergeEntry deletes source once sealed has all of it.
-func (s *fileSaver) mergeEntry(source, sealed Entry, seal *pb.Seal) error {
-	isSame, isKnown, err := s.compareEntries(source, sealed)
+func (w *outputWriter) mergeEntry(source, sealed Entry, seal *pb.Seal) error {
+	isSame, isKnown, err := w.compareEntries(source, sealed)
 	if !isKnown && err == nil {
 		if seal.GetComparedContentId() != uint64(sealed.Content) {
 			return comparisonRequest{sealed}
@@ -205,33 +205,33 @@ func (s *fileSaver) mergeEntry(source, sealed Entry, seal *pb.Seal) error {
 		return err
 	} else if !isSame {
 		staged, _ := exnode.ParseStagedPath(sealed.Path)
-		return partConflict{fmt.Errorf("%q differs between part %d and another part", staged.FinalPath, s.upload.Run.GetPart())}
+		return partConflict{fmt.Errorf("%q differs between part %d and another part", staged.FinalPath, w.upload.Run.GetPart())}
 	}
 	if mode := sealed.Attributes.GetMode() &^ (0o077 &^ source.Attributes.GetMode()); mode != sealed.Attributes.GetMode() {
-		s.updateEntry(sealed, sealed.withMode(mode))
+		w.updateEntry(sealed, sealed.withMode(mode))
 	}
 	if source.IsDirectory() {
-		if err := s.mergeChildren(source, sealed, seal); err != nil {
+		if err := w.mergeChildren(source, sealed, seal); err != nil {
 			return err
 		}
 	}
-	return s.deleteEntry(source)
+	return w.deleteEntry(source)
 }
 
-func (s *fileSaver) mergeChildren(source, sealed Entry, seal *pb.Seal) error {
-	for child, err := range s.scanChildren(source, "") {
+func (w *outputWriter) mergeChildren(source, sealed Entry, seal *pb.Seal) error {
+	for child, err := range w.scanChildren(source, "") {
 		if err != nil {
 			return err
 		}
-		counterpart, found, err := s.getChild(sealed, child.name, child.IsDirectory())
-		if err = cmp.Or(err, s.checkStep()); err != nil {
+		counterpart, found, err := w.getChild(sealed, child.name, child.IsDirectory())
+		if err = cmp.Or(err, w.checkStep()); err != nil {
 			return err
 		} else if found {
-			err = s.mergeEntry(child, counterpart, seal)
+			err = w.mergeEntry(child, counterpart, seal)
 		} else {
-			_, err = s.relinkEntry(child, sealed, child.name)
+			_, err = w.relinkEntry(child, sealed, child.name)
 		}
-		if s.stepEntryCount++; err != nil { // counted afterwards, so that each step reaches the bottom of a deep tree
+		if w.stepEntryCount++; err != nil { // counted afterwards, so that each step reaches the bottom of a deep tree
 			return err
 		}
 	}

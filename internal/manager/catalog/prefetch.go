@@ -28,7 +28,7 @@ func (t *transaction) prefetchFileKeys(upload Upload, updates []*pb.FileUpdate) 
 		keys = append(keys, encodePendingKey(upload.ID, path))
 		for _, extent := range update.GetExtents() {
 			digest := extent.GetDigest()
-			keys = append(keys, encodeRegistrationPrefix(upload.Epoch, path, extent.GetOffset()).withBytes(digest[:min(len(digest), keyPrefixSize)]))
+			keys = append(keys, encodeRegistrationPrefix(upload.Generation, path, extent.GetOffset()).withBytes(digest[:min(len(digest), keyPrefixSize)]))
 		}
 		parentPath, name := splitPath(path)
 		parent, isKnown := parents[parentPath]

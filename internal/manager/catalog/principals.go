@@ -74,7 +74,7 @@ func (t *transaction) addPrincipal(principal *pb.Principal) error {
 	return nil
 }
 
-// claimName returns the principal that the holder of grant would become under name. A name
+// claimName returns the principal that the bearer of grant would become under name. A name
 // in use can be claimed only by a grant that states it, as for a user's second computer.
 func (t *transaction) claimName(name string, grant *pb.Grant) (*pb.Principal, error) {
 	subject := getGrantedIdentity(name, grant)

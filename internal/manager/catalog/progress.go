@@ -125,7 +125,7 @@ func (s *fileSaver) recordSavedEntry(entry Entry) (err error) {
 		return s.finishFile(s.upload)
 	case err == nil && s.upload.marksWhenSaving():
 		return s.markUnfinished(s.upload, directory)
-	case err == nil && s.run.isOpen(): // a file may be sent again after the closing
+	case err == nil && s.output.run.isOpen(): // a file may be sent again after the closing
 		return s.openRunDirectory(s.upload, directory)
 	default:
 		return err

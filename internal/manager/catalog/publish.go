@@ -46,6 +46,23 @@ func (t *transaction) chargeStep(entryCount int) error {
 	return err
 }
 
+// outputWriter checks and seals the outputs of one upload, during one SaveFiles command.
+type outputWriter struct {
+	*transaction
+	upload   Upload
+	run      uploadRun   // zero unless the upload has one
+	runState pb.RunState // of run, once a seal has needed it
+}
+
+// newOutputWriter reads the upload's run, if it has one.
+func (t *transaction) newOutputWriter(upload Upload) (_ *outputWriter, err error) {
+	writer := &outputWriter{transaction: t, upload: upload}
+	if upload.Run != nil {
+		writer.run, err = t.getUploadRun(upload)
+	}
+	return writer, err
+}
+
 // GetOutputPath returns the path of the outermost published output that the entry is or lies in, or "".
 func (e Entry) GetOutputPath() (path string) {
 	for entry := &e; entry != nil; entry = entry.above {
@@ -57,43 +74,43 @@ func (e Entry) GetOutputPath() (path string) {
 }
 
 // checkOutsideOutput rejects a tree upload's change to one name of a published output below its root, which would mix two versions.
-func (s *fileSaver) checkOutsideOutput(path string) error {
-	if !s.upload.isTree() || s.predatesFormat(5) || path == s.upload.Root {
+func (w *outputWriter) checkOutsideOutput(path string) error {
+	if !w.upload.isTree() || w.predatesFormat(5) || path == w.upload.Root {
 		return nil
 	}
-	parent, err := s.access.getParent(Entry{Path: path})
-	if outputPath := parent.GetOutputPath(); outputPath != "" && exnode.IsWithin(outputPath, s.upload.Root) {
+	parent, err := w.access.getParent(Entry{Path: path})
+	if outputPath := parent.GetOutputPath(); outputPath != "" && exnode.IsWithin(outputPath, w.upload.Root) {
 		return reject(connect.CodeFailedPrecondition, "%q is a published output, which the upload of a tree must replace as a whole", outputPath)
 	}
 	return err
 }
 
 // sealOutput applies a [pb.Seal].
-func (s *fileSaver) sealOutput(path string, seal *pb.Seal) (result *pb.SealResult, err error) {
-	if err := s.checkOutputPath(path); err != nil {
+func (w *outputWriter) sealOutput(path string, seal *pb.Seal) (result *pb.SealResult, err error) {
+	if err := w.checkOutputPath(path); err != nil {
 		return nil, err
 	}
-	if s.runState == pb.RunState_RUN_STATE_UNSPECIFIED {
-		if s.runState, err = s.getRunState(s.run); err != nil {
+	if w.runState == pb.RunState_RUN_STATE_UNSPECIFIED {
+		if w.runState, err = w.getRunState(w.run); err != nil {
 			return nil, err
 		}
 	}
-	if s.runState == pb.RunState_RUN_STATE_WAITING || s.runState == pb.RunState_RUN_STATE_CONTESTED {
-		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_BLOCKED, RunState: s.runState}, nil
+	if w.runState == pb.RunState_RUN_STATE_WAITING || w.runState == pb.RunState_RUN_STATE_CONTESTED {
+		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_BLOCKED, RunState: w.runState}, nil
 	}
 	var own *Entry
-	if entry, found, err := s.access.GetEntry(exnode.FormatStagedPath(path, s.upload.getStagingName())); err != nil {
+	if entry, found, err := w.access.GetEntry(exnode.FormatStagedPath(path, w.upload.getStagingName())); err != nil {
 		return nil, err
 	} else if found {
 		own = &entry
 	}
-	if err := s.checkRunAcceptsChanges(); err != nil && (own != nil || !s.run.hasSucceeded()) {
+	if err := w.checkRunAcceptsChanges(); err != nil && (own != nil || !w.run.hasSucceeded()) {
 		return nil, err
 	}
-	if s.upload.hasParts() {
-		result, err = s.sealPart(path, own, seal)
+	if w.upload.hasParts() {
+		result, err = w.sealPart(path, own, seal)
 	} else {
-		result, err = s.sealWhole(path, own, seal)
+		result, err = w.sealWhole(path, own, seal)
 	}
 	if errors.Is(err, errStepFull) {
 		return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_SEALING}, nil
@@ -102,16 +119,16 @@ func (s *fileSaver) sealOutput(path string, seal *pb.Seal) (result *pb.SealResul
 }
 
 // sealWhole is sealOutput for a lone part. own is nil unless it has staged the output.
-func (s *fileSaver) sealWhole(path string, own *Entry, seal *pb.Seal) (*pb.SealResult, error) {
-	if err := s.checkSealedTotals(path, own, seal); err != nil {
+func (w *outputWriter) sealWhole(path string, own *Entry, seal *pb.Seal) (*pb.SealResult, error) {
+	if err := w.checkSealedTotals(path, own, seal); err != nil {
 		return nil, err
 	} else if own != nil {
-		if version, err := s.getTreeVersion(*own); err != nil || seal.GetIfVersion() != 0 && version > Revision(seal.GetIfVersion()) {
+		if version, err := w.getTreeVersion(*own); err != nil || seal.GetIfVersion() != 0 && version > Revision(seal.GetIfVersion()) {
 			return nil, cmp.Or(err, reject(connect.CodeAborted, "the staged version of %q has changed since its comparison", path))
 		}
-		return s.publishOutput(*own, path, own.LinkRevision)
+		return w.publishOutput(*own, path, own.LinkRevision)
 	}
-	if published, _, err := s.access.GetEntry(path); !published.output.GetIsPublished() {
+	if published, _, err := w.access.GetEntry(path); !published.output.GetIsPublished() {
 		return nil, cmp.Or(err, reject(connect.CodeNotFound, "%q is neither staged nor published", path))
 	}
 	return &pb.SealResult{State: pb.OutputState_OUTPUT_STATE_PUBLISHED}, nil

@@ -18,17 +18,17 @@ import (
 // so that a manager that loads its state instead of applying the grants knows whether to wait them out.
 
 const (
-	maxLeaseScopes    = 64
-	maxHolderIDLength = 32
+	maxLeaseScopes   = 64
+	maxCacheIDLength = 32
 	// readLeaseHorizon is the catalog time after which a lease has certainly ended. A tick can add time that passed before the grant.
 	readLeaseHorizon = readlease.Duration + maxTickIntervals*time.Second
 )
 
 // leaseDirectories checks a request and leaves it for updateReadLeases.
 func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
-	if count, length := len(request.GetScopes()), len(request.GetHolderId()); count > maxLeaseScopes || length > maxHolderIDLength {
+	if count, length := len(request.GetScopes()), len(request.GetHolderId()); count > maxLeaseScopes || length > maxCacheIDLength {
 		return reject(connect.CodeInvalidArgument, "the request has %d scopes and a holder_id of %d bytes, the limits are %d and %d",
-			count, length, maxLeaseScopes, maxHolderIDLength)
+			count, length, maxLeaseScopes, maxCacheIDLength)
 	}
 	for _, scope := range request.GetScopes() {
 		if err := ValidatePath(string(scope.GetPath())); err != nil {
@@ -45,15 +45,15 @@ func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
 // updateReadLeases is called for each committed transaction, before any view shows it.
 func (s *Store) updateReadLeases(t *transaction) {
 	if request := t.leaseRequest; request != nil {
-		holder := readlease.Holder{User: t.caller.GetName(), ID: string(request.GetHolderId())}
+		cache := readlease.Cache{User: t.caller.GetName(), ID: string(request.GetHolderId())}
 		scopes := make([]readlease.Scope, len(request.GetScopes()))
 		for index, scope := range request.GetScopes() {
 			scopes[index] = readlease.Scope{Path: string(scope.GetPath()), IsTree: scope.GetIsTree()}
 		}
-		s.readLeases.Acknowledge(holder, request.GetAfterRevision())
-		s.readLeases.Grant(holder, scopes)
+		s.readLeases.Acknowledge(cache, request.GetAfterRevision())
+		s.readLeases.Grant(cache, scopes)
 		if request.GetRelease() {
-			s.readLeases.Release(holder)
+			s.readLeases.Release(cache)
 		}
 	}
 	var changes []readlease.Change
@@ -109,21 +109,21 @@ func (c *Catalog) confirmAbsence(ctx context.Context, command *pb.Command, rejec
 	view := c.OpenLocalView()
 	revision := view.Revision()
 	view.Close()
-	return c.waitForLeaseHolders(ctx, command, revision, string(command.GetRemove().GetPath()))
+	return c.waitForCaches(ctx, command, revision, string(command.GetRemove().GetPath()))
 }
 
-// waitForLeaseHolders delays the result of the command at revision until no client's cache can hide its changes, or earlier ones of confirmedPath.
-func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, revision Revision, confirmedPath string) error {
+// waitForCaches delays the result of the command at revision until no client's cache can hide its changes, or earlier ones of confirmedPath.
+func (c *Catalog) waitForCaches(ctx context.Context, command *pb.Command, revision Revision, confirmedPath string) error {
 	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
 		return nil
 	}
-	if err := c.store.readLeases.WaitForHolders(ctx, uint64(revision), confirmedPath); err != nil {
+	if err := c.store.readLeases.WaitForCaches(ctx, uint64(revision), confirmedPath); err != nil {
 		return wrapUnavailable(err)
 	}
 	return nil
 }
 
-// GetOldestRecall returns the earliest revision that is waiting for a lease holder of the caller of ctx, or zero.
-func (c *Catalog) GetOldestRecall(ctx context.Context, holderID []byte) Revision {
-	return Revision(c.store.readLeases.GetOldestRecall(readlease.Holder{User: GetCaller(ctx).GetName(), ID: string(holderID)}))
+// GetOldestRecall returns the earliest revision that is waiting for a cache of the caller of ctx, or zero.
+func (c *Catalog) GetOldestRecall(ctx context.Context, cacheID []byte) Revision {
+	return Revision(c.store.readLeases.GetOldestRecall(readlease.Cache{User: GetCaller(ctx).GetName(), ID: string(cacheID)}))
 }

@@ -13,21 +13,23 @@ import (
 // An allocation may be listed only once: if it were listed again after being
 // delisted, the free that is already queued would destroy a counted replica.
 //
-// A manage key is derived from an upload epoch, a path and an offset, and its
+// A manage key is derived from an upload generation, a path and an offset, and its
 // allocation has one digest. So only a registration that repeats all four can
-// name it again, and a record per such tuple, kept until the epoch ends, does the
+// name it again, and a record per such tuple, kept until the generation ends, does the
 // work of a table of all allocations. The record is a list of key prefixes.
 const keyPrefixSize = 8
 
-func encodeEpochKey(epoch uint64) key { return newKey(tableRegistration).withUint64(epoch) }
-
-func encodeRegistrationPrefix(epoch uint64, path string, offset int64) key {
-	return encodeEpochKey(epoch).withString(path).withString("\x00").withUint64(uint64(offset))
+func encodeGenerationKey(generation uint64) key {
+	return newKey(tableRegistration).withUint64(generation)
 }
 
-// deleteRegistrations deletes the records of an epoch that has ended.
-func (t *transaction) deleteRegistrations(epoch uint64) error {
-	keys := rowstore.WithPrefix(encodeEpochKey(epoch))
+func encodeRegistrationPrefix(generation uint64, path string, offset int64) key {
+	return encodeGenerationKey(generation).withString(path).withString("\x00").withUint64(uint64(offset))
+}
+
+// deleteRegistrations deletes the records of a generation that has ended.
+func (t *transaction) deleteRegistrations(generation uint64) error {
+	keys := rowstore.WithPrefix(encodeGenerationKey(generation))
 	suffixes, more, err := Collect(rowstore.ScanRange(&t.rows, keys, rowstore.DecodeKeySuffix), BatchLimit)
 	if more {
 		t.deleteRange(keys)
@@ -50,7 +52,7 @@ type registration struct {
 
 // prepareRegistrations checks extents, which are in order of offset, against
 // those already registered for content. It writes nothing.
-func (t *transaction) prepareRegistrations(epoch uint64, content *Content, extents []Extent, confirmed *confirmation) ([]registration, error) {
+func (t *transaction) prepareRegistrations(generation uint64, content *Content, extents []Extent, confirmed *confirmation) ([]registration, error) {
 	registrations := make([]registration, len(extents))
 	// Going backwards, the last registered extent that starts before the end of
 	// this one stays the same for a whole run of new extents.
@@ -65,7 +67,7 @@ func (t *transaction) prepareRegistrations(epoch uint64, content *Content, exten
 		}
 		extent.Content = content.ID
 		change := &registrations[index]
-		change.recordKey = encodeRegistrationPrefix(epoch, content.Path, extent.Offset).withBytes(extent.Digest[:keyPrefixSize])
+		change.recordKey = encodeRegistrationPrefix(generation, content.Path, extent.Offset).withBytes(extent.Digest[:keyPrefixSize])
 		if hasPrevious && previous.End() > extent.Offset {
 			if !previous.hasSameBytes(extent) {
 				return nil, reject(connect.CodeFailedPrecondition, "extent at offset %d overlaps a different one, registered at offset %d", extent.Offset, previous.Offset)

@@ -30,7 +30,7 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 	}
 	t.writeTombstone(root, "")
 	if request.GetIfRecreatable() {
-		t.holdPath(root)
+		t.reservePathTemporarily(root)
 	}
 	if request.GetPurge() {
 		err = t.purgeEntry(root)

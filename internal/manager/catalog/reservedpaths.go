@@ -20,8 +20,10 @@ var maxReservationEntries, maxReservationsPerTree = 1 << 17, 1 << 15
 
 func encodeReservedPathKey(path string) key { return newKey(tableReservedPath).withString(path) }
 
-// encodeHeldPathKey is the key of the reservation that an S3 deletion makes. It expires, and is free of charge.
-func encodeHeldPathKey(path string) key { return newKey(tableExpiring).withString("h" + path) }
+// encodeTemporaryReservationKey is the key of the reservation that an S3 deletion makes. It expires, and is free of charge.
+func encodeTemporaryReservationKey(path string) key {
+	return newKey(tableExpiring).withString("h" + path)
+}
 
 // needsReservation reports whether a directory keeps users out, or has a group, in another way than its parent.
 func (e Entry) needsReservation() bool {
@@ -42,8 +44,8 @@ func (r *reader) getReservation(path string) (*pb.TombstoneRecord, bool, error) 
 	return r.getTombstone(encodeReservedPathKey(path))
 }
 
-func (r *reader) getHeldPath(path string) (*pb.TombstoneRecord, bool, error) {
-	return rowstore.Get(&r.rows, encodeHeldPathKey(path), decodeExpiringRow[pb.TombstoneRecord])
+func (r *reader) getTemporaryReservation(path string) (*pb.TombstoneRecord, bool, error) {
+	return rowstore.Get(&r.rows, encodeTemporaryReservationKey(path), decodeExpiringRow[pb.TombstoneRecord])
 }
 
 func (t *transaction) deleteReservation(path string) error {
@@ -104,11 +106,11 @@ func (t *transaction) listProtectedSubdirectories(root Entry) (protected []Entry
 	return protected, true, nil
 }
 
-// holdPath is called for a directory that is removed only because S3 has no empty ones. Its owner may be about to save there again.
-func (t *transaction) holdPath(directory Entry) {
+// reservePathTemporarily is called for a directory that is removed only because S3 has no empty ones. Its owner may be about to save there again.
+func (t *transaction) reservePathTemporarily(directory Entry) {
 	if directory.IsDirectory() && directory.Attributes.GetMode() != sharedDirectoryMode && !t.predatesFormat(5) {
 		deadline := t.time.Add(t.settings.getTrashRetention())
-		t.setExpiringRow(encodeHeldPathKey(directory.Path), t.encodeDirectoryTombstone(directory, t.revision), deadline)
+		t.setExpiringRow(encodeTemporaryReservationKey(directory.Path), t.encodeDirectoryTombstone(directory, t.revision), deadline)
 	}
 }
 
@@ -123,8 +125,8 @@ func (t *transaction) checkNotReserved(path, owner string) error {
 		return nil
 	}
 	reserved, _, err := t.getReservation(path)
-	held, _, heldErr := t.getHeldPath(path)
-	for _, record := range []*pb.TombstoneRecord{reserved, held} {
+	temporary, _, temporaryErr := t.getTemporaryReservation(path)
+	for _, record := range []*pb.TombstoneRecord{reserved, temporary} {
 		if record == nil {
 			continue
 		} else if former := decodeFormerDirectory(record); former.Owner != owner && !t.access.mayUseReservation(former) {
@@ -134,7 +136,7 @@ func (t *transaction) checkNotReserved(path, owner string) error {
 				t.caller.GetName(), path, former.Owner, former.Attributes.GetMode()))
 		}
 	}
-	return cmp.Or(err, heldErr)
+	return cmp.Or(err, temporaryErr)
 }
 
 // reservationCheck is a transaction's state for checkTargetNotReserved.
@@ -151,8 +153,8 @@ func (t *transaction) checkTargetNotReserved(destination target, owner string) (
 		return nil
 	}
 	_, hasReserved, reservedErr := rowstore.GetFirst(&t.rows, rowstore.WithPrefix(encodeReservedPathKey(prefix)), rowstore.DecodeKeySuffix)
-	_, hasHeld, heldErr := rowstore.GetFirst(&t.rows, rowstore.WithPrefix(encodeHeldPathKey(prefix)), rowstore.DecodeKeySuffix)
-	if err = cmp.Or(reservedErr, heldErr); !hasReserved && !hasHeld {
+	_, hasTemporary, temporaryErr := rowstore.GetFirst(&t.rows, rowstore.WithPrefix(encodeTemporaryReservationKey(prefix)), rowstore.DecodeKeySuffix)
+	if err = cmp.Or(reservedErr, temporaryErr); !hasReserved && !hasTemporary {
 		if t.reservations.hasNoneBelow == nil {
 			t.reservations.hasNoneBelow = map[string]bool{}
 		}
@@ -221,7 +223,7 @@ func (t *transaction) releasePaths(request *pb.ReleasePathsRequest) (*pb.Release
 	}
 	response := &pb.ReleasePathsResponse{}
 	rowCount := 0
-	for _, encodeKey := range []func(string) key{encodeReservedPathKey, encodeHeldPathKey} {
+	for _, encodeKey := range []func(string) key{encodeReservedPathKey, encodeTemporaryReservationKey} {
 		exact := rowstore.Range{Start: encodeKey(path), End: encodeKey(path + "\x00")}
 		for _, keys := range []rowstore.Range{exact, rowstore.WithPrefix(encodeKey(exnode.DirectoryPrefix(path)))} {
 			for suffix, err := range rowstore.ScanRange(&t.rows, keys.StartAfter([]byte(cursor)), rowstore.DecodeKeySuffix) {
@@ -242,10 +244,10 @@ func (t *transaction) releasePaths(request *pb.ReleasePathsRequest) (*pb.Release
 }
 
 // releasePath takes a path at or below root. Only root itself can be released by the others who may use it.
-func (t *transaction) releasePath(path string, isHeld bool, root string, response *pb.ReleasePathsResponse) error {
+func (t *transaction) releasePath(path string, isTemporary bool, root string, response *pb.ReleasePathsResponse) error {
 	getRecord := t.getReservation
-	if isHeld {
-		getRecord = t.getHeldPath
+	if isTemporary {
+		getRecord = t.getTemporaryReservation
 	}
 	record, _, err := getRecord(path)
 	if former := decodeFormerDirectory(record); !t.access.IsOwner(former.Owner) && (path != root || !t.access.mayUseReservation(former)) {
@@ -253,8 +255,8 @@ func (t *transaction) releasePath(path string, isHeld bool, root string, respons
 		return err
 	}
 	response.ReleasedCount++
-	if isHeld {
-		t.deleteRow(encodeHeldPathKey(path))
+	if isTemporary {
+		t.deleteRow(encodeTemporaryReservationKey(path))
 		return err
 	}
 	return cmp.Or(err, t.deleteReservation(path))

@@ -24,14 +24,14 @@ func encodeUnconfirmedKey(owner string) key { return newKey(tableUnconfirmed).wi
 func decodeNothing(_, _ []byte) (struct{}, error) { return struct{}{}, nil }
 
 // HasUnconfirmedModes reports whether any owner has yet to confirm the modes of a restore.
-func (s *state) HasUnconfirmedModes() bool { return s.hasUnconfirmedModes }
+func (s *state) HasUnconfirmedModes() bool { return s.awaitsModeConfirmation }
 
 func (t *transaction) suspendModes() error {
 	principals, _, err := Collect(t.ScanPrincipals(), math.MaxInt)
 	for _, principal := range principals {
 		if !identity.Role(principal.GetRole()).IsNode() {
 			t.setRow(encodeUnconfirmedKey(principal.GetName()), nil)
-			t.hasUnconfirmedModes = true
+			t.awaitsModeConfirmation = true
 		}
 	}
 	return err
@@ -47,21 +47,21 @@ func (t *transaction) confirmModes(request *pb.ConfirmModesRequest) error {
 			return err
 		}
 		t.deleteRow(encodeUnconfirmedKey(owner))
-	case t.hasUnconfirmedModes:
+	case t.awaitsModeConfirmation:
 		t.deleteRange(keys)
 	}
-	if !t.hasUnconfirmedModes {
+	if !t.awaitsModeConfirmation {
 		return nil
 	}
 	t.recordChange(Change{Kind: TreeExposed, Path: rootPath})
 	_, hasRow, err := rowstore.GetFirst(&t.rows, keys, decodeNothing)
-	t.hasUnconfirmedModes = hasRow
+	t.awaitsModeConfirmation = hasRow
 	return err
 }
 
 // IsUnconfirmed reports whether the entries of owner are still closed to others after a restore.
 func (a *Access) IsUnconfirmed(owner string) bool {
-	if !a.reader.hasUnconfirmedModes || a.ignoresRestore {
+	if !a.reader.awaitsModeConfirmation || a.ignoresRestore {
 		return false
 	}
 	isUnconfirmed, isCached := a.unconfirmedOwners[owner]
@@ -92,7 +92,7 @@ func (a *Access) awaitsConfirmation(entry *Entry, required permission) bool {
 
 // hasUnconfirmedOwner reports whether a tree has entries that await the confirmation of another user than the caller.
 func (a *Access) hasUnconfirmedOwner(tree summary) (hasOwner bool) {
-	if a.reader.hasUnconfirmedModes {
+	if a.reader.awaitsModeConfirmation {
 		for owner := range tree.users { // it visits all, so that the count of rows does not depend on the order
 			hasOwner = owner != a.user && a.IsUnconfirmed(owner) || hasOwner
 		}

@@ -231,7 +231,7 @@ func (a *ruleApplier) planPinChange(content Content, pinIndex int) error {
 // needsAddedReplica reports whether a pin at the rule's site raises the target of policy. An existing file keeps all its replicas.
 // In a new file, those that the upload has sent to the site are among the k, unless the pins would leave none for the writer's site.
 func (a *ruleApplier) needsAddedReplica(policy exnode.Policy, extents []Extent) bool {
-	heldCount, hasUnpinnedReplica := 0, false
+	presentCount, hasUnpinnedReplica := 0, false
 	for _, extent := range extents {
 		var sites []exnode.Site
 		for _, replica := range extent.Replicas {
@@ -240,13 +240,13 @@ func (a *ruleApplier) needsAddedReplica(policy exnode.Policy, extents []Extent) 
 			hasUnpinnedReplica = hasUnpinnedReplica || depot.Site != a.rule.site && !slices.Contains(policy.PinnedSites, depot.Site)
 		}
 		if slices.Contains(sites, a.rule.site) {
-			heldCount++
+			presentCount++
 		}
 	}
 	if isNew := a.saving.upload.ID != 0; !isNew {
-		return heldCount < len(extents)
+		return presentCount < len(extents)
 	}
-	return heldCount == 0 || hasUnpinnedReplica && len(policy.PinnedSites)+1 >= policy.TargetReplicas
+	return presentCount == 0 || hasUnpinnedReplica && len(policy.PinnedSites)+1 >= policy.TargetReplicas
 }
 
 // checkPins returns why the owner's quota or the admission rule refuses the first count new pins, or nil.

@@ -382,16 +382,16 @@ func (r *reader) GetRunMark(entry Entry) (mark Mark, isOpen bool, err error) {
 }
 
 // checkRunAcceptsChanges rejects a save by an upload that may only request receipts.
-func (s *fileSaver) checkRunAcceptsChanges() error {
+func (w *outputWriter) checkRunAcceptsChanges() error {
 	switch {
-	case s.upload.Run == nil:
+	case w.upload.Run == nil:
 		return nil
-	case s.run.hasSucceeded():
+	case w.run.hasSucceeded():
 		return reject(connect.CodeFailedPrecondition,
 			"part %d of attempt %q has already succeeded, so new or incomplete data in %q needs another attempt ID",
-			s.upload.Run.GetPart(), s.run.attempt.GetId(), s.upload.Root)
-	case !s.run.isOpen():
-		return reject(connect.CodeAborted, "the run %q has been closed", s.upload.Root)
+			w.upload.Run.GetPart(), w.run.attempt.GetId(), w.upload.Root)
+	case !w.run.isOpen():
+		return reject(connect.CodeAborted, "the run %q has been closed", w.upload.Root)
 	default:
 		return nil
 	}

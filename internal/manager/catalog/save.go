@@ -22,8 +22,7 @@ type fileSaver struct {
 	upload     Upload
 	confirmed  *confirmation
 	leastLease time.Duration // over the counted replicas of the committed files
-	run        uploadRun     // zero unless the upload has one
-	runState   pb.RunState   // of run, once a seal has needed it
+	output     *outputWriter
 }
 
 // HasCommit reports whether any of the updates saves a file or seals an output.
@@ -64,12 +63,10 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
-	t.markIndexes.updates = command.GetFiles()
+	t.expectUpdates(command.GetFiles())
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
-	if upload.Run != nil {
-		if saver.run, err = t.getUploadRun(upload); err != nil {
-			return nil, err
-		}
+	if saver.output, err = t.newOutputWriter(upload); err != nil {
+		return nil, err
 	}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
@@ -93,14 +90,14 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 
 func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error {
 	path, commit := string(update.GetPath()), update.GetCommit()
-	extents, err := decodeStoredExtents(update, s.upload.Epoch)
+	extents, err := decodeStoredExtents(update, s.upload.Generation)
 	if err := cmp.Or(ValidatePath(path), err); err != nil {
 		return err
 	}
 	staged, isStaged := s.parseStagedPath(path)
 	switch {
 	case update.GetSeal() != nil:
-		result.Seal, err = s.sealOutput(path, update.GetSeal())
+		result.Seal, err = s.output.sealOutput(path, update.GetSeal())
 		return err
 	case isStaged && update.GetRestart() && commit == nil && len(extents) == 0: // an earlier client may have had another staging directory
 		return s.updateContent(update, nil, result)
@@ -109,7 +106,7 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	case update.GetDiscardsStaged():
 		return reject(connect.CodeInvalidArgument, "%q is not a staged path", path)
 	}
-	if err := s.checkWithinRoot(path); err != nil {
+	if err := s.output.checkWithinRoot(path); err != nil {
 		return err
 	} else if update, err = s.followResentContent(update); err != nil {
 		return err
@@ -131,9 +128,9 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	return s.saveEntry(update, extents, result)
 }
 
-func (s *fileSaver) checkWithinRoot(path string) error {
-	if !exnode.IsWithin(path, s.upload.Root) {
-		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
+func (w *outputWriter) checkWithinRoot(path string) error {
+	if !exnode.IsWithin(path, w.upload.Root) {
+		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, w.upload.Root)
 	}
 	return nil
 }
@@ -163,13 +160,13 @@ func (s *fileSaver) checkUpdateAllowed(path string, update *pb.FileUpdate) error
 	if s.predatesFormat(5) || commit.GetIsReceipt() || commit == nil && declaration == nil && len(update.GetExtents())+len(update.GetAnnouncedExtents()) == 0 {
 		return nil
 	}
-	runRefusal := s.checkRunAcceptsChanges()
-	if runRefusal != nil && (declaration != nil || commit.GetKeepContentId() != 0 || !s.run.hasSucceeded()) {
+	runRefusal := s.output.checkRunAcceptsChanges()
+	if runRefusal != nil && (declaration != nil || commit.GetKeepContentId() != 0 || !s.output.run.hasSucceeded()) {
 		return runRefusal
 	} else if len(declaration.GetNames()) > 0 {
-		return s.checkOutsideOutput(joinPath(path, exnode.UnfinishedMarkerName))
+		return s.output.checkOutsideOutput(joinPath(path, exnode.UnfinishedMarkerName))
 	}
-	refusal := cmp.Or(runRefusal, s.checkOutsideOutput(path))
+	refusal := cmp.Or(runRefusal, s.output.checkOutsideOutput(path))
 	if refusal == nil || commit == nil || commit.GetKeepContentId() != 0 {
 		return nil
 	}
@@ -187,7 +184,7 @@ func (s *fileSaver) saveEntry(update *pb.FileUpdate, extents []Extent, result *p
 	path, commit := string(update.GetPath()), update.GetCommit()
 	if commit == nil && update.GetPiece() != nil {
 		if err = s.updateContent(update, extents, result); err == nil && len(result.GetDeficientExtents()) == 0 {
-			result.Join, err = s.joinPieces(path, update.GetPiece())
+			result.Join, err = s.output.joinPieces(path, update.GetPiece())
 		}
 		return err
 	} else if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
@@ -271,7 +268,7 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 			return Content{}, false, err
 		}
 	}
-	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
+	registrations, err := s.prepareRegistrations(s.upload.Generation, &content, extents, s.confirmed)
 	if err != nil {
 		return Content{}, false, err
 	}

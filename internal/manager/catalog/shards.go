@@ -128,7 +128,7 @@ func (t *transaction) endShard(upload Upload, end *pb.ShardEnd) (*pb.ShardStatus
 	isUnfinished := func(other Upload) bool {
 		return !other.Shard.GetHasSavedShare() && (upload.isShardOf(other) || !other.Interrupted)
 	}
-	hasJoinedSince := func(other Upload) bool { return other.Epoch > end.GetComparedRevision() }
+	hasJoinedSince := func(other Upload) bool { return other.Generation > end.GetComparedRevision() }
 	switch {
 	case slices.ContainsFunc(others, isUnfinished):
 	case end.GetComparedRevision() == 0 || slices.ContainsFunc(others, hasJoinedSince):
@@ -211,51 +211,51 @@ func (t *transaction) dropShardUpload(upload Upload) (err error) {
 }
 
 // joinPieces applies a [pb.Piece]. The extents stay listed throughout, so nothing is copied or freed.
-func (s *fileSaver) joinPieces(path string, piece *pb.Piece) (*pb.JoinResult, error) {
-	if s.upload.Shard == nil || len(piece.GetSourceVersion()) > maxSourceLength {
+func (w *outputWriter) joinPieces(path string, piece *pb.Piece) (*pb.JoinResult, error) {
+	if w.upload.Shard == nil || len(piece.GetSourceVersion()) > maxSourceLength {
 		return nil, reject(connect.CodeInvalidArgument, "the piece of %q needs a shard's upload, and a source_version of at most %d bytes",
 			path, maxSourceLength)
-	} else if s.chargeStep(int(s.upload.Shard.GetCount())/extentsPerStepEntry) != nil {
+	} else if w.chargeStep(int(w.upload.Shard.GetCount())/extentsPerStepEntry) != nil {
 		return &pb.JoinResult{MustRepeat: true}, nil
 	}
-	own, found, err := s.getPendingContent(s.upload.ID, path)
+	own, found, err := w.getPendingContent(w.upload.ID, path)
 	if !found { // another shard has taken it over
 		return &pb.JoinResult{}, err
 	}
 	own.piece = piece
-	others, err := s.findOtherPieces(own)
+	others, err := w.findOtherPieces(own)
 	if err != nil {
 		return nil, err
 	}
-	extents, isWhole, err := s.listPieceExtents(append(others, own), piece.GetFileSize())
+	extents, isWhole, err := w.listPieceExtents(append(others, own), piece.GetFileSize())
 	if err != nil {
 		return nil, err
 	}
 	result := &pb.JoinResult{IsJoined: isWhole, NeedsReread: piece.GetNeedsReread()}
 	if isWhole {
-		s.stepEntryCount += len(extents) / extentsPerStepEntry
-		insertedBytes := s.insertedBytes
+		w.stepEntryCount += len(extents) / extentsPerStepEntry
+		insertedBytes := w.insertedBytes
 		for _, extent := range slices.DeleteFunc(extents, func(extent Extent) bool { return extent.Content == own.ID }) {
-			s.deleteExtent(extent)
+			w.deleteExtent(extent)
 			extent.Content = own.ID
-			s.insertExtent(&own, extent)
+			w.insertExtent(&own, extent)
 		}
 		for _, other := range others {
 			own.tailOrigin.content = min(own.getFirstContentID(0), other.getFirstContentID(0))
 			result.NeedsReread = result.GetNeedsReread() || other.piece.GetNeedsReread()
-			s.deleteContent(other)
+			w.deleteContent(other)
 		}
-		own.piece, s.insertedBytes = nil, insertedBytes // the other shards had reserved their space
+		own.piece, w.insertedBytes = nil, insertedBytes // the other shards had reserved their space
 	}
-	s.writeContent(&own)
+	w.writeContent(&own)
 	return result, nil
 }
 
 // findOtherPieces returns the pending files of the other shards that have the path and source version of own.
-func (s *fileSaver) findOtherPieces(own Content) (pieces []Content, _ error) {
-	uploads, err := s.listShardUploads(s.upload, s.upload.isShardOf)
+func (w *outputWriter) findOtherPieces(own Content) (pieces []Content, _ error) {
+	uploads, err := w.listShardUploads(w.upload, w.upload.isShardOf)
 	for _, upload := range uploads {
-		other, _, getErr := s.getPendingContent(upload.ID, own.Path)
+		other, _, getErr := w.getPendingContent(upload.ID, own.Path)
 		if err = cmp.Or(err, getErr); other.piece != nil && bytes.Equal(other.piece.GetSourceVersion(), own.piece.GetSourceVersion()) {
 			pieces = append(pieces, other)
 		}

@@ -149,16 +149,16 @@ func newReservedPathError(path string) error {
 }
 
 // checkOutputPath rejects a path at which the upload cannot publish.
-func (s *fileSaver) checkOutputPath(path string) error {
+func (w *outputWriter) checkOutputPath(path string) error {
 	switch {
-	case !s.upload.isTree() || !s.upload.SendsDeclarations:
+	case !w.upload.isTree() || !w.upload.SendsDeclarations:
 		return reject(connect.CodeInvalidArgument, "%q is an output, but its upload was not opened for a tree with sends_declarations", path)
-	case path == rootPath || path == s.upload.Root && s.upload.Run != nil:
+	case path == rootPath || path == w.upload.Root && w.upload.Run != nil:
 		return reject(connect.CodeInvalidArgument, "%q is the root directory or the root of a run, and cannot be an output", path)
-	case s.isStagedPath(path):
+	case w.isStagedPath(path):
 		return newReservedPathError(path)
 	default:
-		return cmp.Or(s.checkWithinRoot(path), s.checkOutsideOutput(path))
+		return cmp.Or(w.checkWithinRoot(path), w.checkOutsideOutput(path))
 	}
 }
 
@@ -170,9 +170,9 @@ func (s *fileSaver) saveStagedEntry(staged exnode.StagedPath, update *pb.FileUpd
 		return newReservedPathError(path)
 	} else if commit.GetIsReceipt() {
 		return reject(connect.CodeFailedPrecondition, "%q is not published, so its source must stay", staged.FinalPath)
-	} else if err := cmp.Or(s.checkOutputPath(staged.OutputPath), s.checkRunAcceptsChanges()); err != nil {
+	} else if err := cmp.Or(s.output.checkOutputPath(staged.OutputPath), s.output.checkRunAcceptsChanges()); err != nil {
 		return err
-	} else if err := s.recordPartChange(staged.OutputPath); err != nil {
+	} else if err := s.output.recordPartChange(staged.OutputPath); err != nil {
 		return err
 	}
 	s.saving.isStaged = true

@@ -86,8 +86,8 @@ type state struct {
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest
 	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
-	isDigestUnconfirmed bool
-	hasUnconfirmedModes bool // see restoredmodes.go
+	isDigestUnconfirmed    bool
+	awaitsModeConfirmation bool // see restoredmodes.go
 	// firstReadDay is the day from which reads are recorded. It is zero from an upgrade or a restore until the next command.
 	firstReadDay exnode.Day
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
@@ -120,11 +120,12 @@ func (s *state) Depots() *DepotTable { return s.depots }
 // includes, has a format below the given one. Such a command must keep the effect that it had in its release.
 func (s *state) predatesFormat(format uint32) bool { return s.commandFormat < format }
 
-func (s *state) encodeRecord() *pb.StateRecord {
+// encodeRecord takes the only part of the record that another package keeps.
+func (s *state) encodeRecord(ledger *pb.Ledger) *pb.StateRecord {
 	return &pb.StateRecord{
 		RowDigest:           s.digest.Encode(),
 		IsDigestUnconfirmed: s.isDigestUnconfirmed,
-		HasUnconfirmedModes: s.hasUnconfirmedModes,
+		HasUnconfirmedModes: s.awaitsModeConfirmation,
 		FormatVersion:       s.format,
 		CommandFormat:       s.commandFormat,
 		IsMigrating:         s.isMigrating,
@@ -138,7 +139,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		FileCount:           s.counters.Files,
 		FileBytes:           s.counters.Bytes,
 		ExtentCount:         s.counters.Extents,
-		Ledger:              s.ledger.encode(),
+		Ledger:              ledger,
 
 		LastGuardedDirectoryId: uint64(s.lastGuarded),
 		GroupCountCursor:       []byte(s.groupCountCursor),
@@ -162,7 +163,7 @@ func (r *reader) loadState() error {
 	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
 	r.lastGuarded, r.groupCountCursor = DirectoryID(record.GetLastGuardedDirectoryId()), string(record.GetGroupCountCursor())
 	r.revision, r.firstFormat5Revision = Revision(record.GetRevision()), Revision(record.GetFirstFormat5Revision())
-	r.time, r.hasUnconfirmedModes = Time(record.GetTime()), record.GetHasUnconfirmedModes()
+	r.time, r.awaitsModeConfirmation = Time(record.GetTime()), record.GetHasUnconfirmedModes()
 	r.settings = decodeSettings(record.GetSettings())
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
 	r.firstReadDay = exnode.Day(record.GetFirstReadDay())

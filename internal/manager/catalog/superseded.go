@@ -9,9 +9,9 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// listSupersededProtections returns the protection of each private directory that the
+// listTakenPathProtections returns the protection of each private directory that the
 // caller had at the path of directory or of an ancestor, if an excluded user has taken that path since.
-func (a *Access) listSupersededProtections(directory *Entry) (protections []protection, err error) {
+func (a *Access) listTakenPathProtections(directory *Entry) (protections []protection, err error) {
 	for ; directory != nil && err == nil; directory = directory.above {
 		if directory.Owner == a.user {
 			continue
@@ -43,17 +43,17 @@ func (a *Access) RedirectsPrivatePath(entry Entry) (bool, error) {
 	if entry.IsFile() || entry.IsDirectory() || entry.Owner == a.user {
 		return false, nil
 	}
-	protections, err := a.withoutAdminRights().listSupersededProtections(&entry)
+	protections, err := a.withoutAdminRights().listTakenPathProtections(&entry)
 	return len(protections) > 0, err
 }
 
-// restrictPendingMode closes a file in flight to other users if its commit will be restricted by listSupersededProtections.
+// restrictPendingMode closes a file in flight to other users if its commit will be restricted by listTakenPathProtections.
 func (t *transaction) restrictPendingMode(path string, mode uint32) (uint32, error) {
 	if t.predatesFormat(4) {
 		return mode, nil
 	}
 	parent, err := t.access.getParent(Entry{Path: path})
-	protections, listErr := t.access.listSupersededProtections(parent.self)
+	protections, listErr := t.access.listTakenPathProtections(parent.self)
 	if len(protections) > 0 {
 		mode &^= 0o077
 	}

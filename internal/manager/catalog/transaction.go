@@ -77,9 +77,9 @@ func (s *Store) commitTransaction(t *transaction) error {
 	t.flushDepotUsage()
 	t.flushFrees()
 	t.recordDiscardedRevisions(s.state.revision)
-	chargeErr := cmp.Or(t.flushDirectories(), t.flushCharges())
+	chargeErr := cmp.Or(t.flushTrees(), t.flushCharges())
 	t.isDigestUnconfirmed = t.isDigestUnconfirmed && !s.verification.isConfirmed.Load()
-	t.setMessage(newKey(tableState), t.encodeRecord())
+	t.setMessage(newKey(tableState), t.encodeRecord(t.ledger.encode()))
 	if err := cmp.Or(chargeErr, rowstore.WrapError(t.writeErr)); err != nil {
 		return err
 	}
@@ -130,7 +130,6 @@ func (t *transaction) setRow(rowKey key, value []byte) {
 // setNewRow is setRow without a lookup. rowKey must not exist, or the digest will not match the rows.
 func (t *transaction) setNewRow(rowKey key, value []byte) {
 	t.budget.chargeWork(1, len(rowKey)+len(value))
-	t.markIndexes.recordWrite(rowKey)
 	if t.tracksDigest(rowKey) {
 		t.digest.AddRow(rowKey, value)
 	}
@@ -162,8 +161,11 @@ func (t *transaction) deleteKnownRow(rowKey key) {
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 }
 
-// mayModify is [Access.IsOwner] for the caller, also in a command of format 1, whose t.access has every right.
-func (t *transaction) mayModify(owner string) bool { return t.NewAccess(t.caller).IsOwner(owner) }
+// isAdmin reports whether the caller is an admin or the manager itself.
+func (t *transaction) isAdmin() bool { return t.caller == nil || t.caller.GetAdmin() }
+
+// mayModify reports whether the caller is owner or an admin.
+func (t *transaction) mayModify(owner string) bool { return t.isAdmin() || t.caller.GetName() == owner }
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
 // Its scan is outside the budget: it takes no memory, and visits a row only once in its lifetime.

@@ -71,8 +71,8 @@ func (m *namespaceModel) isExcludedAbove(entryPath string, former modelEntry) bo
 	return false
 }
 
-// getSupersededBits returns the bits that a saved file loses because excluded users have taken the user's former private paths.
-func (m *namespaceModel) getSupersededBits(filePath, group string) (closedBits uint32) {
+// getTakenPathBits returns the bits that a saved file loses because excluded users have taken the user's former private paths.
+func (m *namespaceModel) getTakenPathBits(filePath, group string) (closedBits uint32) {
 	for parent := path.Dir(filePath); parent != "/"; parent = path.Dir(parent) {
 		departure, found := m.findOwnDeparture(parent)
 		taker := m.tree[parent].owner

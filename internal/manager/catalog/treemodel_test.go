@@ -172,7 +172,7 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 		m.createParents(filePath)
 		previous.group = m.tree[path.Dir(filePath)].group
 	}
-	mode &^= m.getSupersededBits(filePath, previous.group)
+	mode &^= m.getTakenPathBits(filePath, previous.group)
 	m.tree[filePath] = modelEntry{m.user, previous.group, mode, content}
 	return true
 }
@@ -287,10 +287,10 @@ func (m *namespaceModel) mayStillReach(item modelTrashItem, former *namespaceMod
 
 // mayReachDirectoryID looks for a directory in the tree and in the trash. For one that has been purged or merged, its last parent decides.
 func (m *namespaceModel) mayReachDirectoryID(id catalog.DirectoryID) bool {
-	for _, holder := range append(slices.Clip(m.trash), modelTrashItem{entries: m.tree, directoryIDs: m.directoryIDs}) {
-		for directory := range holder.entries {
-			if holder.directoryIDs[directory] == id {
-				return withTree(m.user, holder.ancestors, holder.entries).mayReach(directory)
+	for _, container := range append(slices.Clip(m.trash), modelTrashItem{entries: m.tree, directoryIDs: m.directoryIDs}) {
+		for directory := range container.entries {
+			if container.directoryIDs[directory] == id {
+				return withTree(m.user, container.ancestors, container.entries).mayReach(directory)
 			}
 		}
 	}

@@ -34,7 +34,7 @@ type UploadID uint64
 // Upload is a set of pending files and a reservation of space.
 type Upload struct {
 	ID                UploadID
-	Epoch             uint64 // the revision at which the current client opened or resumed it
+	Generation        uint64 // the revision at which the current client opened or resumed it
 	Owner             string
 	Root              string
 	Source            []byte // identifies the local data; empty if the upload cannot be resumed
@@ -99,7 +99,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 	record, err := rowstore.DecodeMessage[pb.UploadRecord](suffix, value)
 	return Upload{
 		ID:                UploadID(record.GetToken().GetId()),
-		Epoch:             record.GetToken().GetEpoch(),
+		Generation:        record.GetToken().GetEpoch(),
 		Owner:             record.GetOwner(),
 		Root:              string(record.GetRoot()),
 		Source:            record.GetSource(),
@@ -124,7 +124,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 }
 
 func (u Upload) encodeToken() *pb.UploadToken {
-	return &pb.UploadToken{Id: uint64(u.ID), Epoch: u.Epoch}
+	return &pb.UploadToken{Id: uint64(u.ID), Epoch: u.Generation}
 }
 
 func (t *transaction) writeUpload(upload Upload) {
@@ -170,7 +170,7 @@ func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 		err = r.rejectEndedUpload(UploadID(token.GetId()))
 	case upload.Owner != user:
 		err = reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
-	case upload.Epoch != token.GetEpoch():
+	case upload.Generation != token.GetEpoch():
 		err = reject(connect.CodeAborted, "another client has resumed the upload of %q", upload.Root)
 	}
 	return upload, err
@@ -222,7 +222,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		}
 	}
 	upload := Upload{
-		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
+		ID: UploadID(t.revision), Generation: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
 		WriterSite: exnode.Site(request.GetWriterSite()), Kind: request.GetKind(), IsSelection: request.GetIsSelection(), OpenedAt: t.time,
 		SendsDeclarations: request.GetSendsDeclarations(), Selection: request.GetSelection(),
@@ -233,12 +233,12 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	previous, resumed, err := t.findResumableUpload(upload, request.GetRun())
 	if resumed {
 		upload.ID, upload.OpenedAt, upload.ancestors, upload.Progress = previous.ID, previous.OpenedAt, previous.ancestors, previous.Progress
-		t.enqueueOrphans(previous.Epoch)
-		err = t.deleteRegistrations(previous.Epoch)
+		t.enqueueOrphans(previous.Generation)
+		err = t.deleteRegistrations(previous.Generation)
 	} else if err == nil && (upload.isFile() || upload.isUnmarkedFile() && !t.predatesFormat(5)) {
 		err = t.abandonEarlierStreams(upload)
 	}
-	err = cmp.Or(err, t.recordSupersededAncestors(&upload), t.joinShards(&upload, previous, request.GetShard()))
+	err = cmp.Or(err, t.recordTakenAncestors(&upload), t.joinShards(&upload, previous, request.GetShard()))
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
@@ -316,12 +316,12 @@ func (t *transaction) abortRepeatedStream(upload Upload) error {
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
 	if connect.CodeOf(err) == connect.CodeAborted && (!errorkind.IsCatalogRebuilt(err) || !request.GetCompleted()) {
-		return t.closeEndedEpoch(request)
+		return t.closeEndedGeneration(request)
 	}
 	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {
-		t.enqueueOrphansOn(request.GetOrphanDepotNumbers(), upload.Epoch)
-		err = t.deleteRegistrations(upload.Epoch)
-		upload.Epoch = uint64(t.revision) // rejects the client's requests that are still in transit
+		t.enqueueOrphansOn(request.GetOrphanDepotNumbers(), upload.Generation)
+		err = t.deleteRegistrations(upload.Generation)
+		upload.Generation = uint64(t.revision) // rejects the client's requests that are still in transit
 	}
 	switch {
 	case err != nil:
@@ -370,15 +370,15 @@ func (t *transaction) dropUpload(upload Upload) error {
 	}
 	t.replaceUploadRow(upload.ID, nil)
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
-	return t.deleteRegistrations(upload.Epoch)
+	return t.deleteRegistrations(upload.Generation)
 }
 
 // abortUpload drops an upload without its client, which may have died with allocations in flight.
 func (t *transaction) abortUpload(upload Upload) error {
-	t.enqueueOrphans(upload.Epoch)
+	t.enqueueOrphans(upload.Generation)
 	err := t.dropUpload(upload)
-	if errors.Is(err, errBatchFull) { // the epoch ends now, because its unlisted allocations will be freed
-		err, upload.Epoch = cmp.Or(t.deleteRegistrations(upload.Epoch), err), uint64(t.revision)
+	if errors.Is(err, errBatchFull) { // the generation ends now, because its unlisted allocations will be freed
+		err, upload.Generation = cmp.Or(t.deleteRegistrations(upload.Generation), err), uint64(t.revision)
 		t.writeUpload(upload)
 	}
 	return err

@@ -57,12 +57,12 @@ func (s Settings) ResolvePolicy(requested *pb.Policy) (exnode.Policy, error) {
 
 // decodeStoredExtents validates the extents of an update and returns them in
 // order of offset, with no content ID and with every replica's state unknown.
-func decodeStoredExtents(update *pb.FileUpdate, epoch uint64) ([]Extent, error) {
+func decodeStoredExtents(update *pb.FileUpdate, generation uint64) ([]Extent, error) {
 	extents := make([]Extent, len(update.GetExtents()))
 	path := string(update.GetPath())
 	for index, message := range update.GetExtents() {
 		var err error
-		if extents[index], err = decodeStoredExtent(message, epoch, path); err != nil {
+		if extents[index], err = decodeStoredExtent(message, generation, path); err != nil {
 			return nil, fmt.Errorf("extent at offset %d: %w", message.GetOffset(), err)
 		}
 	}
@@ -75,7 +75,7 @@ func decodeStoredExtents(update *pb.FileUpdate, epoch uint64) ([]Extent, error) 
 	return extents, nil
 }
 
-func decodeStoredExtent(message *pb.StoredExtent, epoch uint64, path string) (Extent, error) {
+func decodeStoredExtent(message *pb.StoredExtent, generation uint64, path string) (Extent, error) {
 	offset, length, replicaCount := message.GetOffset(), message.GetLength(), len(message.GetReplicas())
 	digest, err := exnode.ParseDigest(message.GetDigest())
 	switch {
@@ -94,7 +94,7 @@ func decodeStoredExtent(message *pb.StoredExtent, epoch uint64, path string) (Ex
 		if err != nil {
 			return Extent{}, fmt.Errorf("key_seed: %w", err)
 		}
-		replica := Replica{Depot: DepotNumber(stored.GetDepotNumber()), Key: seed.DeriveManageKey(epoch, path, offset), State: exnode.StateUnknown}
+		replica := Replica{Depot: DepotNumber(stored.GetDepotNumber()), Key: seed.DeriveManageKey(generation, path, offset), State: exnode.StateUnknown}
 		if extent.FindReplica(replica.Depot, replica.Key) < 0 {
 			extent.Replicas = append(extent.Replicas, replica)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // The command queue prices a command by its size, so a user can have hundreds of short ones in the log, each of which
@@ -21,8 +20,9 @@ const (
 // errWorkDebt is not stored as a result, so that a retry can succeed.
 var errWorkDebt = wrapUnavailable(errors.New("this user's requests on large trees have taken their share of the catalog's time; retry in a few seconds"))
 
-func countPricedRows(command *pb.Command, encodedSize int) int {
-	if isBulkCommand(command, 0) {
+// countPricedRows returns the rows that a command may read and write without adding to its user's debt.
+func countPricedRows(encodedSize int, isBulk bool) int {
+	if isBulk {
 		return encodedSize + maxCommandRows/bulkPricedRowsDivisor
 	}
 	return encodedSize + maxCommandRows/pricedRowsDivisor

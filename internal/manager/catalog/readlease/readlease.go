@@ -20,8 +20,8 @@ import (
 // Duration is the length of a lease, and so the longest that a dead client can delay a change.
 const Duration = 3 * time.Second
 
-// Holder identifies one cache.
-type Holder struct{ User, ID string }
+// Cache identifies the cache of one client.
+type Cache struct{ User, ID string }
 
 // Scope is a directory's own attributes and its entries, or with IsTree those of all its descendants too.
 type Scope struct {
@@ -35,12 +35,12 @@ type Change struct {
 	IsTree bool
 }
 
-// recall is a holder's duty to acknowledge the change at a revision, which lapses with its lease.
+// recall is a cache's duty to acknowledge the change at a revision, which lapses with its lease.
 type recall struct {
-	holder   Holder
+	cache    Cache
 	revision uint64
 	deadline time.Time
-	// changed has the paths that the command changed. Until it acknowledges, the holder may deny that they exist, or
+	// changed has the paths that the command changed. Until it acknowledges, the cache may deny that they exist, or
 	// that it may search them. That also hides later changes below them, which none of its leases covers.
 	changed map[string]bool
 	// enclosing has those paths and all their ancestors.
@@ -55,7 +55,7 @@ func (r recall) mayHide(entryPath string) bool {
 // Table is one manager's record of the leases. It is safe for concurrent use, and its zero value is empty.
 type Table struct {
 	mutex     sync.Mutex
-	deadlines map[Scope]map[Holder]time.Time
+	deadlines map[Scope]map[Cache]time.Time
 	recalls   []recall
 	prunedAt  time.Time
 	// acknowledged is closed when a recall is removed early. It is nil if nobody waits.
@@ -71,44 +71,44 @@ func (t *Table) AssumeUnknownLeases() {
 	t.unknownDeadline = time.Now().Add(Duration)
 }
 
-// Grant starts or extends a holder's leases.
-func (t *Table) Grant(holder Holder, scopes []Scope) {
+// Grant starts or extends a cache's leases.
+func (t *Table) Grant(cache Cache, scopes []Scope) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.pruneExpired()
 	if t.deadlines == nil {
-		t.deadlines = map[Scope]map[Holder]time.Time{}
+		t.deadlines = map[Scope]map[Cache]time.Time{}
 	}
 	for _, scope := range scopes {
 		if t.deadlines[scope] == nil {
-			t.deadlines[scope] = map[Holder]time.Time{}
+			t.deadlines[scope] = map[Cache]time.Time{}
 		}
-		t.deadlines[scope][holder] = time.Now().Add(Duration)
+		t.deadlines[scope][cache] = time.Now().Add(Duration)
 	}
 }
 
-// Acknowledge records that a holder has seen every change up to a revision.
-func (t *Table) Acknowledge(holder Holder, revision uint64) {
+// Acknowledge records that a cache has seen every change up to a revision.
+func (t *Table) Acknowledge(cache Cache, revision uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recalls = slices.DeleteFunc(t.recalls, func(r recall) bool { return r.holder == holder && r.revision <= revision })
+	t.recalls = slices.DeleteFunc(t.recalls, func(r recall) bool { return r.cache == cache && r.revision <= revision })
 	if t.acknowledged != nil {
 		close(t.acknowledged)
 		t.acknowledged = nil
 	}
 }
 
-// Release ends the leases of a holder that has stopped using its cache.
-func (t *Table) Release(holder Holder) {
+// Release ends the leases of a cache that has stopped using its cache.
+func (t *Table) Release(cache Cache) {
 	t.mutex.Lock()
-	for _, holders := range t.deadlines {
-		delete(holders, holder)
+	for _, caches := range t.deadlines {
+		delete(caches, cache)
 	}
 	t.mutex.Unlock()
-	t.Acknowledge(holder, ^uint64(0))
+	t.Acknowledge(cache, ^uint64(0))
 }
 
-// Recall notes which holders have to acknowledge the changes of the command at a revision.
+// Recall notes which caches have to acknowledge the changes of the command at a revision.
 func (t *Table) Recall(revision uint64, changes []Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -116,56 +116,56 @@ func (t *Table) Recall(revision uint64, changes []Change) {
 	if len(t.deadlines) == 0 {
 		return
 	}
-	affected := map[Holder]time.Time{}
-	addHolders := func(scope Scope) {
-		for holder, deadline := range t.deadlines[scope] {
-			if deadline.After(affected[holder]) {
-				affected[holder] = deadline
+	affected := map[Cache]time.Time{}
+	addCaches := func(scope Scope) {
+		for cache, deadline := range t.deadlines[scope] {
+			if deadline.After(affected[cache]) {
+				affected[cache] = deadline
 			}
 		}
 	}
 	changed, visited := map[string]bool{}, map[string]bool{}
 	for _, change := range changes {
 		changed[change.Path] = true
-		addHolders(Scope{Path: change.Path})
-		addHolders(Scope{Path: path.Dir(change.Path)})
+		addCaches(Scope{Path: change.Path})
+		addCaches(Scope{Path: path.Dir(change.Path)})
 		for ancestor := change.Path; !visited[ancestor]; ancestor = path.Dir(ancestor) {
 			visited[ancestor] = true
-			addHolders(Scope{Path: ancestor, IsTree: true})
+			addCaches(Scope{Path: ancestor, IsTree: true})
 		}
 		if change.IsTree {
 			for scope := range t.deadlines {
 				if exnode.IsWithin(scope.Path, change.Path) {
-					addHolders(scope)
+					addCaches(scope)
 				}
 			}
 		}
 	}
 	for _, earlier := range t.recalls {
-		if earlier.deadline.After(affected[earlier.holder]) && slices.ContainsFunc(changes, func(c Change) bool { return earlier.mayHide(c.Path) }) {
-			affected[earlier.holder] = earlier.deadline
+		if earlier.deadline.After(affected[earlier.cache]) && slices.ContainsFunc(changes, func(c Change) bool { return earlier.mayHide(c.Path) }) {
+			affected[earlier.cache] = earlier.deadline
 		}
 	}
-	for holder, deadline := range affected {
-		t.recalls = append(t.recalls, recall{holder, revision, deadline, changed, visited})
+	for cache, deadline := range affected {
+		t.recalls = append(t.recalls, recall{cache, revision, deadline, changed, visited})
 	}
 }
 
-// GetOldestRecall returns the earliest revision that is waiting for a holder, or zero.
-func (t *Table) GetOldestRecall(holder Holder) uint64 {
+// GetOldestRecall returns the earliest revision that is waiting for a cache, or zero.
+func (t *Table) GetOldestRecall(cache Cache) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, r := range t.recalls {
-		if r.holder == holder && time.Now().Before(r.deadline) {
+		if r.cache == cache && time.Now().Before(r.deadline) {
 			return r.revision
 		}
 	}
 	return 0
 }
 
-// WaitForHolders returns once no cache can hide the command at a revision, which this manager has applied.
+// WaitForCaches returns once no cache can hide the command at a revision, which this manager has applied.
 // confirmedPath, unless empty, is a tree whose state the command's success confirms even if it changed nothing.
-func (t *Table) WaitForHolders(ctx context.Context, revision uint64, confirmedPath string) error {
+func (t *Table) WaitForCaches(ctx context.Context, revision uint64, confirmedPath string) error {
 	for {
 		remaining, acknowledged := t.getRemainingWait(revision, confirmedPath)
 		if remaining <= 0 {
@@ -203,8 +203,8 @@ func (t *Table) pruneExpired() {
 	}
 	t.prunedAt = now
 	t.recalls = slices.DeleteFunc(t.recalls, func(r recall) bool { return now.After(r.deadline) })
-	maps.DeleteFunc(t.deadlines, func(_ Scope, holders map[Holder]time.Time) bool {
-		maps.DeleteFunc(holders, func(_ Holder, deadline time.Time) bool { return now.After(deadline) })
-		return len(holders) == 0
+	maps.DeleteFunc(t.deadlines, func(_ Scope, caches map[Cache]time.Time) bool {
+		maps.DeleteFunc(caches, func(_ Cache, deadline time.Time) bool { return now.After(deadline) })
+		return len(caches) == 0
 	})
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testHolder = Holder{User: "mira", ID: "mount"}
+var testCache = Cache{User: "mira", ID: "mount"}
 
 func measureWait(t *testing.T, table *Table, revision uint64) time.Duration {
 	startedAt := time.Now()
-	require.NoError(t, table.WaitForHolders(t.Context(), revision, ""))
+	require.NoError(t, table.WaitForCaches(t.Context(), revision, ""))
 	return time.Since(startedAt)
 }
 
@@ -32,9 +32,9 @@ func TestOnlyChangesThatALeaseCoversAreRecalled(t *testing.T) {
 	} {
 		for isTree, expected := range map[bool]bool{false: test.affectsDirectory, true: test.affectsTree} {
 			var table Table
-			table.Grant(testHolder, []Scope{{"/a/b", isTree}})
+			table.Grant(testCache, []Scope{{"/a/b", isTree}})
 			table.Recall(7, []Change{test.change})
-			require.Equal(t, expected, table.GetOldestRecall(testHolder) == 7, "%+v, lease on a tree: %v", test.change, isTree)
+			require.Equal(t, expected, table.GetOldestRecall(testCache) == 7, "%+v, lease on a tree: %v", test.change, isTree)
 		}
 	}
 }
@@ -43,18 +43,18 @@ func TestChangeWaitsForAnAcknowledgementOrTheEndOfTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
 		scopes, changes := []Scope{{Path: "/"}}, []Change{{Path: "/file"}}
-		table.Grant(testHolder, scopes)
+		table.Grant(testCache, scopes)
 		table.Recall(1, changes)
 		table.Recall(2, changes)
 		time.AfterFunc(time.Second, func() {
-			table.Acknowledge(testHolder, 1)
-			table.Grant(testHolder, scopes) // its response tells the holder of revision 2
+			table.Acknowledge(testCache, 1)
+			table.Grant(testCache, scopes) // its response tells the cache of revision 2
 		})
 		require.Equal(t, time.Second, measureWait(t, &table, 1))
 		require.Equal(t, Duration-time.Second, measureWait(t, &table, 2))
 
 		table.Recall(3, changes)
-		table.Release(testHolder)
+		table.Release(testCache)
 		table.Recall(4, changes)
 		require.Zero(t, measureWait(t, &table, 3)+measureWait(t, &table, 4))
 
@@ -66,7 +66,7 @@ func TestChangeWaitsForAnAcknowledgementOrTheEndOfTheLease(t *testing.T) {
 func TestUnacknowledgedChangeDelaysOnlyTheCommandsBelowIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
-		table.Grant(testHolder, []Scope{{Path: "/"}})
+		table.Grant(testCache, []Scope{{Path: "/"}})
 		table.Recall(1, []Change{{Path: "/new"}})
 		table.Recall(2, []Change{{Path: "/other/file"}})
 		table.Recall(3, []Change{{Path: "/new/file"}})
