@@ -45,6 +45,25 @@ var layers = []layer{
 	},
 }
 
+// catalogOrder lists the packages of the catalog. Each may import only earlier ones, and no package outside the catalog imports any.
+// readlease, which has no rows, is exempt.
+var catalogOrder = []string{
+	"rowstore", "pacing", "core", "principals", "accounting", "replication", "changelog",
+	"pending", "namespace", "privacy", "trash", "uploads", "outputs", "tasks", "trees", "saving",
+}
+
+func checkCatalogOrder(t *testing.T, filePath, importedDirectory string) {
+	const catalogDirectory = "internal/manager/catalog"
+	importerDirectory := path.Dir(filePath)
+	if importerDirectory == catalogDirectory || !strings.HasPrefix(importedDirectory, catalogDirectory+"/") || path.Base(importedDirectory) == "readlease" {
+		return
+	}
+	importerIndex := slices.Index(catalogOrder, strings.TrimPrefix(importerDirectory, catalogDirectory+"/"))
+	importedIndex := slices.Index(catalogOrder, strings.TrimPrefix(importedDirectory, catalogDirectory+"/"))
+	assert.True(t, importedIndex >= 0 && importedIndex < importerIndex,
+		"%s must not import %s; see catalogOrder", filePath, importedDirectory)
+}
+
 func findLayer(t *testing.T, directory string) layer {
 	for name := strings.TrimPrefix(directory, "internal/"); name != "."; name = path.Dir(name) {
 		for _, candidate := range layers {
@@ -64,6 +83,7 @@ func checkImports(t *testing.T, filePath string) {
 	for _, spec := range file.Imports {
 		if directory, isLocal := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), modulePrefix); isLocal {
 			assert.False(t, isTestHelper(directory), "%s imports the test helper %s", filePath, directory)
+			checkCatalogOrder(t, filePath, directory)
 			imported := findLayer(t, directory).name
 			assert.True(t, imported == importer.name || slices.Contains(importer.mayImport, imported),
 				"%s (layer %q) must not import %s (layer %q)", filePath, importer.name, directory, imported)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -25,19 +24,19 @@ func (s *Store) reportOwnCommand(t *transaction, command *pb.Command, result *pb
 	if command.GetProposerId() != s.proposerID || s.config.OnOwnCommand == nil || result.GetErrorCode() != 0 {
 		return
 	}
-	applied := AppliedCommand{Command: command, Result: result, SavedBytes: t.insertedBytes, TrashedBytes: t.charges.space.trash.CountBytes()}
+	applied := AppliedCommand{Command: command, Result: result, SavedBytes: t.InsertedBytes, TrashedBytes: t.Charges.Space.Trash.CountBytes()}
 	path := slices.Concat(command.GetMove().GetSource(), command.GetStartTask().GetPath(), command.GetAddRule().GetScope().GetPath())
-	before := &reader{rows: rowstore.Reader{Source: s.db}, state: s.state}
-	if len(t.expired) > 0 {
+	before := s.state.withRows(s.db)
+	if len(t.Expired) > 0 {
 		applied.ExpiredBytes = map[string]int64{}
 	}
-	for _, entry := range t.expired {
-		totals, _ := before.countTree(entry) // the command has read the same rows
+	for _, entry := range t.Expired {
+		totals, _ := before.CountTree(entry) // the command has read the same rows
 		applied.ExpiredBytes[entry.Path] = totals.Bytes
 	}
 	if len(path) > 0 && !result.GetReplayed() {
 		root, _, _ := before.GetEntry(string(path)) // the command has read the same rows
-		totals, _ := before.countTree(root)
+		totals, _ := before.CountTree(root)
 		applied.TreeBytes = totals.Bytes
 	}
 	s.config.OnOwnCommand(applied)

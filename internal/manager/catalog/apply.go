@@ -6,152 +6,147 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/pacing"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-const (
-	maxRequestIDLength = 64
-	// resultPeriod is the least time for which a retry gets the original result.
-	// Results are stored by period, and the last two periods are kept.
-	resultPeriod = Time(time.Hour)
-)
-
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
-	if err := t.checkNotRevoked(command.GetCaller(), t.predatesFormat(4)); err != nil {
+	if err := t.CheckNotRevoked(command.GetCaller(), t.PredatesFormat(4)); err != nil {
 		return nil, err
 	}
 	switch operation := command.GetOperation().(type) {
 	case *pb.Command_Configure:
-		return &pb.CommandResult{}, t.applySettings(operation.Configure)
+		return &pb.CommandResult{}, t.ApplySettings(operation.Configure)
 	case *pb.Command_RegisterDepots:
-		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
+		return &pb.CommandResult{}, t.RegisterDepots(operation.RegisterDepots)
 	case *pb.Command_AdvanceTime:
-		return &pb.CommandResult{}, cmp.Or(t.advanceTime(operation.AdvanceTime), t.reviewRules())
+		return &pb.CommandResult{}, cmp.Or(t.advanceTime(operation.AdvanceTime), t.ReviewRules())
 	case *pb.Command_ExpireFiles:
-		return &pb.CommandResult{}, t.expireFiles(operation.ExpireFiles)
+		return &pb.CommandResult{}, t.ExpireFiles(operation.ExpireFiles)
 	case *pb.Command_CollectGarbage:
-		value, err := t.collectGarbage(operation.CollectGarbage)
+		value, err := t.CollectGarbage(operation.CollectGarbage)
 		return &pb.CommandResult{Value: &pb.CommandResult_CollectGarbage{CollectGarbage: value}}, err
 	case *pb.Command_DequeueFrees:
-		t.dequeueFrees(operation.DequeueFrees)
+		t.DequeueFrees(operation.DequeueFrees)
 		return &pb.CommandResult{}, nil
 	case *pb.Command_MakeDirectory:
-		value, err := t.makeDirectory(operation.MakeDirectory)
+		value, err := t.MakeDirectory(operation.MakeDirectory)
 		return &pb.CommandResult{Value: &pb.CommandResult_MakeDirectory{MakeDirectory: value}}, err
 	case *pb.Command_Move:
-		value, err := t.moveTree(operation.Move)
+		value, err := t.MoveTree(operation.Move)
 		return &pb.CommandResult{Value: &pb.CommandResult_Move{Move: value}}, err
 	case *pb.Command_Remove:
-		value, err := t.removeTree(operation.Remove)
+		value, err := t.RemoveTree(operation.Remove)
 		return &pb.CommandResult{Value: &pb.CommandResult_Remove{Remove: value}}, err
 	case *pb.Command_ChangeAccess:
-		value, err := t.changeAccess(operation.ChangeAccess)
+		value, err := t.ChangeAccess(operation.ChangeAccess)
 		return &pb.CommandResult{Value: &pb.CommandResult_ChangeAccess{ChangeAccess: value}}, err
 	case *pb.Command_SetChecksums:
-		value, err := t.setChecksums(operation.SetChecksums)
+		value, err := t.SetChecksums(operation.SetChecksums)
 		return &pb.CommandResult{Value: &pb.CommandResult_SetChecksums{SetChecksums: value}}, err
 	case *pb.Command_RestoreTrash:
-		value, err := t.restoreTrash(operation.RestoreTrash)
+		value, err := t.RestoreTrash(operation.RestoreTrash)
 		return &pb.CommandResult{Value: &pb.CommandResult_RestoreTrash{RestoreTrash: value}}, err
 	case *pb.Command_EmptyTrash:
-		value, err := t.emptyTrash(operation.EmptyTrash)
+		value, err := t.EmptyTrash(operation.EmptyTrash)
 		return &pb.CommandResult{Value: &pb.CommandResult_EmptyTrash{EmptyTrash: value}}, err
 	case *pb.Command_FinishRestore:
-		value, err := t.finishRestore(operation.FinishRestore)
+		value, err := t.FinishRestore(operation.FinishRestore)
 		return &pb.CommandResult{Value: &pb.CommandResult_FinishRestore{FinishRestore: value}}, err
 	case *pb.Command_ReleasePaths:
-		value, err := t.releasePaths(operation.ReleasePaths)
+		value, err := t.ReleasePaths(operation.ReleasePaths)
 		return &pb.CommandResult{Value: &pb.CommandResult_ReleasePaths{ReleasePaths: value}}, err
 	case *pb.Command_RecordBackup:
-		return &pb.CommandResult{}, t.recordBackup(operation.RecordBackup)
+		return &pb.CommandResult{}, t.RecordBackup(operation.RecordBackup)
 	case *pb.Command_PurgeTrash:
-		value, err := t.purgeTrash(operation.PurgeTrash)
+		value, err := t.PurgeTrash(operation.PurgeTrash)
 		return &pb.CommandResult{Value: &pb.CommandResult_PurgeTrash{PurgeTrash: value}}, err
 	case *pb.Command_AbortUploads:
-		value, err := t.abortUploads(operation.AbortUploads)
+		value, err := t.AbortUploads(operation.AbortUploads)
 		return &pb.CommandResult{Value: &pb.CommandResult_AbortUploads{AbortUploads: value}}, err
 	case *pb.Command_CollectEntries:
-		return &pb.CommandResult{}, t.collectEntries()
+		return &pb.CommandResult{}, t.CollectEntries()
 	case *pb.Command_OpenUpload:
-		value, err := t.openUpload(operation.OpenUpload)
+		value, err := t.OpenUpload(operation.OpenUpload)
 		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
 	case *pb.Command_UpdateUpload:
-		return &pb.CommandResult{}, cmp.Or(t.updateUpload(operation.UpdateUpload), t.recordContest(operation.UpdateUpload.GetRequest()))
+		return &pb.CommandResult{}, cmp.Or(t.UpdateUpload(operation.UpdateUpload), t.RecordContest(operation.UpdateUpload.GetRequest()))
 	case *pb.Command_RecordHeartbeats:
-		return &pb.CommandResult{}, t.recordHeartbeats(operation.RecordHeartbeats)
+		return &pb.CommandResult{}, t.RecordHeartbeats(operation.RecordHeartbeats)
 	case *pb.Command_SaveFiles:
-		value, err := t.saveFiles(operation.SaveFiles)
+		value, err := t.SaveFiles(operation.SaveFiles)
 		return &pb.CommandResult{Value: &pb.CommandResult_SaveFiles{SaveFiles: value}}, err
 	case *pb.Command_CloseUpload:
-		return &pb.CommandResult{}, t.closeUpload(operation.CloseUpload)
+		return &pb.CommandResult{}, t.CloseUpload(operation.CloseUpload)
 	case *pb.Command_FinishRun:
-		value, err := t.finishRun(operation.FinishRun)
+		value, err := t.FinishRun(operation.FinishRun)
 		return &pb.CommandResult{Value: &pb.CommandResult_FinishRun{FinishRun: value}}, err
 	case *pb.Command_Concatenate:
-		value, err := t.concatenateFiles(operation.Concatenate)
+		value, err := t.ConcatenateFiles(operation.Concatenate)
 		return &pb.CommandResult{Value: &pb.CommandResult_Concatenate{Concatenate: value}}, err
 	case *pb.Command_MarkReplicas:
-		return &pb.CommandResult{}, t.markReplicas(operation.MarkReplicas)
+		return &pb.CommandResult{}, t.MarkReplicas(operation.MarkReplicas)
 	case *pb.Command_AddReplicas:
-		return &pb.CommandResult{}, t.addReplicas(operation.AddReplicas)
+		return &pb.CommandResult{}, t.AddReplicas(operation.AddReplicas)
 	case *pb.Command_RemoveReplicas:
-		return &pb.CommandResult{}, t.removeReplicas(operation.RemoveReplicas)
+		return &pb.CommandResult{}, t.RemoveReplicas(operation.RemoveReplicas)
 	case *pb.Command_ChangePolicy:
-		return t.changePolicy(operation.ChangePolicy)
+		return t.ChangePolicy(operation.ChangePolicy)
 	case *pb.Command_AddRule:
-		value, err := t.addRule(operation.AddRule)
+		value, err := t.AddRule(operation.AddRule)
 		return &pb.CommandResult{Value: &pb.CommandResult_AddRule{AddRule: value}}, err
 	case *pb.Command_RemoveRule:
-		taskID, err := t.removeRule(operation.RemoveRule.GetId())
+		taskID, err := t.RemoveRule(operation.RemoveRule.GetId())
 		return &pb.CommandResult{Value: &pb.CommandResult_RemoveRule{RemoveRule: &pb.RemoveRuleResponse{TaskId: taskID}}}, err
 	case *pb.Command_ReassessExtents:
-		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
+		return &pb.CommandResult{}, t.ReassessExtents(operation.ReassessExtents)
 	case *pb.Command_SetDraining:
-		id, err := t.setDraining(operation.SetDraining)
+		id, err := t.SetDraining(operation.SetDraining)
 		return &pb.CommandResult{TaskId: id}, err
 	case *pb.Command_StartTask:
-		id, err := t.startRequestedTask(operation.StartTask)
+		id, err := t.StartRequestedTask(operation.StartTask)
 		return &pb.CommandResult{TaskId: id}, err
 	case *pb.Command_CancelTask:
-		return &pb.CommandResult{}, t.cancelTask(operation.CancelTask)
+		return &pb.CommandResult{}, t.CancelTask(operation.CancelTask)
 	case *pb.Command_AdvanceTask:
-		return &pb.CommandResult{}, t.advanceTask(operation.AdvanceTask)
+		return &pb.CommandResult{}, t.AdvanceTask(operation.AdvanceTask)
 	case *pb.Command_UpdateTask:
-		return &pb.CommandResult{}, t.updateTask(operation.UpdateTask)
+		return &pb.CommandResult{}, t.UpdateTask(operation.UpdateTask)
 	case *pb.Command_ForgetDepots:
-		t.forgetDepots(operation.ForgetDepots)
+		t.ForgetDepots(operation.ForgetDepots)
 		return &pb.CommandResult{}, nil
 	case *pb.Command_SetAuditBacklogs:
-		t.setAuditBacklogs(operation.SetAuditBacklogs)
+		t.SetAuditBacklogs(operation.SetAuditBacklogs)
 		return &pb.CommandResult{}, nil
 	case *pb.Command_AddPrincipal:
-		return &pb.CommandResult{}, t.addPrincipal(operation.AddPrincipal)
+		return &pb.CommandResult{}, t.AddPrincipal(operation.AddPrincipal)
 	case *pb.Command_CreateToken:
-		return &pb.CommandResult{}, t.createToken(operation.CreateToken)
+		return &pb.CommandResult{}, t.CreateToken(operation.CreateToken)
 	case *pb.Command_Enroll:
-		value, err := t.enrollPrincipal(operation.Enroll)
+		value, err := t.EnrollPrincipal(operation.Enroll)
 		return &pb.CommandResult{Value: &pb.CommandResult_Enroll{Enroll: value}}, err
 	case *pb.Command_RevokePrincipal:
-		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
+		return &pb.CommandResult{}, t.RevokePrincipal(operation.RevokePrincipal)
 	case *pb.Command_SetQuota:
-		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
+		return &pb.CommandResult{}, t.SetQuota(operation.SetQuota)
 	case *pb.Command_Revalidate:
 		return &pb.CommandResult{}, t.leaseDirectories(operation.Revalidate)
 	case *pb.Command_ChangeUserGroup:
-		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
+		return &pb.CommandResult{}, t.ChangeUserGroup(operation.ChangeUserGroup)
 	case *pb.Command_ConfigureUserGroup:
-		return &pb.CommandResult{}, t.configureUserGroup(operation.ConfigureUserGroup)
+		return &pb.CommandResult{}, t.ConfigureUserGroup(operation.ConfigureUserGroup)
 	case *pb.Command_RecordReads:
-		return &pb.CommandResult{}, t.recordReads(operation.RecordReads)
+		return &pb.CommandResult{}, t.RecordReads(operation.RecordReads)
 	case *pb.Command_ReleaseHold:
-		return &pb.CommandResult{}, t.releaseHold(operation.ReleaseHold)
+		return &pb.CommandResult{}, t.ReleaseHold(operation.ReleaseHold)
 	case *pb.Command_ConfirmModes:
-		return &pb.CommandResult{}, t.confirmModes(operation.ConfirmModes)
+		return &pb.CommandResult{}, t.ConfirmModes(operation.ConfirmModes)
 	case *pb.Command_RepeatRevocations:
-		return &pb.CommandResult{}, t.repeatRevocations(operation.RepeatRevocations)
+		return &pb.CommandResult{}, t.RepeatRevocations(operation.RepeatRevocations)
 	default:
 		return nil, errUnknownCommand
 	}
@@ -162,14 +157,14 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := s.beginTransaction(Revision(entry.Index), command.GetCaller())
-	defer func() { t.close() }()
+	t := s.beginTransaction(core.Revision(entry.Index), command.GetCaller())
+	defer func() { t.Close() }()
 	if len(entry.Command) == 0 {
 		return &pb.CommandResult{Revision: entry.Index}, s.commitTransaction(t)
 	}
 
-	defer func(start time.Time) { s.pacer.recordCommand(command, len(entry.Command), start, time.Now()) }(time.Now())
-	result, found, err := t.getResult(command)
+	defer func(start time.Time) { s.pacer.RecordCommand(command, len(entry.Command), start, time.Now()) }(time.Now())
+	result, found, err := t.GetResult(command)
 	if err != nil {
 		return nil, err
 	}
@@ -179,87 +174,87 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return result, s.commitTransaction(t)
 	}
 
-	if command.GetFormat() < t.commandFormat {
+	if command.GetFormat() < t.CommandFormat {
 		// An earlier release proposed it just before it stopped. The result is not stored, so a retry can succeed.
 		result = &pb.CommandResult{Revision: entry.Index}
-		result.ErrorCode, result.ErrorMessage = encodeRejection(wrapUnavailable(errors.New("the command came from a manager that has not been upgraded")))
+		result.ErrorCode, result.ErrorMessage = core.EncodeRejection(core.WrapUnavailable(errors.New("the command came from a manager that has not been upgraded")))
 		return result, s.commitTransaction(t)
 	}
 	if err := t.beginCommand(command); err != nil {
 		return nil, err
 	}
-	result, err = t.executeWithinBudget(countPricedRows(len(entry.Command), isBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
+	result, err = t.ExecuteWithinBudget(core.CountPricedRows(len(entry.Command), pacing.IsBulkCommand(command, 0)), func() (result *pb.CommandResult, err error) {
 		if result, err = t.executeCommand(command); err == nil {
-			err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
+			err = cmp.Or(t.SettleMarks(), s.checkCallerQuota(t))
 		}
 		return result, err
 	})
 	if err == nil {
-		err = t.applyRules()
+		err = t.ApplyRules()
 	}
 	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}
-	budget := t.budget
+	budget := t.Budget
 	if err != nil {
 		// A rejection is stored too. Otherwise a duplicate of the command could
 		// take effect after its caller was told that it had failed.
-		t.close()
-		t = s.beginTransaction(Revision(entry.Index), nil)
+		t.Close()
+		t = s.beginTransaction(core.Revision(entry.Index), nil)
 		if err := t.beginCommand(command); err != nil {
 			return nil, err
 		}
 		result = &pb.CommandResult{}
-		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
+		result.ErrorCode, result.ErrorMessage = core.EncodeRejection(err)
 	}
 	result.Revision = entry.Index
 	s.reportOwnCommand(t, command, result)
-	if !errors.Is(err, errWorkDebt) {
-		t.addWorkDebt(budget)
-		t.setMessage(encodeResultKey(t.time, command), result)
+	if !errors.Is(err, core.ErrWorkDebt) {
+		t.AddWorkDebt(budget)
+		t.SetMessage(core.EncodeResultKey(t.Time(), command), result)
 	}
 	return result, s.commitTransaction(t)
 }
 
 // beginCommand selects the rules of a command's format.
 func (t *transaction) beginCommand(command *pb.Command) error {
-	t.proposeTime, t.batchDivisor = command.GetProposeTimeUnixNanos(), int(command.GetBatchDivisor())
-	t.space, t.isFormat1Command = command.GetSpace(), command.GetFormat() == 0
+	t.ProposeTime, t.BatchDivisor = command.GetProposeTimeUnixNanos(), int(command.GetBatchDivisor())
+	t.Space, t.IsFormat1Command = command.GetSpace(), command.GetFormat() == 0
 	switch {
-	case command.GetFormat() > FormatVersion:
+	case command.GetFormat() > core.FormatVersion:
 		return errUnknownCommand
-	case t.isFormat1Command:
-		t.access, t.format1Space = t.NewAccess(nil), cmp.Or(command.GetOpenUpload().GetFormat1Space(), command.GetUpdateUpload().GetFormat1Space())
+	case t.IsFormat1Command:
+		t.Access, t.Format1Space = t.NewAccess(nil), cmp.Or(command.GetOpenUpload().GetFormat1Space(), command.GetUpdateUpload().GetFormat1Space())
 		return nil
 	}
-	if t.predatesFormat(2) {
+	if t.PredatesFormat(2) {
 		if err := t.beginFormat2(); err != nil {
 			return err
 		}
 	}
-	if t.predatesFormat(3) && command.GetFormat() >= 3 {
+	if t.PredatesFormat(3) && command.GetFormat() >= 3 {
 		if err := t.beginFormat3(); err != nil {
 			return err
 		}
 	}
-	if t.predatesFormat(4) && command.GetFormat() >= 4 {
-		t.format, t.commandFormat = 4, 4 // no row needs a conversion
+	if t.PredatesFormat(4) && command.GetFormat() >= 4 {
+		t.Format, t.CommandFormat = 4, 4 // no row needs a conversion
 	}
-	if t.firstReadDay == 0 && command.GetFormat() >= 5 {
-		t.firstReadDay = exnode.GetDay(t.proposeTime)
+	if t.FirstReadDay == 0 && command.GetFormat() >= 5 {
+		t.FirstReadDay = exnode.GetDay(t.ProposeTime)
 	}
-	if t.predatesFormat(5) && command.GetFormat() >= 5 {
+	if t.PredatesFormat(5) && command.GetFormat() >= 5 {
 		return t.beginFormat5()
 	}
 	return nil
 }
 
 func (s *Store) checkCallerQuota(t *transaction) error {
-	if err := t.propagateChanges(); err != nil {
+	if err := t.PropagateChanges(); err != nil {
 		return err
 	}
-	if t.isFormat1Command {
-		return t.checkFormat1Growth(&reader{rows: rowstore.Reader{Source: s.db}, state: s.state})
+	if t.IsFormat1Command {
+		return s.state.withRows(s.db).CheckFormat1Growth(t.Caller.GetName(), t.SumFormat1Usage)
 	}
-	return cmp.Or(t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()]), t.checkGroupQuotas())
+	return cmp.Or(t.CheckQuota(t.Caller.GetName(), t.Charges.Accounts[t.Caller.GetName()]), t.CheckGroupQuotas())
 }

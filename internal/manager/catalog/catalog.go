@@ -5,9 +5,9 @@
 // snapshot of a Store. A [Catalog] joins a Store to its log, to propose
 // commands and to take linearizable views.
 //
-// The state machine enforces every safety rule itself (ownership, versions,
-// the health rule), so a stale or racing proposer can be rejected but can do
-// no harm. A rejection is a Connect error, which handlers return unchanged.
+// The state machine is a stack of subpackages, which README.md lists. It enforces every
+// safety rule itself (ownership, versions, the health rule), so a stale or racing proposer can be
+// rejected but can do no harm. A rejection is a Connect error, which handlers return unchanged.
 package catalog
 
 import (
@@ -23,6 +23,8 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/fairqueue"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/pacing"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -43,14 +45,14 @@ type Log interface {
 type Catalog struct {
 	store     *Store
 	log       Log
-	commands  *fairqueue.Queue[commandFlow]
+	commands  *fairqueue.Queue[pacing.CommandFlow]
 	reads     *fairqueue.Queue[string] // by user
 	diskGuard *diskGuard               // may be nil
 }
 
 // New returns a Catalog. The store must be the state machine of log.
 func New(store *Store, log Log) *Catalog {
-	return &Catalog{store: store, log: log, commands: newCommandQueue(), reads: newReadQueue()}
+	return &Catalog{store: store, log: log, commands: pacing.NewCommandQueue(), reads: pacing.NewReadQueue()}
 }
 
 // Propose commits a command and returns its result once this manager has
@@ -65,15 +67,15 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if err != nil {
 		return nil, cmp.Or(c.confirmAbsence(ctx, command, err), err)
 	}
-	return result, c.waitForCaches(ctx, command, Revision(result.GetRevision()), confirmedPath)
+	return result, c.waitForCaches(ctx, command, core.Revision(result.GetRevision()), confirmedPath)
 }
 
 func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
 	if len(command.GetRequestId()) == 0 {
 		command.RequestId = []byte(rand.Text())
 	}
-	if length := len(command.GetRequestId()); length > maxRequestIDLength {
-		return nil, reject(connect.CodeInvalidArgument, "request_id has %d bytes, the limit is %d", length, maxRequestIDLength)
+	if length := len(command.GetRequestId()); length > core.MaxRequestIDLength {
+		return nil, core.Reject(connect.CodeInvalidArgument, "request_id has %d bytes, the limit is %d", length, core.MaxRequestIDLength)
 	}
 	if caller := GetCaller(ctx); caller != nil {
 		command.Caller = caller
@@ -84,13 +86,13 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
-	if isBackgroundCommand(command) && isPaced(ctx) {
-		command.BatchDivisor = uint32(c.store.pacer.getBatchDivisor(getQueueUser(command), time.Now()))
+	if pacing.IsBackgroundCommand(command) && isPaced(ctx) {
+		command.BatchDivisor = uint32(c.store.pacer.GetBatchDivisor(pacing.GetQueueUser(command), time.Now()))
 	}
-	command.Format, command.ProposeTimeUnixNanos, command.ProposerId = FormatVersion, clock.Wall().UnixNano(), c.store.proposerID
+	command.Format, command.ProposeTimeUnixNanos, command.ProposerId = core.FormatVersion, clock.Wall().UnixNano(), c.store.proposerID
 	encoded, err := proto.Marshal(command)
 	if err != nil {
-		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
+		return nil, core.Reject(connect.CodeInvalidArgument, "encode command: %v", err)
 	}
 	// A command embeds a client's request. In the log, a field that no manager knows would stop them all.
 	if _, err := decodeCommand(encoded); err != nil {
@@ -98,7 +100,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	}
 	applied, err := c.proposeInTurn(ctx, command, encoded)
 	if err != nil {
-		return nil, wrapUnavailable(err)
+		return nil, core.WrapUnavailable(err)
 	}
 	result := applied.Value.(*pb.CommandResult)
 	if code := result.GetErrorCode(); code != 0 {
@@ -112,7 +114,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 	c.store.metrics.readCount.Inc()
 	if err := c.waitForReadBarrier(ctx); err != nil {
-		return nil, wrapUnavailable(err)
+		return nil, core.WrapUnavailable(err)
 	}
 	return c.OpenStaleView(ctx)
 }
@@ -121,19 +123,19 @@ func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 // of ctx. It fails if the view includes that peer's revocation, and waits until the rows are migrated and verified.
 func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 	view := c.store.OpenView()
-	for ; view.isMigrating; view = c.store.OpenView() {
+	for ; view.IsMigrating; view = c.store.OpenView() {
 		view.Close()
 		select {
 		case <-view.Superseded():
 		case <-ctx.Done():
-			return nil, wrapUnavailable(fmt.Errorf("migrating to format %d: %w", FormatVersion, ctx.Err()))
+			return nil, core.WrapUnavailable(fmt.Errorf("migrating to format %d: %w", core.FormatVersion, ctx.Err()))
 		}
 	}
 	if err := view.verification.waitForResult(ctx); err != nil {
 		view.Close()
-		return nil, wrapUnavailable(err)
+		return nil, core.WrapUnavailable(err)
 	}
-	if err := cmp.Or(c.store.checkViewConfirmed(view), view.checkNotRevoked(GetCaller(ctx), false)); err != nil {
+	if err := cmp.Or(c.store.checkViewConfirmed(view), view.CheckNotRevoked(GetCaller(ctx), false)); err != nil {
 		view.Close()
 		return nil, err
 	}
@@ -146,10 +148,6 @@ func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
 
 // IsLeader reports whether this manager believes that it leads the log.
 func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
-
-func wrapUnavailable(err error) error {
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("catalog: %w", err))
-}
 
 // GetCaller returns the peer of a request, or nil if a manager acts on its own behalf.
 func GetCaller(ctx context.Context) *pb.Caller {

@@ -7,19 +7,9 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
-
-// maxTickIntervals is the most tick intervals that one tick adds. It keeps the
-// time during which the leader was paused or had no quorum from counting
-// against uploads whose heartbeats could not be committed either.
-const maxTickIntervals = 3
-
-// GetTickInterval returns the resolution of catalog time.
-func (s Settings) GetTickInterval() time.Duration { return min(time.Second, s.MinLease/10) }
-
-// GetUnlistedLease returns the lease that managers ask for on an allocation that the catalog does not list yet.
-func (s Settings) GetUnlistedLease() time.Duration { return 2 * s.MinLease }
 
 // RunClock advances the catalog time while this manager leads, until ctx ends.
 //
@@ -38,13 +28,13 @@ func (c *Catalog) RunClock(ctx context.Context) {
 }
 
 // proposeTicks ticks until a tick cannot be committed, and returns false if ctx has ended.
-func (c *Catalog) proposeTicks(ctx context.Context, current Time, previous time.Time, interval time.Duration) bool {
+func (c *Catalog) proposeTicks(ctx context.Context, current core.Time, previous time.Time, interval time.Duration) bool {
 	for {
 		if wait.Sleep(ctx, interval) != nil {
 			return false
 		}
 		now := time.Now()
-		step := min(now.Sub(previous), maxTickIntervals*interval)
+		step := min(now.Sub(previous), core.MaxTickIntervals*interval)
 		if c.store.CheckDigestConfirmed() != nil {
 			step = time.Nanosecond // heartbeats are refused, but only a tick that advances records a digest to compare
 		}
@@ -62,10 +52,10 @@ func (c *Catalog) proposeTicks(ctx context.Context, current Time, previous time.
 }
 
 func (t *transaction) advanceTime(command *pb.AdvanceTimeCommand) error {
-	previous := t.time
-	t.time = max(t.time, Time(command.GetTime()))
-	t.expireResults(previous)
-	if err := cmp.Or(t.backfillGuards(), t.backfillGroups(), t.deleteExpiredRows(), t.expireTokens(previous), t.expireUploads()); !errors.Is(err, errBatchFull) {
+	previous := t.Time()
+	t.SetTime(core.Time(command.GetTime()))
+	t.ExpireResults(previous)
+	if err := cmp.Or(t.BackfillGuards(), t.BackfillGroups(), t.DeleteExpiredRows(), t.ExpireTokens(previous), t.ExpireUploads()); !errors.Is(err, core.ErrBatchFull) {
 		return err
 	}
 	return nil

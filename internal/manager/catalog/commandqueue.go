@@ -1,78 +1,26 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/fairqueue"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog/pacing"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/rpc/validity"
 )
 
-// Every read and write waits until the commands before it are applied. So requests wait outside the log, where
-// users take turns and small commands pass bulk ones. The cost of a command is the time that it will take to apply.
-const (
-	// maxBacklog bounds the cost of one manager's commands in the log, and maxFlowBacklog that of one flow. They exceed a round of consensus.
-	maxBacklog, maxFlowBacklog = 400 * time.Millisecond, 300 * time.Millisecond
-	// These apply however fast the catalog is, and so bound the commands and the bytes in flight.
-	minCommandCost = time.Millisecond
-	minCostPerByte = 150 * time.Nanosecond
-	// maxReadCount bounds the reads that wait for a barrier, and maxUserReadCount those of one user.
-	maxReadCount, maxUserReadCount = 512, 256
-	maxWaitersPerFlow              = 8192
-
-	minBulkCommandBytes = 32 << 10
-)
-
-// isBulkCommand reports whether a command is one batch of a long operation.
-func isBulkCommand(command *pb.Command, encodedSize int) bool {
-	switch operation := command.GetOperation().(type) {
-	case *pb.Command_CollectEntries, *pb.Command_CollectGarbage, *pb.Command_ExpireFiles, *pb.Command_PurgeTrash,
-		*pb.Command_FinishRestore, *pb.Command_ReleasePaths,
-		*pb.Command_EmptyTrash, *pb.Command_AbortUploads, *pb.Command_ChangePolicy, *pb.Command_ReassessExtents, *pb.Command_AdvanceTask:
-		return true
-	case *pb.Command_ChangeAccess:
-		return operation.ChangeAccess.GetRecursive()
-	default:
-		return encodedSize >= minBulkCommandBytes
-	}
-}
-
-// getQueueUser returns the user whose turn a command takes, or "" for the managers' own work.
-func getQueueUser(command *pb.Command) string {
-	return cmp.Or(command.GetCaller().GetName(), command.GetAdvanceTask().GetOwner())
-}
-
-// commandFlow has a user's bulk commands or their small ones, so that an upload's heartbeats pass its batches.
-type commandFlow struct {
-	user   string
-	isBulk bool
-}
-
-func newCommandQueue() *fairqueue.Queue[commandFlow] {
-	return fairqueue.New[commandFlow](fairqueue.Limits{Capacity: int64(maxBacklog), FlowCapacity: int64(maxFlowBacklog), WaiterCount: maxWaitersPerFlow})
-}
-
-func newReadQueue() *fairqueue.Queue[string] {
-	return fairqueue.New[string](fairqueue.Limits{Capacity: maxReadCount, FlowCapacity: maxUserReadCount, WaiterCount: maxWaitersPerFlow})
-}
-
-func computeMinCost(encodedSize int) time.Duration {
-	return max(minCommandCost, minCostPerByte*time.Duration(encodedSize))
-}
-
 // proposeInTurn appends an encoded command to the log once its flow's turn has come.
 func (c *Catalog) proposeInTurn(ctx context.Context, command *pb.Command, encoded []byte) (consensus.Result, error) {
-	flow := commandFlow{user: getQueueUser(command), isBulk: isBulkCommand(command, len(encoded))}
-	cost := computeMinCost(len(encoded))
-	if isBackground := command.GetBatchDivisor() > 0; flow.isBulk || isBackground {
+	flow := pacing.CommandFlow{User: pacing.GetQueueUser(command), IsBulk: pacing.IsBulkCommand(command, len(encoded))}
+	cost := pacing.ComputeMinCost(len(encoded))
+	if isBackground := command.GetBatchDivisor() > 0; flow.IsBulk || isBackground {
 		var delay time.Duration
-		delay, cost = c.store.pacer.scheduleCommand(command, len(encoded), isBackground, time.Now())
+		delay, cost = c.store.pacer.ScheduleCommand(command, len(encoded), isBackground, time.Now())
 		if err := wait.Sleep(ctx, delay); err != nil {
 			return consensus.Result{}, err
 		}
@@ -107,7 +55,7 @@ func proposeWhileValid(ctx context.Context, propose func() (consensus.Result, er
 func (c *Catalog) waitForReadBarrier(ctx context.Context) error {
 	peer := transport.GetPeer(ctx)
 	if !peer.Role.IsNode() && isPaced(ctx) {
-		c.store.pacer.recordRead(peer.Name, time.Now())
+		c.store.pacer.RecordRead(peer.Name, time.Now())
 	}
 	release, err := c.reads.Acquire(ctx, peer.Name, 1)
 	if err != nil {
@@ -115,4 +63,52 @@ func (c *Catalog) waitForReadBarrier(ctx context.Context) error {
 	}
 	defer release()
 	return c.log.ReadBarrier(ctx)
+}
+
+type unpacedKey struct{}
+
+// WithoutPacing returns a context whose commands are not background work, and whose reads slow none down.
+// It is for repair, and for a user who only waits for background work.
+func WithoutPacing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unpacedKey{}, true)
+}
+
+func isPaced(ctx context.Context) bool { return ctx.Value(unpacedKey{}) == nil }
+
+// ShrinkBatch returns how many items the next background command should list, instead of fullSize.
+func (c *Catalog) ShrinkBatch(ctx context.Context, fullSize int) int {
+	if !isPaced(ctx) {
+		return fullSize
+	}
+	return max(1, fullSize/c.store.pacer.GetBatchDivisor("", time.Now()))
+}
+
+// ProposeInBatches commits items in order, in background commands of at most fullSize. After an error it returns those of the
+// failed command and the later ones.
+func ProposeInBatches[T any](ctx context.Context, c *Catalog, items []T, fullSize int, newCommand func([]T) *pb.Command) ([]T, error) {
+	for len(items) > 0 {
+		count := min(len(items), c.ShrinkBatch(ctx, fullSize))
+		if _, err := c.Propose(ctx, newCommand(items[:count])); err != nil {
+			return items, err
+		}
+		items = items[count:]
+	}
+	return nil, nil
+}
+
+// RunPacer measures the time of a read, until ctx ends. While there is background work, it also tells
+// the leader of the users who read at this manager, since their requests reach no other.
+func (c *Catalog) RunPacer(ctx context.Context) {
+	for wait.Sleep(ctx, pacing.ReportInterval) == nil {
+		start := time.Now()
+		readers, smallBatchCount, hasWork := c.store.pacer.EndInterval(start)
+		budget.AllowFullGarbage(smallBatchCount >= pacing.MinSteadyCommands)
+		if (hasWork || c.IsLeader()) && c.log.ReadBarrier(ctx) == nil { // a follower may lead next
+			c.store.pacer.RecordReadTime(time.Since(start))
+		}
+		if hasWork && len(readers) > 0 && !c.IsLeader() {
+			command := &pb.Command{ActiveUsers: readers, Operation: &pb.Command_RecordReads{RecordReads: &pb.RecordReadsCommand{}}}
+			_, _ = c.Propose(ctx, command) // a user who is still active is in the next one
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 )
 
 func TestFilledDiskRegainsTheSpaceOfDeletedRowsWithoutFurtherWrites(t *testing.T) {
@@ -19,11 +20,11 @@ func TestFilledDiskRegainsTheSpaceOfDeletedRowsWithoutFurtherWrites(t *testing.T
 		require.NoError(t, err)
 		defer store.Close()
 		for index := range uint64(rowCount) {
-			require.NoError(t, store.db.Set(newKey(tableResult).withUint64(index), sampledata.GenerateBytes(fmt.Sprint(index), rowBytes), nil))
+			require.NoError(t, store.db.Set(core.NewKey(core.TableResult).WithUint64(index), sampledata.GenerateBytes(fmt.Sprint(index), rowBytes), nil))
 		}
 		require.NoError(t, store.db.Flush())
 		for index := range uint64(rowCount) {
-			require.NoError(t, store.db.Delete(newKey(tableResult).withUint64(index), nil))
+			require.NoError(t, store.db.Delete(core.NewKey(core.TableResult).WithUint64(index), nil))
 		}
 		for _, isDiskFilled := range []bool{false, true} {
 			ctx, cancel := context.WithTimeout(t.Context(), minCompactionInterval*3/2)

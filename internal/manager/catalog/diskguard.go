@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -21,7 +22,7 @@ type diskGuard struct {
 }
 
 // GuardDiskSpace makes Propose refuse the commands that enlarge the catalog while
-// checkSpace returns an error, and all users' changes while that is damage. Call it before the first Propose.
+// CheckSpace returns an error, and all users' changes while that is damage. Call it before the first Propose.
 func (c *Catalog) GuardDiskSpace(checkSpace func() error) {
 	c.diskGuard = &diskGuard{checkSpace: checkSpace, limiter: rate.NewLimiter(lowDiskCommandRate, lowDiskCommandRate)}
 }
@@ -49,14 +50,14 @@ func (c *Catalog) checkDiskSpace(ctx context.Context, command *pb.Command) error
 		return nil
 	}
 	if failstop.IsDamage(spaceErr) && command.GetRevalidate() == nil {
-		return wrapUnavailable(spaceErr)
+		return core.WrapUnavailable(spaceErr)
 	}
 	if !enlargesCatalog(command) {
 		if command.GetCaller().GetAdmin() {
 			return nil
 		}
 		if err := c.diskGuard.limiter.Wait(ctx); err != nil {
-			return wrapUnavailable(err)
+			return core.WrapUnavailable(err)
 		}
 		return nil
 	}
@@ -66,8 +67,8 @@ func (c *Catalog) checkDiskSpace(ctx context.Context, command *pb.Command) error
 	}
 	defer view.Close()
 	// A refusal promises that the command had no effect, so the retry of an applied one must pass.
-	if _, isApplied, err := view.getResult(command); isApplied || err != nil {
+	if _, isApplied, err := view.GetResult(command); isApplied || err != nil {
 		return err
 	}
-	return reject(connect.CodeResourceExhausted, "the catalog is full: %v; remove files, or ask an admin to free space there", spaceErr)
+	return core.Reject(connect.CodeResourceExhausted, "the catalog is full: %v; remove files, or ask an admin to free space there", spaceErr)
 }

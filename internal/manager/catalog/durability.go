@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 )
 
@@ -20,7 +23,7 @@ var errTooFewManagerSites = errors.New("too few sites have a live manager")
 func (c *Catalog) CountManagerSites(ctx context.Context, requiredSites int) (uint32, error) {
 	if c.log.LiveSites() < requiredSites {
 		if err := c.log.ReadBarrier(ctx); err != nil {
-			return 0, wrapUnavailable(err)
+			return 0, core.WrapUnavailable(err)
 		}
 	}
 	return uint32(c.log.LiveSites()), nil
@@ -34,9 +37,9 @@ func (c *Catalog) ConfirmManagerSites(ctx context.Context, requiredSites int) (u
 	if requiredSites > c.getQuorumSize() {
 		probe, err := proposeWhileValid(ctx, func() (consensus.Result, error) { return c.log.Propose(ctx, nil) })
 		if err != nil {
-			return 0, wrapUnavailable(err)
+			return 0, core.WrapUnavailable(err)
 		}
-		if err := c.WaitDurable(ctx, Revision(probe.Index), requiredSites); err != nil && !errors.Is(err, errTooFewManagerSites) {
+		if err := c.WaitDurable(ctx, core.Revision(probe.Index), requiredSites); err != nil && !errors.Is(err, errTooFewManagerSites) {
 			return 0, err
 		}
 	}
@@ -55,7 +58,7 @@ func (c *Catalog) getQuorumSize() int {
 
 // WaitDurable returns once managers at siteCount sites have synced the log up
 // to revision. It waits for slow managers, but not for those known to be down.
-func (c *Catalog) WaitDurable(ctx context.Context, revision Revision, siteCount int) error {
+func (c *Catalog) WaitDurable(ctx context.Context, revision core.Revision, siteCount int) error {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, livenessCheckInterval)
 		err := c.log.WaitDurable(attemptCtx, uint64(revision), siteCount)
@@ -64,9 +67,14 @@ func (c *Catalog) WaitDurable(ctx context.Context, revision Revision, siteCount 
 		case err == nil:
 			return nil
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
-			return wrapUnavailable(err)
+			return core.WrapUnavailable(err)
 		case liveSites < siteCount:
-			return wrapUnavailable(fmt.Errorf("the change is committed but not yet stored at %d sites: %w (%d)", siteCount, errTooFewManagerSites, liveSites))
+			return core.WrapUnavailable(fmt.Errorf("the change is committed but not yet stored at %d sites: %w (%d)", siteCount, errTooFewManagerSites, liveSites))
 		}
 	}
+}
+
+// CheckManagerSites refuses a k with which no file could be saved, and so none be replaced.
+func (c *Catalog) CheckManagerSites(minReplicas int) error {
+	return replication.CheckManagerSites(uint32(c.log.LiveSites()), exnode.Policy{MinReplicas: minReplicas})
 }

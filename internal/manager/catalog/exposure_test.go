@@ -218,7 +218,7 @@ func (m *exposureModel) listViolations(view *catalog.View, kind, actor string) (
 				violations = append(violations, fmt.Sprintf("%s has destroyed a file that was protected by %o", user, chain))
 			}
 		}
-		uploads, err := access.ListUploads("/")
+		uploads, err := view.ListUploads(access, "/")
 		require.NoError(m.t, err)
 		for _, upload := range uploads {
 			if upload.GetOwner() != user && !m.hasBitsAbove(user, m.getChain(string(upload.GetRoot()), modelEntry{}), 5) {
@@ -311,7 +311,7 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 			pending := upload.saveFile(update)
 			require.NoError(t, depart(s))
 			require.False(t, s.mayRead("bob", pending))
-			uploads, err := s.GetView().NewAccess(&pb.Caller{Name: "carol"}).ListUploads("/")
+			uploads, err := s.GetView().ListUploads(s.GetView().NewAccess(&pb.Caller{Name: "carol"}), "/")
 			require.NoError(t, err)
 			require.NotContains(t, fmt.Sprint(uploads), "private/file")
 			require.False(t, s.mayRead("bob", upload.mustSaveFile(newCommitUpdate("/project/private/file", 1))))
@@ -412,14 +412,14 @@ func TestReportsNameNothingInADirectoryThatCannotBeListed(t *testing.T) {
 	_, err := s.openUploadOf(pb.UploadKind_UPLOAD_KIND_FILE, "/unlisted/secret/next")
 	require.NoError(t, err)
 	for listedPath, expectedCount := range map[string]int{"/": 0, "/unlisted": 0, "/unlisted/secret": 1} {
-		uploads, err := s.GetView().NewAccess(&pb.Caller{Name: "bob"}).ListUploads(listedPath)
+		uploads, err := s.GetView().ListUploads(s.GetView().NewAccess(&pb.Caller{Name: "bob"}), listedPath)
 		require.NoError(t, err)
 		require.Len(t, uploads, expectedCount, listedPath)
 	}
 	describeFor := func(user string) string {
 		content, err := s.GetView().RequireContent(exnode.ContentID(saved.GetContentId()))
 		require.NoError(t, err)
-		description, err := s.GetView().NewAccess(&pb.Caller{Name: user}).DescribeContent(content)
+		description, err := s.GetView().DescribeContent(s.GetView().NewAccess(&pb.Caller{Name: user}), content)
 		require.NoError(t, err)
 		return description
 	}

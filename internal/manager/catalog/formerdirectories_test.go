@@ -251,7 +251,7 @@ func TestSymlinkInAMovedTreeDoesNotTakeAPrivatePath(t *testing.T) {
 	link, err := s.GetView().RequireEntry("/project/team")
 	require.NoError(t, err)
 	for _, user := range []string{"alice", "bob", "dave"} {
-		isRedirect, err := s.GetView().NewAccess(&pb.Caller{Name: user}).RedirectsPrivatePath(link)
+		isRedirect, err := s.GetView().RedirectsPrivatePath(s.GetView().NewAccess(&pb.Caller{Name: user}), link)
 		require.NoError(t, err)
 		require.Equal(t, user == "alice", isRedirect, user)
 	}
@@ -276,7 +276,7 @@ func TestOnlySavesOfAFormerUserCloseTheParentsBelowATakenPath(t *testing.T) {
 		require.True(t, s.mayRead("carol", moved))
 		link, err := s.GetView().RequireEntry("/run/link")
 		require.NoError(t, err)
-		isRedirect, err := s.GetView().NewAccess(&pb.Caller{Name: "operator", Admin: true}).RedirectsPrivatePath(link)
+		isRedirect, err := s.GetView().RedirectsPrivatePath(s.GetView().NewAccess(&pb.Caller{Name: "operator", Admin: true}), link)
 		require.NoError(t, err)
 		require.False(t, isRedirect)
 	}

@@ -8,10 +8,10 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -29,20 +29,7 @@ import (
 const checkpointCount = 32
 
 // residentTables are small, and are verified before the first view is published.
-var residentTables = []byte{tableDepot, tableDepotUsage, tableDiscarded, tableHold, tableRevoked, tableUpload}
-
-// isDigested excludes the results of commands. Their messages may differ between releases, and
-// expiring them would need a scan. A lost one matters only by making other rows diverge.
-func isDigested(table byte) bool { return table != tableState && table != tableResult }
-
-func listDigestedTables() (tables []byte) {
-	for table := range byte(unicode.MaxASCII) {
-		if isDigested(table) {
-			tables = append(tables, table)
-		}
-	}
-	return tables
-}
+var residentTables = []byte{core.TableDepot, core.TableDepotUsage, core.TableDiscarded, core.TableHold, core.TableRevoked, core.TableUpload}
 
 // verification is the check of the rows that a store loaded.
 type verification struct {
@@ -76,8 +63,8 @@ func (s *Store) startVerification() {
 		if running.err = s.finishMigration(ctx); running.err != nil {
 			return
 		}
-		if s.state.digest == nil { // an earlier release wrote the rows
-			s.state.digest, running.err = s.computeDigest(ctx, &rowstore.Reader{Source: s.db}, runtime.GOMAXPROCS(0))
+		if s.state.Digest == nil { // an earlier release wrote the rows
+			s.state.Digest, running.err = s.computeDigest(ctx, &rowstore.Reader{Source: s.db}, runtime.GOMAXPROCS(0))
 		} else {
 			running.err = s.VerifyRows(ctx, runtime.GOMAXPROCS(0))
 		}
@@ -95,28 +82,17 @@ func (s *Store) stopVerification() {
 func (s *Store) VerifyRows(ctx context.Context, concurrency int) error {
 	view := s.OpenView()
 	defer view.Close()
-	if view.digest == nil {
+	if view.Digest == nil {
 		return nil
 	}
-	scanned, err := s.computeDigest(ctx, &view.rows, concurrency)
-	return s.reportDamage(cmp.Or(err, view.digest.CheckTables(scanned, listDigestedTables())))
+	scanned, err := s.computeDigest(ctx, &view.Rows, concurrency)
+	return s.reportDamage(cmp.Or(err, view.Digest.CheckTables(scanned, core.ListDigestedTables())))
 }
 
 func (s *Store) computeDigest(ctx context.Context, rows *rowstore.Reader, concurrency int) (*rowstore.Digest, error) {
 	parts, splitErr := rowstore.SplitKeys(s.db, minPartBytes)
-	digest, err := rowstore.ComputeDigest(ctx, rows, listDigestedTables(), parts, concurrency)
+	digest, err := rowstore.ComputeDigest(ctx, rows, core.ListDigestedTables(), parts, concurrency)
 	return digest, cmp.Or(splitErr, err)
-}
-
-func (r *reader) verifyTables(tables []byte) error {
-	if r.digest == nil {
-		return nil
-	}
-	scanned, err := rowstore.ComputeDigest(context.Background(), &r.rows, tables, []rowstore.Range{rowstore.AllKeys}, 1)
-	if err != nil {
-		return err
-	}
-	return r.digest.CheckTables(scanned, tables)
 }
 
 func (s *Store) reportDamage(err error) error {
@@ -127,7 +103,7 @@ func (s *Store) reportDamage(err error) error {
 }
 
 // CheckDepotIndex returns an error unless a scan of the depot's index that yielded rowCount rows is known to be complete.
-func (v *View) CheckDepotIndex(depot DepotNumber, rowCount int64) error {
+func (v *View) CheckDepotIndex(depot core.DepotNumber, rowCount int64) error {
 	if expected := v.GetDepotUsage(depot).Replicas; rowCount != expected {
 		return fmt.Errorf("%w: the index of depot %d has %d rows, expected %d", failstop.ErrDamaged, depot, rowCount, expected)
 	}
@@ -136,7 +112,7 @@ func (v *View) CheckDepotIndex(depot DepotNumber, rowCount int64) error {
 
 // recordCheckpoint notes the digest at a revision that advanced the catalog's time, as every manager does.
 func (s *Store) recordCheckpoint() {
-	checkpoint := &pb.CatalogCheckpoint{Revision: uint64(s.state.revision), Digest: xxhash.Sum64(s.state.digest.Encode())}
+	checkpoint := &pb.CatalogCheckpoint{Revision: uint64(s.state.Revision()), Digest: xxhash.Sum64(s.state.Digest.Encode())}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.checkpoints = append(s.checkpoints[max(0, len(s.checkpoints)+1-checkpointCount):], checkpoint)
@@ -167,8 +143,8 @@ func (s *Store) CheckDigestConfirmed() error {
 }
 
 func (s *Store) checkViewConfirmed(view *View) error {
-	if s.config.RequireConfirmedDigest && view.isDigestUnconfirmed && !view.verification.isConfirmed.Load() {
-		return wrapUnavailable(errors.New("this manager's upgraded copy has not yet matched those of a majority of the voters; if this lasts, see its log"))
+	if s.config.RequireConfirmedDigest && view.IsDigestUnconfirmed && !view.verification.isConfirmed.Load() {
+		return core.WrapUnavailable(errors.New("this manager's upgraded copy has not yet matched those of a majority of the voters; if this lasts, see its log"))
 	}
 	return nil
 }

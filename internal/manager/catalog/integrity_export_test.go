@@ -7,12 +7,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // CheckDigest compares the running digest with the rows.
 func (r *reader) CheckDigest() error {
-	return r.verifyTables(listDigestedTables())
+	return r.VerifyTables(core.ListDigestedTables())
 }
 
 // SetMinPartBytes lasts until the test ends, which must not be parallel.
@@ -36,7 +37,7 @@ func (s *Store) FlushTables(tables string) (err error) {
 }
 
 // IsDigested reports whether the digest covers a row.
-func IsDigested(rowKey []byte) bool { return isDigested(rowKey[0]) }
+func IsDigested(rowKey []byte) bool { return core.IsDigested(rowKey[0]) }
 
 // OverwriteRow changes a row without a transaction. A nil value deletes it.
 func (s *Store) OverwriteRow(rowKey, value []byte) error {

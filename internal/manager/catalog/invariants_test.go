@@ -174,7 +174,7 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 		}
 		ownerBytes[content.Owner] += size * int64(1+content.Policy.WithoutRules().TargetReplicas-content.Policy.MinReplicas)
 		isCharged := map[[2]string]bool{}
-		for _, pin := range content.ListRulePins() {
+		for _, pin := range content.RulePins {
 			if pair := [2]string{pin.GetUser(), pin.GetSite()}; !isCharged[pair] {
 				ownerBytes[pin.GetUser()], isCharged[pair] = ownerBytes[pin.GetUser()]+size, true
 			}

@@ -110,7 +110,7 @@ func TestTrashHonoursAMoveIntoAPrivateDirectoryAfterAPurge(t *testing.T) {
 					require.NoError(t, s.purgeTree(steps.purgedPath))
 				}
 				item := collectAll(t, s.GetView().ScanTrash("/project/table", ""))[0]
-				mayRestore, err := s.GetView().NewAccess(&pb.Caller{Name: "bob"}).MayRestore(item)
+				mayRestore, err := s.GetView().MayRestore(s.GetView().NewAccess(&pb.Caller{Name: "bob"}), item)
 				require.NoError(t, err)
 				require.Equal(t, mode == 0o755, mayRestore, "before the purged entries are collected")
 				s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})

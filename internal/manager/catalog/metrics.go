@@ -19,9 +19,9 @@ func newStoreMetrics(store *Store) *storeMetrics {
 			return float64(read(view))
 		})
 	}
-	registerGauge("depotfs_catalog_files", "Saved regular files.", func(view *View) int64 { return view.counters.Files })
-	registerGauge("depotfs_catalog_file_bytes", "Size of the saved files, before replication.", func(view *View) int64 { return view.counters.Bytes })
-	registerGauge("depotfs_catalog_allocations", "Listed replicas.", func(view *View) int64 { return view.counters.Allocations })
+	registerGauge("depotfs_catalog_files", "Saved regular files.", func(view *View) int64 { return view.Counts.Files })
+	registerGauge("depotfs_catalog_file_bytes", "Size of the saved files, before replication.", func(view *View) int64 { return view.Counts.Bytes })
+	registerGauge("depotfs_catalog_allocations", "Listed replicas.", func(view *View) int64 { return view.Counts.Allocations })
 	return &storeMetrics{applyDuration: factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "depotfs_catalog_apply_duration_seconds",
 		Help: "Time to apply one batch of log entries.",

@@ -11,6 +11,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/accounting"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
+	"github.com/suvela/depotfs/internal/manager/catalog/pending"
+	"github.com/suvela/depotfs/internal/manager/catalog/privacy"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -27,11 +33,11 @@ var migrationBatchSize = 8192
 
 // beginMigration is the first step. From here on, a release that reads only format 1 refuses the catalog.
 func (t *transaction) beginMigration() error {
-	t.format = 2
-	t.deleteRange(rowstore.WithPrefix(newKey(tableFormat1LastMove)))
+	t.Format = 2
+	t.DeleteRange(rowstore.WithPrefix(core.NewKey(core.TableFormat1LastMove)))
 	// The accounts are built anew: here for the pending files, and in later steps for the others.
-	t.deleteRange(rowstore.WithPrefix(newKey(tableUsage)))
-	t.ledger = ledger{}
+	t.DeleteRange(rowstore.WithPrefix(core.NewKey(core.TableUsage)))
+	t.Ledger = accounting.Ledger{}
 	for upload, err := range t.ScanUploads() {
 		if err != nil {
 			return err
@@ -40,23 +46,23 @@ func (t *transaction) beginMigration() error {
 			if err != nil {
 				return err
 			}
-			t.charges.addContent(content.charged, 1)
+			t.Charges.AddContent(content.Charged, 1)
 		}
 	}
 	return nil
 }
 
-func decodeFormat1Entry(sortKey, value []byte) (Entry, error) {
-	entry, err := decodeEntryRecord(value)
+func decodeFormat1Entry(sortKey, value []byte) (namespace.Entry, error) {
+	entry, err := namespace.DecodeEntryRecord(value)
 	entry.Path = strings.TrimSuffix(string(sortKey), "/")
 	return entry, err
 }
 
 // migrateBatch converts the next entries. In order of sort key, each comes after its parent.
 func (t *transaction) migrateBatch() error {
-	table := rowstore.WithPrefix(newKey(tableFormat1Entry))
-	keys := table.StartAfter(newKey(tableFormat1Entry).withString(t.migrationCursor))
-	entries, more, err := Collect(rowstore.ScanRange(&t.rows, keys, decodeFormat1Entry), migrationBatchSize)
+	table := rowstore.WithPrefix(core.NewKey(core.TableFormat1Entry))
+	keys := table.StartAfter(core.NewKey(core.TableFormat1Entry).WithString(t.MigrationCursor))
+	entries, more, err := core.Collect(rowstore.ScanRange(&t.Rows, keys, decodeFormat1Entry), migrationBatchSize)
 	if err != nil {
 		return err
 	}
@@ -66,61 +72,61 @@ func (t *transaction) migrateBatch() error {
 		if err := t.migrateEntry(entry, contents); err != nil {
 			return fmt.Errorf("entry %q: %w", entry.Path, err)
 		}
-		t.migrationCursor = entry.SortKey()
+		t.MigrationCursor = entry.SortKey()
 	}
 	// Propagating before isMigrating is cleared leaves the counters alone, which are already right.
-	if err := t.propagateChanges(); more || err != nil {
+	if err := t.PropagateChanges(); more || err != nil {
 		return err
 	}
-	t.deleteRange(table)
-	t.isMigrating, t.migrationCursor = false, ""
+	t.DeleteRange(table)
+	t.IsMigrating, t.MigrationCursor = false, ""
 	return nil
 }
 
-func (t *transaction) migrateEntry(entry Entry, contents *ExtentReader) error {
-	parentPath, name := splitPath(entry.Path)
-	parent, err := t.access.findDeepestEntry(parentPath, true)
+func (t *transaction) migrateEntry(entry namespace.Entry, contents *replication.ExtentReader) error {
+	parentPath, name := core.SplitPath(entry.Path)
+	parent, err := t.Access.FindDeepestEntry(parentPath, true)
 	if err == nil && (parent.Path != parentPath || !parent.IsDirectory()) {
 		err = fmt.Errorf("%q is not a directory", parentPath)
 	}
 	if err != nil {
 		return err
 	}
-	entry.parent, entry.name = parent.Directory, name
+	entry.Parent, entry.Name = parent.Directory, name
 	switch {
 	case entry.IsDirectory():
-		entry.Directory = t.createDirectoryRecord(parent.Directory, name)
-		t.access.directories[entry.Path] = entry
+		entry.Directory = t.CreateDirectoryRecord(parent.Directory, name)
+		t.Access.Directories[entry.Path] = entry
 	case entry.IsFile():
-		file, err := contents.RequireFile(entry)
+		file, err := namespace.RequireFile(contents, entry)
 		if err != nil {
 			return err
 		}
-		file.directory, file.name, file.charged = parent.Directory, name, contentCharge{}
-		t.writeContent(&file.Content)
+		file.Directory, file.Name, file.Charged = parent.Directory, name, accounting.ContentCharge{}
+		t.WriteContent(&file.Content)
 	}
-	t.insertRow(entry)
+	t.InsertRow(entry)
 	return nil
 }
 
 // runMigrationStep commits one step at the current revision. It syncs, because no log would repeat the step.
 func (s *Store) runMigrationStep(step func(*transaction) error) error {
-	t := s.beginTransaction(s.state.revision, nil)
-	defer t.close()
+	t := s.beginTransaction(s.state.Revision(), nil)
+	defer t.Close()
 	if err := step(t); err != nil {
-		return fmt.Errorf("migrate catalog to format %d: %w", FormatVersion, err)
+		return fmt.Errorf("migrate catalog to format %d: %w", core.FormatVersion, err)
 	}
 	return cmp.Or(s.commitTransaction(t), s.Sync())
 }
 
 // finishMigration runs the remaining steps, if any. If ctx ends first, the next start of the store continues them.
 func (s *Store) finishMigration(ctx context.Context) error {
-	if !s.state.isMigrating || s.config.ReadOnly {
+	if !s.state.IsMigrating || s.config.ReadOnly {
 		return nil
 	}
 	logger, start := cmp.Or(s.config.Logger, slog.Default()), time.Now()
-	logger.Info("migrating the catalog; requests wait, and leases are renewed", "format", FormatVersion, "files", s.state.counters.Files)
-	for s.state.isMigrating {
+	logger.Info("migrating the catalog; requests wait, and leases are renewed", "format", core.FormatVersion, "files", s.state.Counts.Files)
+	for s.state.IsMigrating {
 		if err := cmp.Or(s.runMigrationStep((*transaction).migrateBatch), ctx.Err()); err != nil {
 			return err
 		}
@@ -134,7 +140,7 @@ func (s *Store) finishMigration(ctx context.Context) error {
 // It marks what the resumable uploads of format 1, which are those of put and import, have left
 // unfinished, and keeps the directories that users have shared open to them.
 func (t *transaction) beginFormat2() error {
-	t.commandFormat = 2
+	t.CommandFormat = 2
 	for upload, err := range t.ScanUploads() {
 		if err == nil {
 			err = t.adoptFormat1Upload(upload)
@@ -146,46 +152,43 @@ func (t *transaction) beginFormat2() error {
 	return t.openSharedDirectories()
 }
 
-// format1MultipartPaths are the implicit parents below which all gateways keep their multipart uploads.
-var format1MultipartPaths = []string{"/.s3-multipart", "/.s3-multipart/parts", "/.s3-multipart/uploads"}
-
 // openSharedDirectories gives the mode of an implicit parent to those of format 1 that hold another user's
 // entries. They had mode 0755, which was not enforced, and a modification time without nanoseconds.
 func (t *transaction) openSharedDirectories() error {
-	var shared []Entry
-	isShared := func(directory Entry) (bool, error) {
-		record, err := t.getDirectory(directory.Directory)
+	var shared []namespace.Entry
+	isShared := func(directory namespace.Entry) (bool, error) {
+		record, err := t.GetDirectory(directory.Directory)
 		if err != nil {
 			return false, err
 		}
-		hasOtherOwner := record.summary.hasOtherOwner(directory.Owner)
-		if hasOtherOwner || slices.Contains(format1MultipartPaths, directory.Path) {
+		hasOtherOwner := record.Summary.HasOtherOwner(directory.Owner)
+		if hasOtherOwner || slices.Contains(namespace.Format1MultipartPaths, directory.Path) {
 			shared = append(shared, directory)
 		}
-		return hasOtherOwner || directory.Path == format1MultipartPaths[0], nil
+		return hasOtherOwner || directory.Path == namespace.Format1MultipartPaths[0], nil
 	}
-	for _, err := range t.ScanDescendants(newRootEntry(rootDirectory), Walk{Descend: isShared}) {
+	for _, err := range t.ScanDescendants(namespace.NewRootEntry(core.RootDirectory), namespace.Walk{Descend: isShared}) {
 		if err != nil {
 			return err
 		}
 	}
 	for _, directory := range shared {
-		if attributes := proto.CloneOf(directory.Attributes); attributes.GetMode() == format1ParentMode && attributes.GetModTimeNanos() == 0 {
+		if attributes := proto.CloneOf(directory.Attributes); attributes.GetMode() == privacy.Format1ParentMode && attributes.GetModTimeNanos() == 0 {
 			updated := directory
-			attributes.Mode, updated.Attributes = sharedDirectoryMode, attributes
-			t.updateEntry(directory, updated)
+			attributes.Mode, updated.Attributes = namespace.SharedDirectoryMode, attributes
+			t.UpdateEntry(directory, updated)
 		}
 	}
-	return t.propagateChanges()
+	return t.PropagateChanges()
 }
 
-func (t *transaction) adoptFormat1Upload(upload Upload) error {
+func (t *transaction) adoptFormat1Upload(upload pending.Upload) error {
 	upload.OpenedAt = upload.LastHeartbeat
 	root, _, err := t.GetEntry(upload.Root)
 	if err == nil && root.IsDirectory() && upload.IsResumable() {
 		upload.Kind = pb.UploadKind_UPLOAD_KIND_TREE
-		err = t.setMark(root.Directory, upload.ID, upload.encodeMark())
+		err = t.SetMark(root.Directory, upload.ID, upload.EncodeMark())
 	}
-	t.writeUpload(upload)
+	t.WriteUpload(upload)
 	return err
 }

@@ -14,8 +14,8 @@ func (s *Store) changeOffline(change func(*transaction) error) error {
 	if err := s.verification.waitForResult(context.Background()); err != nil {
 		return err
 	}
-	t := s.beginTransaction(s.state.revision, nil)
-	defer t.close()
+	t := s.beginTransaction(s.state.Revision(), nil)
+	defer t.Close()
 	if err := change(t); err != nil {
 		return err
 	}
@@ -46,11 +46,11 @@ func (s *Store) CompleteActivation(revocations *pb.RepeatRevocationsCommand) (na
 			}
 		}
 		names = slices.DeleteFunc(slices.Clone(revocations.GetNames()), func(name string) bool { return isRevoked[name] })
-		t.firstReadDay = 0 // later reads are lost
-		if err := t.suspendModes(); err != nil {
+		t.FirstReadDay = 0 // later reads are lost
+		if err := t.SuspendModes(); err != nil {
 			return err
 		}
-		return t.repeatRevocations(revocations)
+		return t.RepeatRevocations(revocations)
 	})
 	return names, err
 }

@@ -65,6 +65,6 @@ func TestUploadHasNoRightsBelowAPrivateDirectory(t *testing.T) {
 		require.Equal(t, test.expected, mayWrite, test)
 	}
 	ended := &pb.UploadInfo{Root: []byte("/private/embargoed/run"), State: pb.UploadState_UPLOAD_STATE_ENDED}
-	require.NoError(t, view.NewAccess(&pb.Caller{Name: "bob"}).TruncateHiddenRoots([]*pb.UploadInfo{ended}, "/"))
+	require.NoError(t, view.TruncateHiddenRoots(view.NewAccess(&pb.Caller{Name: "bob"}), []*pb.UploadInfo{ended}, "/"))
 	require.Equal(t, "/private", string(ended.GetRoot()))
 }

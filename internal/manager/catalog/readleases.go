@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -21,23 +21,23 @@ const (
 	maxLeaseScopes   = 64
 	maxCacheIDLength = 32
 	// readLeaseHorizon is the catalog time after which a lease has certainly ended. A tick can add time that passed before the grant.
-	readLeaseHorizon = readlease.Duration + maxTickIntervals*time.Second
+	readLeaseHorizon = readlease.Duration + core.MaxTickIntervals*time.Second
 )
 
 // leaseDirectories checks a request and leaves it for updateReadLeases.
 func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
 	if count, length := len(request.GetScopes()), len(request.GetHolderId()); count > maxLeaseScopes || length > maxCacheIDLength {
-		return reject(connect.CodeInvalidArgument, "the request has %d scopes and a holder_id of %d bytes, the limits are %d and %d",
+		return core.Reject(connect.CodeInvalidArgument, "the request has %d scopes and a holder_id of %d bytes, the limits are %d and %d",
 			count, length, maxLeaseScopes, maxCacheIDLength)
 	}
 	for _, scope := range request.GetScopes() {
-		if err := ValidatePath(string(scope.GetPath())); err != nil {
+		if err := core.ValidatePath(string(scope.GetPath())); err != nil {
 			return err
 		}
 	}
 	t.leaseRequest = request
 	if len(request.GetScopes()) > 0 {
-		t.setRow(newKey(tableReadLease), appendInt64(nil, int64(t.time)))
+		t.SetRow(core.NewKey(core.TableReadLease), core.AppendInt64(nil, int64(t.Time())))
 	}
 	return nil
 }
@@ -45,7 +45,7 @@ func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
 // updateReadLeases is called for each committed transaction, before any view shows it.
 func (s *Store) updateReadLeases(t *transaction) {
 	if request := t.leaseRequest; request != nil {
-		cache := readlease.Cache{User: t.caller.GetName(), ID: string(request.GetHolderId())}
+		cache := readlease.Cache{User: t.Caller.GetName(), ID: string(request.GetHolderId())}
 		scopes := make([]readlease.Scope, len(request.GetScopes()))
 		for index, scope := range request.GetScopes() {
 			scopes[index] = readlease.Scope{Path: string(scope.GetPath()), IsTree: scope.GetIsTree()}
@@ -57,23 +57,18 @@ func (s *Store) updateReadLeases(t *transaction) {
 		}
 	}
 	var changes []readlease.Change
-	for _, change := range t.changes {
+	for _, change := range t.Changes {
 		if change.AffectsEntries() {
 			changes = append(changes, readlease.Change{Path: change.Path, IsTree: change.AffectsDescendants()})
 		}
 	}
-	s.readLeases.Recall(uint64(t.revision), changes)
-}
-
-// AffectsEntries reports whether a cached listing may be out of date after the change.
-func (c Change) AffectsEntries() bool {
-	return c.Kind != ExtentRegistered && c.Kind != UploadChanged && !exnode.IsStagedPath(c.Path)
+	s.readLeases.Recall(uint64(t.Revision()), changes)
 }
 
 // loadReadLeases is called when the state has been read from the database.
 func (s *Store) loadReadLeases(loaded *reader) error {
-	grantedAt, found, err := rowstore.Get(&loaded.rows, newKey(tableReadLease), func(_, value []byte) (Time, error) { return Time(decodeInt64(value)), nil })
-	if found && loaded.time.Sub(grantedAt) < readLeaseHorizon {
+	grantedAt, found, err := rowstore.Get(&loaded.Rows, core.NewKey(core.TableReadLease), func(_, value []byte) (core.Time, error) { return core.Time(core.DecodeInt64(value)), nil })
+	if found && loaded.Time().Sub(grantedAt) < readLeaseHorizon {
 		s.readLeases.AssumeUnknownLeases()
 	}
 	return err
@@ -91,9 +86,9 @@ func (c *Catalog) findConfirmedPath(command *pb.Command) string {
 	}
 	view := c.OpenLocalView()
 	defer view.Close()
-	switch upload, found, _ := view.GetUpload(UploadID(token.GetId())); {
+	switch upload, found, _ := view.GetUpload(core.UploadID(token.GetId())); {
 	case !found: // this manager lags, or the command is a retry
-		return rootPath
+		return core.RootPath
 	case upload.Kind != pb.UploadKind_UPLOAD_KIND_UNSPECIFIED:
 		return upload.Root
 	default: // a stream skips nothing
@@ -113,17 +108,17 @@ func (c *Catalog) confirmAbsence(ctx context.Context, command *pb.Command, rejec
 }
 
 // waitForCaches delays the result of the command at revision until no client's cache can hide its changes, or earlier ones of confirmedPath.
-func (c *Catalog) waitForCaches(ctx context.Context, command *pb.Command, revision Revision, confirmedPath string) error {
+func (c *Catalog) waitForCaches(ctx context.Context, command *pb.Command, revision core.Revision, confirmedPath string) error {
 	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
 		return nil
 	}
 	if err := c.store.readLeases.WaitForCaches(ctx, uint64(revision), confirmedPath); err != nil {
-		return wrapUnavailable(err)
+		return core.WrapUnavailable(err)
 	}
 	return nil
 }
 
 // GetOldestRecall returns the earliest revision that is waiting for a cache of the caller of ctx, or zero.
-func (c *Catalog) GetOldestRecall(ctx context.Context, cacheID []byte) Revision {
-	return Revision(c.store.readLeases.GetOldestRecall(readlease.Cache{User: GetCaller(ctx).GetName(), ID: string(cacheID)}))
+func (c *Catalog) GetOldestRecall(ctx context.Context, cacheID []byte) core.Revision {
+	return core.Revision(c.store.readLeases.GetOldestRecall(readlease.Cache{User: GetCaller(ctx).GetName(), ID: string(cacheID)}))
 }

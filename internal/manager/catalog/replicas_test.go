@@ -10,6 +10,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -188,7 +189,7 @@ func TestPolicyChanges(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		require.True(t, catalog.DecodePolicyChange(step.change).IsInEffect(content.Policy), "%v", step.change)
+		require.True(t, replication.DecodePolicyChange(step.change).IsInEffect(content.Policy), "%v", step.change)
 	}
 }
 

@@ -402,7 +402,7 @@ func requireExpectedRulePins(t *testing.T, view *catalog.View, rules map[uint64]
 		}
 		content, err := view.RequireContent(entry.Content)
 		require.NoError(t, err)
-		for _, pin := range content.ListRulePins() {
+		for _, pin := range content.RulePins {
 			actual = append(actual, pin.GetRuleId())
 			require.Contains(t, content.Policy.PinnedSites, exnode.Site(pin.GetSite()))
 		}

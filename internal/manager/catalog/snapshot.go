@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -30,7 +33,7 @@ func (s *Store) Snapshot() (consensus.Snapshot, error) {
 	return snapshot{store: s, view: s.OpenView(), parts: parts, partDigests: make([]*rowstore.Digest, len(parts))}, nil
 }
 
-func (s snapshot) AppliedIndex() uint64 { return uint64(s.view.revision) }
+func (s snapshot) AppliedIndex() uint64 { return uint64(s.view.Revision()) }
 
 func (s snapshot) Close() error {
 	s.view.Close()
@@ -42,7 +45,7 @@ func (s snapshot) CountParts() int { return len(s.parts) }
 // WritePart writes a new table file. Unlike the database's own, it has no overwritten rows, and can be ingested beside open views.
 func (s snapshot) WritePart(index int, destination io.Writer) (err error) {
 	options := s.store.options.MakeWriterOptions(lastLevel, s.store.db.TableFormat())
-	s.partDigests[index], err = rowstore.WriteTable(&s.view.rows, s.parts[index], options, destination)
+	s.partDigests[index], err = rowstore.WriteTable(&s.view.Rows, s.parts[index], options, destination)
 	return err
 }
 
@@ -50,7 +53,7 @@ func (s snapshot) VerifyParts() error { return s.checkDigest(rowstore.SumDigests
 
 func (s snapshot) WriteTo(destination io.Writer) (int64, error) {
 	var scanned rowstore.Digest
-	byteCount, err := rowstore.WriteSnapshot(&s.view.rows, destination, &scanned)
+	byteCount, err := rowstore.WriteSnapshot(&s.view.Rows, destination, &scanned)
 	if err != nil {
 		return byteCount, s.store.reportDamage(err)
 	}
@@ -59,10 +62,10 @@ func (s snapshot) WriteTo(destination io.Writer) (int64, error) {
 
 // checkDigest keeps damage from reaching another manager or a backup.
 func (s snapshot) checkDigest(scanned *rowstore.Digest) error {
-	if s.view.digest == nil {
+	if s.view.Digest == nil {
 		return nil
 	}
-	return s.store.reportDamage(s.view.digest.CheckTables(scanned, listDigestedTables()))
+	return s.store.reportDamage(s.view.Digest.CheckTables(scanned, core.ListDigestedTables()))
 }
 
 // VerifySnapshot fails if a snapshot is truncated or damaged.
@@ -71,19 +74,19 @@ func VerifySnapshot(source io.Reader) error {
 }
 
 // ListSnapshotDepots returns the depots and the revoked names in a snapshot.
-func ListSnapshotDepots(source io.Reader) (depots []Depot, revokedNames []string, err error) {
+func ListSnapshotDepots(source io.Reader) (depots []replication.Depot, revokedNames []string, err error) {
 	err = rowstore.ReadSnapshot(source, func(rowKey, value []byte) error {
-		if name, isRevoked := bytes.CutPrefix(rowKey, newKey(tableRevoked)); isRevoked {
+		if name, isRevoked := bytes.CutPrefix(rowKey, core.NewKey(core.TableRevoked)); isRevoked {
 			revokedNames = append(revokedNames, string(name))
 		}
-		if !bytes.HasPrefix(rowKey, newKey(tableDepot)) {
+		if !bytes.HasPrefix(rowKey, core.NewKey(core.TableDepot)) {
 			return nil
 		}
 		record, err := rowstore.DecodeMessage[pb.DepotRecord](rowKey[1:], value)
 		if err != nil {
 			return err
 		}
-		depot, err := decodeDepotRecord(record)
+		depot, err := replication.DecodeDepotRecord(record)
 		depots = append(depots, depot)
 		return err
 	})
@@ -116,4 +119,10 @@ func (s *Store) Install(partPaths []string) error {
 	s.checkpoints = nil // they describe the rows that were replaced
 	s.mutex.Unlock()
 	return s.reloadState()
+}
+
+// OpenBackup returns a snapshot, and the last_content_id with which to record it once it is stored.
+func (s *Store) OpenBackup() (consensus.Snapshot, exnode.ContentID) {
+	view := s.OpenView()
+	return snapshot{store: s, view: view}, view.LastContent
 }

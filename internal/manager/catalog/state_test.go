@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -16,7 +17,7 @@ func TestOpenStoreRefusesANewerFormat(t *testing.T) {
 	store, err := OpenStore(config)
 	require.NoError(t, err)
 	record, err := proto.Marshal(&pb.StateRecord{FormatVersion: 9})
-	require.NoError(t, errors.Join(err, store.db.Set(newKey(tableState), record, pebble.NoSync), store.Sync(), store.Close()))
+	require.NoError(t, errors.Join(err, store.db.Set(core.NewKey(core.TableState), record, pebble.NoSync), store.Sync(), store.Close()))
 
 	_, err = OpenStore(config)
 

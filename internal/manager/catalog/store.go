@@ -14,7 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/pacing"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/failstop"
@@ -39,12 +43,12 @@ type StoreConfig struct {
 	OnCorruption func(error)
 	// OnReplicasAdded is called from Apply with the replicas that one command has listed, before
 	// any view shows them. It must not block. confirmation is the command's, and may be nil.
-	OnReplicasAdded func(depots *DepotTable, replicas []Replica, confirmation *pb.Confirmation)
+	OnReplicasAdded func(depots *replication.DepotTable, replicas []replication.Replica, confirmation *pb.Confirmation)
 	// OnReplicasLoaded is called instead when the store is opened or restored,
 	// with the last revision that listed a replica on the depot.
-	OnReplicasLoaded func(depot Depot, lastAdded Revision)
+	OnReplicasLoaded func(depot replication.Depot, lastAdded core.Revision)
 	// OnRevisionReached is called before a view at revision is published. It must not block.
-	OnRevisionReached func(revision Revision)
+	OnRevisionReached func(revision core.Revision)
 	// OnOwnCommand is called from Apply for each command that was proposed through this Store since it was
 	// opened, and takes effect. So one manager reports a command, and no replay or retry does. It must not block.
 	OnOwnCommand func(AppliedCommand)
@@ -60,12 +64,12 @@ type Store struct {
 	proposerID uint64 // as in [pb.Command]
 
 	readLeases readlease.Table
-	pacer      bulkPacer
+	pacer      pacing.Pacer
 
 	// Only Apply, Restore and a verification use these, and they never run concurrently.
 	verification *verification
-	state        state
-	changeLog    changeLog
+	state        *reader // without rows
+	changeLog    changelog.Log
 
 	// mutex guards the fields below. It is never held during I/O, so a stalled write
 	// cannot delay a reader such as lease renewal.
@@ -111,7 +115,7 @@ func (s *Store) OpenView() *View {
 func (s *Store) AppliedIndex() uint64 {
 	view := s.OpenView()
 	defer view.Close()
-	return uint64(view.revision)
+	return uint64(view.Revision())
 }
 
 // Apply implements [consensus.StateMachine]. Each result is a *pb.CommandResult.
@@ -137,28 +141,28 @@ func (s *Store) Sync() error { return rowstore.WrapError(s.db.LogData(nil, pebbl
 
 // reloadState reads the in-memory state from the database and publishes it.
 func (s *Store) reloadState() error {
-	loader := reader{rows: rowstore.Reader{Source: s.db}}
+	loader := new(reader).withRows(s.db)
 	loadErr := loader.loadState()
 	if s.config.IgnoreDigest {
-		loader.digest = nil
+		loader.Digest = nil
 	}
-	residentErr := loader.verifyTables(residentTables)
+	residentErr := loader.VerifyTables(residentTables)
 	// A read-only store is the last resort for renewal, so it opens with the rows that remain.
 	if loadErr != nil || (residentErr != nil && !s.config.ReadOnly) {
 		return cmp.Or(residentErr, loadErr)
 	}
 	s.verification = &verification{residentErr: residentErr, done: make(chan struct{})}
-	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision, horizonTime: clock.Wall().UnixNano()}
-	if err := s.loadReadLeases(&loader); err != nil {
+	s.state, s.changeLog = loader.withRows(nil), changelog.Log{Horizon: loader.Revision(), HorizonTime: clock.Wall().UnixNano()}
+	if err := s.loadReadLeases(loader); err != nil {
 		return err
 	}
-	if s.state.format == 1 && !s.config.ReadOnly {
+	if s.state.Format == 1 && !s.config.ReadOnly {
 		if err := s.runMigrationStep((*transaction).beginMigration); err != nil {
 			return err
 		}
 	}
 	if s.config.OnReplicasLoaded != nil {
-		for _, depot := range s.state.depots.List() {
+		for _, depot := range s.state.Depots().List() {
 			s.config.OnReplicasLoaded(depot, s.state.GetDepotUsage(depot.Number).LastAdded)
 		}
 	}
@@ -169,10 +173,10 @@ func (s *Store) reloadState() error {
 
 func (s *Store) publishView() {
 	if s.config.OnRevisionReached != nil {
-		s.config.OnRevisionReached(s.state.revision)
+		s.config.OnRevisionReached(s.state.Revision())
 	}
 	view := &View{
-		reader:    reader{rows: rowstore.Reader{Source: s.db.NewSnapshot()}, state: s.state},
+		reader:    s.state.withRows(s.db.NewSnapshot()),
 		changeLog: s.changeLog, verification: s.verification, superseded: make(chan struct{}),
 	}
 	view.references.Store(1)

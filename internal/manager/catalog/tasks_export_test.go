@@ -1,13 +1,17 @@
 package catalog
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/tasks"
+)
 
 // MaxUserTasks is exported for tests.
-const MaxUserTasks = maxUserTasks
+const MaxUserTasks = tasks.MaxUserTasks
 
-// SetMinUserTaskFiles replaces minUserTaskFiles until the test ends. The test must not be parallel.
+// SetMinUserTaskFiles replaces MinUserTaskFiles until the test ends. The test must not be parallel.
 func SetMinUserTaskFiles(t testing.TB, fileCount int64) {
-	previous := minUserTaskFiles
-	minUserTaskFiles = fileCount
-	t.Cleanup(func() { minUserTaskFiles = previous })
+	previous := tasks.MinUserTaskFiles
+	tasks.MinUserTaskFiles = fileCount
+	t.Cleanup(func() { tasks.MinUserTaskFiles = previous })
 }

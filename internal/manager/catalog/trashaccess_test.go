@@ -76,7 +76,7 @@ func TestPurgeInsideARemovedTreeIsRecorded(t *testing.T) {
 	item := collectAll(t, s.GetView().ScanTrash("/run", ""))[0]
 	require.NoError(t, s.emptyTrash("/run/file"))
 	revisions := map[string]uint64{}
-	require.NoError(t, s.GetView().NewAccess(nil).AddPurgedRemovals(revisions, "/run"))
+	require.NoError(t, s.GetView().AddPurgedRemovals(s.GetView().NewAccess(nil), revisions, "/run"))
 	require.EqualValues(t, item.Entry.Revision, revisions["alice"])
 }
 

@@ -210,7 +210,7 @@ func (f *changeFeed) addAnnouncedExtent(file *pb.File, change catalog.Change) er
 		return err
 	}
 	upload, found, err := f.view.GetUpload(content.Upload)
-	if found && uint64(change.Revision) > upload.Epoch {
+	if found && uint64(change.Revision) > upload.Generation {
 		f.addExtents(&file.Extents, *change.Announced)
 	}
 	return err

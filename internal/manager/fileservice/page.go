@@ -149,7 +149,7 @@ func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool
 
 func (p *page) requireFile(entry catalog.Entry) (catalog.File, error) {
 	if p.extentReader != nil {
-		return p.extentReader.RequireFile(entry)
+		return catalog.RequireFile(p.extentReader, entry)
 	}
 	content, err := p.view.RequireContent(entry.Content)
 	return catalog.NewFile(entry, content), err

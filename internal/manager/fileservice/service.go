@@ -50,7 +50,7 @@ func (s *Service) mayRaisePolicy(ctx context.Context, request *pb.MoveRequest) (
 		return false, err
 	}
 	defer page.view.Close()
-	return page.access.MayRaisePolicy(string(request.GetSource()), string(request.GetDestination()))
+	return page.view.MayRaisePolicy(page.access, string(request.GetSource()), string(request.GetDestination()))
 }
 
 // Remove moves a file or tree to the trash, or purges it.
@@ -72,7 +72,7 @@ func (s *Service) planRemoval(ctx context.Context, request *pb.RemoveRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return page.access.PlanRemoval(root, request)
+	return page.view.PlanRemoval(page.access, root, request)
 }
 
 // ChangeAccess changes the mode, owner or group of one batch of entries.

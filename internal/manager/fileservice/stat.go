@@ -46,7 +46,7 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 	id := exnode.ContentID(request.GetContentId())
 	content, err := page.access.RequireFile(id)
 	if connect.CodeOf(err) == connect.CodeNotFound && len(request.GetKnownDigest()) > 0 {
-		content.Content, err = page.access.RequireRemovedContent(id, request.GetKnownOffset(), request.GetKnownDigest())
+		content.Content, err = page.view.RequireRemovedContent(page.access, id, request.GetKnownOffset(), request.GetKnownDigest())
 	}
 	if err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		}
 		files = append(files, file)
 		if request.GetIncludeTombstones() {
-			if hasTombstone, err := page.access.HasDirectoryTombstone(string(path)); err != nil {
+			if hasTombstone, err := page.view.HasDirectoryTombstone(page.access, string(path)); err != nil {
 				return nil, err
 			} else if hasTombstone {
 				tombstonePaths = append(tombstonePaths, path)
@@ -59,7 +59,7 @@ func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatch
 	}
 	file, err := p.addRoot(entry, includeExtents && byteRange.GetLength() <= 0)
 	if err == nil {
-		file.RedirectsPrivatePath, err = p.access.RedirectsPrivatePath(entry)
+		file.RedirectsPrivatePath, err = p.view.RedirectsPrivatePath(p.access, entry)
 	}
 	if err != nil || file.GetUnreadable() || file.GetContentId() == 0 {
 		return file, err

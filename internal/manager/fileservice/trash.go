@@ -27,7 +27,7 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 		}
 	}
 	if cursor == "" {
-		for item, err := range page.access.ScanNestedTrash(path) {
+		for item, err := range page.view.ScanNestedTrash(page.access, path) {
 			if err == nil {
 				err = page.addTrashItem(response, item, nil)
 			}
@@ -51,18 +51,18 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 		}
 	}
 	if request.GetIncludePurged() { // on the last page, so that it covers a purge during the listing
-		response.OpenRestores = page.access.ListOpenRestores(restores)
-		err = page.access.AddPurgedRemovals(response.GetLastOmittedRemovals(), path)
+		response.OpenRestores = page.view.ListOpenRestores(page.access, restores)
+		err = page.view.AddPurgedRemovals(page.access, response.GetLastOmittedRemovals(), path)
 	}
 	return response, err
 }
 
 func (p *page) addOrOmitTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem, restores catalog.RestoreRecords) error {
-	mayRestore, err := p.access.MayRestore(item)
+	mayRestore, err := p.view.MayRestore(p.access, item)
 	if mayRestore {
 		return p.addTrashItem(response, item, restores)
 	}
-	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.access.MayKnowOfRemoval(item) {
+	if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && p.view.MayKnowOfRemoval(p.access, item) {
 		omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
 	}
 	return err

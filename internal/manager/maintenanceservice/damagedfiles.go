@@ -99,7 +99,7 @@ func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []rec
 		description := fmt.Sprintf("(content %d, which has been purged)", damaged.Content)
 		content, found, err := view.GetContent(damaged.Content)
 		if found {
-			description, err = access.DescribeContent(content)
+			description, err = view.DescribeContent(access, content)
 		}
 		if err != nil {
 			return nil, err

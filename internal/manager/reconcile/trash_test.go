@@ -79,7 +79,7 @@ func (f *fixture) purgeAndListTrash(shortages ...shortage) (paths []string) {
 		f.runPurger(purger, f.newScanResult(shortages...))
 		for upload, err := range f.Catalog.GetView().ScanActiveUploads() {
 			require.NoError(f.t, err)
-			if token := (&pb.UploadToken{Id: uint64(upload.ID), Epoch: upload.Epoch}); upload.RemainingBytes > 0 {
+			if token := (&pb.UploadToken{Id: uint64(upload.ID), Epoch: upload.Generation}); upload.RemainingBytes > 0 {
 				f.sendUploadHeartbeat(&pb.UpdateUploadRequest{Token: token, RemainingBytes: upload.RemainingBytes})
 			}
 		}

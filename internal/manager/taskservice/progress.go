@@ -266,7 +266,7 @@ func (c *remainderCount) countExtent(content catalog.Content, extent catalog.Ext
 		if c.lostCount++; c.lostCount > maxLostExtents || c.lostPathBytes > maxLostPathBytes {
 			return nil
 		}
-		path, err := c.view.NewAccess(catalog.GetTaskOwner(c.task)).DescribeContent(content)
+		path, err := c.view.DescribeContent(c.view.NewAccess(catalog.GetTaskOwner(c.task)), content)
 		c.progress.LostExtents = append(c.progress.LostExtents, &pb.LostExtent{Path: []byte(path), Offset: extent.Offset, Length: extent.Length})
 		c.lostPathBytes += len(path)
 		return err

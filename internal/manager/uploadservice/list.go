@@ -16,7 +16,7 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 	}
 	defer view.Close()
 	access, response := view.NewAccess(catalog.GetCaller(ctx)), &pb.ListUploadsResponse{}
-	if response.Uploads, err = access.ListUploads(string(request.GetPath())); err == nil && request.GetIncludeMissing() {
+	if response.Uploads, err = view.ListUploads(access, string(request.GetPath())); err == nil && request.GetIncludeMissing() {
 		response.MissingPaths, err = access.ListMissingPaths(string(request.GetPath()))
 	}
 	for _, info := range response.GetUploads() {
@@ -24,7 +24,7 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 		run, runErr := view.DescribeAttempt(upload)
 		info.Run, info.Shard, err = run, upload.Shard, cmp.Or(err, uploadErr, runErr)
 	}
-	return response, cmp.Or(err, access.TruncateHiddenRoots(response.GetUploads(), string(request.GetPath())))
+	return response, cmp.Or(err, view.TruncateHiddenRoots(access, response.GetUploads(), string(request.GetPath())))
 }
 
 // AbortUploads ends the uploads to a tree, and clears its marks.
@@ -35,5 +35,5 @@ func (s *Service) AbortUploads(ctx context.Context, request *pb.AbortUploadsRequ
 	}
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
-	return result.GetAbortUploads(), view.NewAccess(catalog.GetCaller(ctx)).TruncateHiddenRoots(result.GetAbortUploads().GetUploads(), string(request.GetPath()))
+	return result.GetAbortUploads(), view.TruncateHiddenRoots(view.NewAccess(catalog.GetCaller(ctx)), result.GetAbortUploads().GetUploads(), string(request.GetPath()))
 }

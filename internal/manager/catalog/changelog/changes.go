@@ -1,0 +1,110 @@
+package changelog
+
+import (
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/replication"
+)
+
+// ChangeKind says what a Change records.
+type ChangeKind uint8
+
+// The kinds of change.
+const (
+	// EntryWritten means that the entry at Path was saved, changed or moved there.
+	EntryWritten ChangeKind = iota
+	// EntryRemoved means that the file or tree at Path was removed, moved away or expired.
+	EntryRemoved
+	// TreeArrived means that a directory was moved to Path. Its descendants have no changes of their own.
+	TreeArrived
+	// TreeExposed means that entries at or below Path may have become visible or hidden, because an owner, group or mode has changed.
+	TreeExposed
+	// ExtentRegistered means that Extent was registered, or only announced, for the pending file at Path.
+	ExtentRegistered
+	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed,
+	// or that a mark at or below Path was set or cleared.
+	UploadChanged
+	// MarkerChanged means that a directory has gained or lost a mark or a missing name. Path is that of its unfinished marker.
+	MarkerChanged
+)
+
+// Change is an event that a reader who follows an upload waits for.
+type Change struct {
+	Kind ChangeKind
+	// HasNewData describes an EntryWritten that brought a file, a symlink or a tree to Path.
+	HasNewData  bool
+	Revision    core.Revision
+	Path        string
+	Extent      core.ExtentID
+	Removal     *Removal            // set for an EntryRemoved
+	Announced   *replication.Extent // set for an ExtentRegistered whose replicas are not listed
+	ProposeTime int64               // as in [pb.Command]
+}
+
+// getVariableBytes returns the memory of the change's path and announced extent.
+func (c Change) getVariableBytes() int {
+	if c.Announced == nil {
+		return len(c.Path)
+	}
+	return len(c.Path) + core.ChangeBytes*(1+len(c.Announced.Replicas))
+}
+
+// Removal describes an entry as it was when it left its path.
+type Removal struct {
+	Destination string // empty unless it was moved
+	// Version is a revision after which nothing in it was saved.
+	Version                    core.Revision
+	IsDirectory, WasUnfinished bool
+	// IsWithdrawal means that an upload has taken back an empty directory of its own, so no follower has missed anything.
+	IsWithdrawal bool
+	// IsReplacement means that a published output has taken its path in the same revision.
+	IsReplacement bool
+	// OutputPath is that of the published output that the entry was, or lay in.
+	OutputPath string
+	// IsMerge means that the directory at Destination existed, and has gained the entries.
+	IsMerge bool
+	// MayWidenAccess means that the entry has taken another group, or more permissions, from the one that it replaced at Destination.
+	MayWidenAccess bool
+}
+
+// AffectsDescendants reports whether the change may concern entries below Path too.
+func (c Change) AffectsDescendants() bool {
+	return c.Kind != EntryWritten && c.Kind != ExtentRegistered && c.Kind != MarkerChanged
+}
+
+// maxRetainedChanges bounds the memory of the change log. A follower who falls
+// further behind lists the directories that have changed.
+const maxRetainedChanges = 1 << 18
+
+// Log holds the latest changes in memory. Views share its array, of
+// which each sees a part that is never written again.
+type Log struct {
+	Changes       []Change
+	Horizon       core.Revision // every change after this revision is retained
+	HorizonTime   int64         // no other change has a later proposeTime
+	variableBytes int           // of changes; at most a quarter of MaxCommandBytes
+}
+
+// Append adds the changes of a committed command, and drops the oldest that exceed the limits.
+func (l *Log) Append(changes []Change) {
+	l.Changes = append(l.Changes, changes...)
+	for _, change := range changes {
+		l.variableBytes += change.getVariableBytes()
+	}
+	for len(l.Changes) > maxRetainedChanges || l.variableBytes > core.MaxCommandBytes/4 {
+		l.HorizonTime = l.Changes[0].ProposeTime
+		l.Horizon, l.variableBytes, l.Changes = l.Changes[0].Revision, l.variableBytes-l.Changes[0].getVariableBytes(), l.Changes[1:]
+	}
+}
+
+// RecordChange adds a change to those of the command, with its revision and time.
+func (t *Transaction) RecordChange(change Change) {
+	t.Budget.ChargeWork(0, core.ChangeBytes+change.getVariableBytes())
+	change.Revision, change.ProposeTime = t.Revision(), t.ProposeTime
+	t.Changes = append(t.Changes, change)
+}
+
+// AffectsEntries reports whether a cached listing may be out of date after the change.
+func (c Change) AffectsEntries() bool {
+	return c.Kind != ExtentRegistered && c.Kind != UploadChanged && !exnode.IsStagedPath(c.Path)
+}

@@ -1,0 +1,264 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/accounting"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// GetAddition returns what user has added to the content, which may be nothing.
+func (c Content) GetAddition(user string) accounting.ReplicaAddition {
+	for _, addition := range c.Additions {
+		if addition.User == user {
+			return addition
+		}
+	}
+	return accounting.ReplicaAddition{User: user}
+}
+
+// SetPolicy replaces the policy, and credits what it gains to user. Lost replicas are taken from
+// the additions that lose a pin, then from the user's, and then from the latest.
+// It does not modify the old Additions, which the last charge refers to.
+func (c *Content) SetPolicy(policy exnode.Policy, user string) {
+	additions := slices.Clone(c.Additions)
+	userIndex := slices.IndexFunc(additions, func(addition accounting.ReplicaAddition) bool { return addition.User == user })
+	if userIndex < 0 {
+		userIndex, additions = len(additions), append(additions, accounting.ReplicaAddition{User: user})
+	}
+	addedCount := policy.TargetReplicas - c.Policy.TargetReplicas
+	if user != "" {
+		own := &additions[userIndex]
+		own.Replicas += max(0, addedCount)
+		own.PinnedSites = slices.Concat(own.PinnedSites, exnode.SubtractSites(policy.PinnedSites, c.Policy.PinnedSites))
+	}
+	removedCount, unpinned := max(0, -addedCount), exnode.SubtractSites(c.Policy.PinnedSites, policy.PinnedSites)
+	takeReplicas := func(addition *accounting.ReplicaAddition, limit int) {
+		count := min(addition.Replicas, removedCount, limit)
+		addition.Replicas, removedCount = addition.Replicas-count, removedCount-count
+	}
+	for index := range additions {
+		pins := exnode.SubtractSites(additions[index].PinnedSites, unpinned)
+		takeReplicas(&additions[index], len(additions[index].PinnedSites)-len(pins))
+		additions[index].PinnedSites = pins
+	}
+	takeReplicas(&additions[userIndex], removedCount)
+	c.Policy, c.Additions = policy, FitAdditions(additions, policy)
+}
+
+// FitAdditions returns what policy still includes of additions. The earliest are kept first.
+func FitAdditions(additions []accounting.ReplicaAddition, policy exnode.Policy) (kept []accounting.ReplicaAddition) {
+	surplusCount := policy.TargetReplicas - policy.MinReplicas
+	for _, addition := range additions {
+		addition.Replicas = min(addition.Replicas, surplusCount)
+		addition.PinnedSites = exnode.SubtractSites(addition.PinnedSites, exnode.SubtractSites(addition.PinnedSites, policy.PinnedSites))
+		surplusCount -= addition.Replicas
+		if addition.Replicas+len(addition.PinnedSites) > 0 {
+			kept = append(kept, addition)
+		}
+	}
+	return kept
+}
+
+// AugmentAsReader applies the augment of a user who may not write the file. It
+// only adds: it lifts no exclusion, and a new pin never displaces an existing replica.
+func (c PolicyChange) AugmentAsReader(content Content, user string, completeSites, onlineSites []exnode.Site) (exnode.Policy, error) {
+	for _, site := range c.Sites {
+		if slices.Contains(content.Policy.ExcludedSites, site) {
+			return content.Policy, core.Reject(connect.CodePermissionDenied, "site %s is excluded from %q, which %s may not write", site, content.Path, user)
+		}
+	}
+	if c.Replicas > 0 {
+		c.Replicas = max(c.Replicas, content.Policy.TargetReplicas+len(exnode.SubtractSites(c.Sites, slices.Concat(content.Policy.PinnedSites, completeSites))))
+	}
+	return c.AugmentPolicy(content.Policy, completeSites, onlineSites)
+}
+
+// WithdrawAddition applies the trim of a user who may not write the file. It removes only what that user added, and excludes no site.
+func (c PolicyChange) WithdrawAddition(content Content, user string) (exnode.Policy, error) {
+	policy, own := content.Policy, content.GetAddition(user)
+	if c.IsInEffect(policy) && own.Replicas+len(own.PinnedSites) == 0 {
+		return policy, nil
+	}
+	unpinned, removedCount := c.Sites, min(len(c.Sites), own.Replicas)
+	switch {
+	case c.Replicas > 0:
+		removedCount = max(0, policy.TargetReplicas-c.Replicas)
+	case len(c.Sites) == 0:
+		unpinned, removedCount = own.PinnedSites, own.Replicas
+	}
+	if own.Replicas+len(own.PinnedSites) == 0 || removedCount > own.Replicas || len(exnode.SubtractSites(unpinned, own.PinnedSites)) > 0 {
+		return policy, core.Reject(connect.CodePermissionDenied, "%s may not write %q, and can trim only their own additions: %d replicas and the pinned sites %v",
+			user, content.Path, own.Replicas, own.PinnedSites)
+	}
+	// The pins of others stay, and so do as many replicas as they need.
+	otherPins, ownPins := exnode.SubtractSites(policy.PinnedSites, own.PinnedSites), exnode.SubtractSites(own.PinnedSites, unpinned)
+	policy.TargetReplicas = max(policy.TargetReplicas-removedCount, len(otherPins))
+	if policy.TargetReplicas > content.Policy.TargetReplicas-removedCount {
+		return policy, core.Reject(connect.CodePermissionDenied, "other users have pinned %q to %d sites, and %s may not write it", content.Path, len(otherPins), user)
+	}
+	policy.PinnedSites = slices.Concat(otherPins, ownPins[:min(len(ownPins), policy.TargetReplicas-len(otherPins))])
+	return policy, nil
+}
+
+// IsWithdrawn reports whether the result of WithdrawAddition still holds.
+func (c PolicyChange) IsWithdrawn(content Content, user string) bool {
+	own := content.GetAddition(user)
+	if c.Replicas == 0 && len(c.Sites) == 0 {
+		return own.Replicas == 0
+	}
+	return content.Policy.TargetReplicas <= cmp.Or(c.Replicas, core.MaxReplicas) && len(exnode.SubtractSites(c.Sites, own.PinnedSites)) == len(c.Sites)
+}
+
+// EncodeAdditions converts additions to messages.
+func EncodeAdditions(additions []accounting.ReplicaAddition) (messages []*pb.ReplicaAddition) {
+	for _, addition := range additions {
+		messages = append(messages,
+			&pb.ReplicaAddition{User: addition.User, Replicas: uint32(addition.Replicas), PinnedSites: pbconv.ConvertStrings[string](addition.PinnedSites)})
+	}
+	return messages
+}
+
+// DecodeAdditions reverses EncodeAdditions.
+func DecodeAdditions(messages []*pb.ReplicaAddition) (additions []accounting.ReplicaAddition) {
+	for _, message := range messages {
+		additions = append(additions, accounting.ReplicaAddition{User: message.GetUser(), Replicas: int(message.GetReplicas()), PinnedSites: pbconv.ConvertStrings[exnode.Site](message.GetPinnedSites())})
+	}
+	return additions
+}
+
+// This file keeps one user's change of a file from undoing or enlarging another user's ReplicaAddition.
+
+// listOthersPins returns the pinned sites in the additions of all but user.
+func (c Content) listOthersPins(user string) (sites []exnode.Site) {
+	for _, addition := range c.Additions {
+		if addition.User != user {
+			sites = append(sites, addition.PinnedSites...)
+		}
+	}
+	return sites
+}
+
+func intersectSites(sites, others []exnode.Site) []exnode.Site {
+	return exnode.SubtractSites(sites, exnode.SubtractSites(sites, others))
+}
+
+// SetSharedPolicy is SetPolicy for an augment, or for the trim of a reader. Each user who
+// asks for a pin that another has added is credited with it, and it lasts until all have withdrawn it.
+func (c *Content) SetSharedPolicy(policy exnode.Policy, user string, change PolicyChange) {
+	changedPins := change.Sites
+	if change.IsTrim {
+		changedPins = exnode.SubtractSites(c.Policy.PinnedSites, policy.PinnedSites)
+	}
+	sharedPins := intersectSites(changedPins, c.listOthersPins(user))
+	policy.PinnedSites = slices.Concat(policy.PinnedSites, exnode.SubtractSites(sharedPins, policy.PinnedSites))
+	policy.TargetReplicas = max(policy.TargetReplicas, len(policy.PinnedSites))
+	if c.SetPolicy(policy, user); len(sharedPins) == 0 {
+		return
+	}
+	index := slices.IndexFunc(c.Additions, func(addition accounting.ReplicaAddition) bool { return addition.User == user })
+	if index < 0 {
+		index, c.Additions = len(c.Additions), append(c.Additions, accounting.ReplicaAddition{User: user})
+	}
+	own := &c.Additions[index]
+	if own.PinnedSites = exnode.SubtractSites(own.PinnedSites, sharedPins); !change.IsTrim {
+		own.PinnedSites = slices.Concat(own.PinnedSites, sharedPins)
+	}
+	c.Additions = FitAdditions(c.Additions, c.Policy)
+}
+
+// WithdrawAdditionsOverQuota returns replaced without the additions of other users whose
+// quota does not cover them in a successor of the given size. It writes no content.
+func (t *Transaction) WithdrawAdditionsOverQuota(replaced Content, size int64) (Content, error) {
+	for _, addition := range replaced.Additions {
+		if addition.User == t.Caller.GetName() || size <= replaced.Size || t.PredatesFormat(4) {
+			continue
+		}
+		if err := t.PropagateChanges(); err != nil {
+			return replaced, err
+		}
+		growth := accounting.Account{DataBytes: (size - replaced.Size) * int64(addition.Replicas)}
+		if err := t.CheckQuota(addition.User, t.Charges.Accounts[addition.User].Add(growth)); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			if err != nil {
+				return replaced, err
+			}
+			continue
+		}
+		trim := PolicyChange{IsTrim: true}
+		if policy, err := trim.WithdrawAddition(replaced, addition.User); err == nil {
+			replaced.SetSharedPolicy(policy, addition.User, trim)
+		}
+		// The file's owner is charged for the replicas that others' pins still need.
+		replaced.Additions = slices.DeleteFunc(slices.Clone(replaced.Additions), func(other accounting.ReplicaAddition) bool { return other.User == addition.User })
+	}
+	return replaced, nil
+}
+
+// WithdrawTaskAddition takes back as much of added as user is still credited with. The target stays at k or above.
+func (c *Content) WithdrawTaskAddition(user string, added accounting.ReplicaAddition) {
+	policy, own := c.Policy, c.GetAddition(user)
+	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, intersectSites(added.PinnedSites, own.PinnedSites))
+	policy.TargetReplicas = max(policy.TargetReplicas-min(added.Replicas, own.Replicas), policy.MinReplicas, len(policy.PinnedSites))
+	c.SetSharedPolicy(policy, user, PolicyChange{IsTrim: true})
+}
+
+// CountUncreditedReplicas counts the replicas above k that belong to no addition, for which the content's owner is charged.
+func (c Content) CountUncreditedReplicas() int {
+	count := c.Policy.TargetReplicas - c.Policy.MinReplicas
+	for _, addition := range c.Additions {
+		count -= addition.Replicas
+	}
+	return count
+}
+
+// WithoutRulePins returns the content with its own policy.
+func (c Content) WithoutRulePins() Content {
+	c.Policy, c.RulePins = c.Policy.WithoutRules(), nil
+	return c
+}
+
+// WithRulePins returns the content with pins in place of its own. depotCounts, by site, limits the added replicas.
+func (c Content) WithRulePins(pins []*pb.RulePin, depotCounts map[exnode.Site]int64) Content {
+	own := c.Policy.WithoutRules()
+	var addedSites, replicaSites []exnode.Site
+	for _, pin := range pins {
+		site := exnode.Site(pin.GetSite())
+		if slices.Contains(own.ExcludedSites, site) {
+			continue
+		}
+		if !slices.Contains(own.PinnedSites, site) && !slices.Contains(addedSites, site) {
+			addedSites = append(addedSites, site)
+		}
+		if pin.GetAddsReplica() && !slices.Contains(replicaSites, site) {
+			replicaSites = append(replicaSites, site)
+		}
+	}
+	siteCount := len(depotCounts)
+	for _, site := range own.ExcludedSites {
+		siteCount -= int(min(1, depotCounts[site]))
+	}
+	c.Policy, c.RulePins = own, pins
+	c.Policy.PinnedSites, c.Policy.RuleSites = slices.Concat(own.PinnedSites, addedSites), addedSites
+	c.Policy.TargetReplicas = max(own.TargetReplicas, min(own.TargetReplicas+len(replicaSites), siteCount), len(c.Policy.PinnedSites))
+	c.Policy.RuleReplicas = c.Policy.TargetReplicas - own.TargetReplicas
+	return c
+}
+
+// RestoreRulePins puts the pins of original back on edited.
+func (r *Reader) RestoreRulePins(edited, original Content) Content {
+	if len(original.RulePins) == 0 {
+		return edited
+	}
+	return edited.WithRulePins(original.RulePins, r.depots.CountUndrainedBySite())
+}
+
+// FindRulePin returns the index in c.RulePins of a rule's pin, or -1.
+func (c Content) FindRulePin(ruleID uint64) int {
+	return slices.IndexFunc(c.RulePins, func(pin *pb.RulePin) bool { return pin.GetRuleId() == ruleID })
+}

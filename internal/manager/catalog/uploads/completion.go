@@ -1,0 +1,193 @@
+package uploads
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/changelog"
+	"github.com/suvela/depotfs/internal/manager/catalog/core"
+	"github.com/suvela/depotfs/internal/manager/catalog/namespace"
+	"github.com/suvela/depotfs/internal/manager/catalog/pending"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// covers reports whether the upload saves all that the upload of a mark would have found in the same source.
+// A mark of format 2 does not say what is missing, so no other source covers it.
+func covers(upload pending.Upload, mark *pb.MarkRecord) bool {
+	if !mark.GetIsDeclared() && len(mark.GetSourceId()) > 0 {
+		return bytes.Equal(mark.GetSourceId(), upload.EncodeMark().GetSourceId())
+	}
+	return len(upload.Selection) == 0 || bytes.Equal(upload.Selection, mark.GetSelection())
+}
+
+// MayClose reports whether the caller's upload may state that no more is to come for a mark on directory.
+func (t *Transaction) MayClose(upload pending.Upload, directory namespace.Entry, mark *pb.MarkRecord) bool {
+	return covers(upload, mark) && t.MayCloseCovered(directory, mark)
+}
+
+// MayCloseCovered is MayClose for a mark whose selection does not matter.
+func (t *Transaction) MayCloseCovered(directory namespace.Entry, mark *pb.MarkRecord) bool {
+	return len(mark.GetFileName()) == 0 && mark.GetRunId() == 0 && (t.MayModify(mark.GetOwner()) || t.MayModify(directory.Owner))
+}
+
+// ConfirmName records that upload has saved a child of directory, or has found it saved.
+func (t *Transaction) ConfirmName(upload pending.Upload, directory namespace.Entry, name string) error {
+	if t.PredatesFormat(3) {
+		return nil
+	} else if upload.IsFile() && !strings.Contains(name, "/") && !t.PredatesFormat(4) { // it sends no declaration that could confirm this
+		if err := t.ConfirmName(upload, directory, pending.GetOpenName(name)); err != nil {
+			return err
+		}
+	}
+	return t.VisitMarksWithName(pending.MarkedDirectory{ID: directory.Directory, Path: directory.Path}, name, func(id pending.MarkID, record *pb.MarkRecord) error {
+		switch {
+		case string(record.GetFileName()) == name && name != "" && upload.IsTree() && upload.SendsDeclarations:
+			t.RecordChange(changelog.Change{Kind: changelog.UploadChanged, Path: directory.Path})
+			return t.ClearMark(id.Directory, id.Upload)
+		case strings.Contains(name, "/") && (!covers(upload, record) || !t.Access.MayWrite(directory)):
+			return nil
+		default:
+			return t.DeleteMissingName(id, name)
+		}
+	})
+}
+
+// ConfirmPath is ConfirmName for the file at path, if there is one and the caller may write it.
+func (t *Transaction) ConfirmPath(upload pending.Upload, path string) error {
+	file, found, err := t.Access.GetEntry(path)
+	if connect.CodeOf(err) == connect.CodePermissionDenied || err == nil && (!found || !t.Access.MayWrite(file)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	parent, err := t.Access.GetParent(file)
+	if err != nil {
+		return err
+	}
+	return t.ConfirmName(upload, parent, file.Name)
+}
+
+// completeTree closes what a successful upload has opened, and what the uploads that it covers have opened from the same root.
+func (t *Transaction) completeTree(upload pending.Upload) error {
+	shared, err := t.closeCompletedUpload(upload)
+	if err != nil {
+		return err
+	}
+	return t.SupersedeCoveredUploads(upload, shared)
+}
+
+// SupersedeCoveredUploads takes the result of closeCompletedUpload.
+func (t *Transaction) SupersedeCoveredUploads(upload pending.Upload, shared *pb.MarkRecord) error {
+	err := t.VisitRootMarks(upload.Root, func(root namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error {
+		if record.GetIsClosed() || !t.MayClose(upload, root, record) || slices.Contains(shared.GetRunningUploadIds(), uint64(id.Upload)) {
+			return nil
+		}
+		other, isOpen, err := t.GetUpload(id.Upload)
+		if isOpen && !other.Interrupted { // its client may have just been killed, and a heartbeat takes this back
+			other.IsRepeated = shared == nil // the client of a shared root has seen the other one running
+			t.WriteUpload(other)
+			return err
+		}
+		return cmp.Or(err, t.supersedeUpload(id.Upload))
+	})
+	return cmp.Or(err, t.closeSharedDirectories(upload.Root))
+}
+
+// VisitRootMarks is VisitMarks for the directory at path, if there is one. It skips the uploads that have marked its parent too.
+// A closed mark that MoveOpenName has created there does not count. No command before format 4 creates one.
+func (t *Transaction) VisitRootMarks(path string, visit func(root namespace.Entry, id pending.MarkID, record *pb.MarkRecord) error) error {
+	root, found, err := t.GetEntry(path)
+	if err != nil || !found || !root.IsDirectory() {
+		return err
+	}
+	var marksAbove []core.UploadID
+	if root.Path != core.RootPath {
+		parent, err := t.GetDirectory(root.Parent)
+		if err != nil {
+			return err
+		}
+		marksAbove = parent.DirectMarks
+	}
+	return t.VisitMarks(root.Directory, func(id pending.MarkID, record *pb.MarkRecord) error {
+		if slices.Contains(marksAbove, id.Upload) {
+			above, err := t.GetFirstMark(id.Upload, pending.EncodeMarkKey(id.Upload, root.Parent))
+			if err != nil || !above.Record.GetIsFromMove() || !above.Record.GetIsClosed() {
+				return err
+			}
+		}
+		return visit(root, id, record)
+	})
+}
+
+// supersedeUpload ends an inactive upload whose root another has completed. Its missing names stay.
+func (t *Transaction) supersedeUpload(id core.UploadID) error {
+	upload, isOpen, err := t.GetUpload(id)
+	if isOpen && err == nil {
+		if !t.PredatesFormat(4) { // its client may only be suspended
+			t.SetTombstone(pending.EncodeSupersededKey(id), &pb.TombstoneRecord{})
+		}
+		err = t.AbortUpload(upload)
+	}
+	if err != nil {
+		return err
+	}
+	return t.CloseAllDirectories(id)
+}
+
+// ApplyCompletion closes the upload of a SaveFiles command if the command's completion
+// holds, and reports whether it did. response has the results of the command's own updates.
+func (t *Transaction) ApplyCompletion(command *pb.SaveFilesCommand, response *pb.SaveFilesResponse) (bool, error) {
+	completion := command.GetCompletion()
+	if completion == nil {
+		return false, nil
+	}
+	commitCount := countCommitted(response)
+	for _, requestID := range completion.GetEarlierRequestIds() {
+		earlier, _, err := t.GetResult(&pb.Command{Caller: t.Caller, RequestId: requestID})
+		if err != nil {
+			return false, err
+		}
+		commitCount += countCommitted(earlier.GetSaveFiles())
+	}
+	if commitCount != completion.GetCommitCount() {
+		return false, nil
+	}
+	return true, t.CloseUpload(&pb.CloseUploadRequest{Token: command.GetToken(), Completed: true})
+}
+
+func countCommitted(response *pb.SaveFilesResponse) (commitCount uint32) {
+	for _, result := range response.GetResults() {
+		if result.GetVersion() != 0 {
+			commitCount++
+		}
+	}
+	return commitCount
+}
+
+// closeEndedGeneration handles the CloseUpload of a client whose generation has already ended, as by a completion or a move.
+func (t *Transaction) closeEndedGeneration(request *pb.CloseUploadRequest) (err error) {
+	if len(request.GetOrphanDepotNumbers()) > 0 && !t.IsFormat1Command {
+		err = t.enqueueOrphansIfEnded(request.GetOrphanDepotNumbers(), request.GetToken().GetEpoch())
+	}
+	if request.GetCompleted() {
+		return cmp.Or(err, t.completeEndedUpload(core.UploadID(request.GetToken().GetId())))
+	}
+	return err
+}
+
+// enqueueOrphansIfEnded ignores a generation that is, or may become, that of an open upload.
+func (t *Transaction) enqueueOrphansIfEnded(depotNumbers []uint32, generation uint64) error {
+	for upload, err := range t.ScanUploads() {
+		if err != nil || upload.Generation == generation {
+			return err
+		}
+	}
+	if generation != 0 && generation < uint64(t.Revision()) {
+		t.EnqueueOrphansOn(depotNumbers, generation)
+	}
+	return nil
+}
