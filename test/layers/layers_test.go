@@ -35,13 +35,16 @@ var layers = []layer{
 	{"depot", []string{"depot"}, []string{"base", "policy", "depot protocol"}},
 	{"consensus", []string{"manager/consensus", "manager/failstop"}, []string{"base"}},
 	{"catalog", []string{"manager/catalog"}, []string{"base", "policy", "consensus"}},
-	{"manager", []string{"manager"}, []string{"base", "policy", "depot protocol", "consensus", "catalog"}},
+	{"depot state", []string{"manager/directory", "manager/renewal"}, []string{"base", "policy", "depot protocol", "consensus", "catalog"}},
+	{"plan", []string{"manager/reconcile/plan"}, []string{"base", "policy", "catalog", "depot state"}},
+	{"reclamation", []string{"manager/reconcile/reclaim"}, []string{"base", "policy", "depot protocol", "catalog", "depot state", "plan"}},
+	{"manager", []string{"manager"}, []string{"base", "policy", "depot protocol", "consensus", "catalog", "depot state", "plan", "reclamation"}},
 	{"transfer", []string{"transfer"}, []string{"base", "policy", "depot protocol"}},
 	{"client", []string{"client", "node/access"}, []string{"base", "policy", "depot protocol", "transfer"}},
 	{"front end", []string{"frontend", "cli/terminal"}, []string{"base", "client"}},
 	{
 		"program", []string{"cmd", "cli", "node", "testutil"},
-		[]string{"base", "policy", "depot protocol", "depot", "consensus", "catalog", "manager", "transfer", "client", "front end"},
+		[]string{"base", "policy", "depot protocol", "depot", "consensus", "catalog", "depot state", "manager", "transfer", "client", "front end"},
 	},
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 )
 
 // A depot may lack the space for a second copy of all that it has to adopt. Each of those allocations
@@ -25,7 +25,7 @@ func (s survey) markReplaceable(adoptions []adoption) {
 		useCounts[adopted.ID]++
 	}
 	for index, adopted := range adoptions {
-		adoptions[index].isReplaceable = useCounts[adopted.ID] == 1 && (reconcile.IsCopyTag(adopted.Tag) || s.hasUploadEnded(adopted.Tag))
+		adoptions[index].isReplaceable = useCounts[adopted.ID] == 1 && (reclaim.IsCopyTag(adopted.Tag) || s.hasUploadEnded(adopted.Tag))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -52,7 +52,7 @@ func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedF
 }
 
 // sumDamage returns the damage at or below each of paths. It holds the descriptions of only one page of ranking at a time.
-func sumDamage(ctx context.Context, view *catalog.View, ranking []reconcile.DamagedContent, paths [][]byte) ([]*pb.DamagedFile, error) {
+func sumDamage(ctx context.Context, view *catalog.View, ranking []plan.DamagedContent, paths [][]byte) ([]*pb.DamagedFile, error) {
 	if len(paths) > maxDamagedFilePage {
 		err := fmt.Errorf("summed_paths has %d elements, and the limit is %d", len(paths), maxDamagedFilePage)
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -80,20 +80,20 @@ func sumDamage(ctx context.Context, view *catalog.View, ranking []reconcile.Dama
 	return sums, nil
 }
 
-func decodeRank(file *pb.DamagedFile) reconcile.DamagedContent {
-	return reconcile.DamagedContent{
+func decodeRank(file *pb.DamagedFile) plan.DamagedContent {
+	return plan.DamagedContent{
 		Content: exnode.ContentID(file.GetContentId()),
-		Damage:  reconcile.Damage{UnderReplicatedExtents: file.GetUnderReplicatedExtents(), LostExtents: file.GetLostExtents()},
+		Damage:  plan.Damage{UnderReplicatedExtents: file.GetUnderReplicatedExtents(), LostExtents: file.GetLostExtents()},
 	}
 }
 
-func findPageStart(ranking []reconcile.DamagedContent, after *pb.DamagedFile) int {
+func findPageStart(ranking []plan.DamagedContent, after *pb.DamagedFile) int {
 	last := decodeRank(after)
-	return sort.Search(len(ranking), func(index int) bool { return after == nil || reconcile.CompareRanks(ranking[index], last) > 0 })
+	return sort.Search(len(ranking), func(index int) bool { return after == nil || plan.CompareRanks(ranking[index], last) > 0 })
 }
 
 // describeDamagedFiles gives a file its path only if the caller may see that path.
-func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []reconcile.DamagedContent) (files []*pb.DamagedFile, _ error) {
+func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []plan.DamagedContent) (files []*pb.DamagedFile, _ error) {
 	access := view.NewAccess(catalog.GetCaller(ctx))
 	for _, damaged := range ranking {
 		description := fmt.Sprintf("(content %d, which has been purged)", damaged.Content)

@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestNextPageOfDamagedFilesSkipsNoneAfterRepair(t *testing.T) {
-	damage := reconcile.Damage{UnderReplicatedExtents: 1}
-	ranking := []reconcile.DamagedContent{{Content: 1, Damage: damage}, {Content: 2, Damage: damage}, {Content: 3, Damage: damage}}
+	damage := plan.Damage{UnderReplicatedExtents: 1}
+	ranking := []plan.DamagedContent{{Content: 1, Damage: damage}, {Content: 2, Damage: damage}, {Content: 3, Damage: damage}}
 	require.Zero(t, findPageStart(ranking, nil))
 	for repairedCount := range 3 {
 		remaining := ranking[repairedCount:]

@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -17,20 +17,19 @@ const (
 	maxProbeBytes = 1 << 30
 )
 
-const tooSlowDescription = "at its present rate, repair will end after the repair window; " +
-	"add space at faster sites, or raise the depots' --bwlimit"
-
-var delayReasons = [reconcile.DelayReasonCount]struct {
-	code        pb.RepairDelay_Reason
-	description string
-}{
-	reconcile.DelayAwaitingDepot: {pb.RepairDelay_REASON_AWAITING_DEPOT, "a depot has just gone offline; repair starts if it does not return within an eighth of the repair window"},
-	reconcile.DelayNoSpace:       {pb.RepairDelay_REASON_NO_SPACE, "every site without a replica is full; unless other replicas can move or give way, add capacity or remove files; after a restore or recovery, no room is made until \"catalog release\""},
-	reconcile.DelayNoSite:        {pb.RepairDelay_REASON_NO_SITE, "every site with a usable depot already has a replica; bring a site back, or add one"},
-	reconcile.DelayNoSource:      {pb.RepairDelay_REASON_NO_SOURCE, "no good replica is reachable; if one of their depots is offline, bring it back before its leases end, and otherwise save the files again or remove them, and run \"trash empty\" on their paths"},
+var delayDescriptions = map[pb.RepairDelay_Reason]string{
+	pb.RepairDelay_REASON_AWAITING_DEPOT: "a depot has just gone offline; " +
+		"repair starts if it does not return within an eighth of the repair window",
+	pb.RepairDelay_REASON_NO_SPACE: "every site without a replica is full; unless other replicas can move or give way, " +
+		`add capacity or remove files; after a restore or recovery, no room is made until "catalog release"`,
+	pb.RepairDelay_REASON_NO_SITE: "every site with a usable depot already has a replica; bring a site back, or add one",
+	pb.RepairDelay_REASON_NO_SOURCE: "no good replica is reachable; if one of their depots is offline, bring it back before its " +
+		`leases end, and otherwise save the files again or remove them, and run "trash empty" on their paths`,
+	pb.RepairDelay_REASON_TOO_SLOW: "at its present rate, repair will end after the repair window; " +
+		"add space at faster sites, or raise the depots' --bwlimit",
 }
 
-func (s *Service) describeRepair(ctx context.Context, view *catalog.View, survey reconcile.Survey) (*pb.RepairStatus, error) {
+func (s *Service) describeRepair(ctx context.Context, view *catalog.View, survey plan.Survey) (*pb.RepairStatus, error) {
 	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view))
 	if err != nil {
 		return nil, err
@@ -45,18 +44,18 @@ func (s *Service) describeRepair(ctx context.Context, view *catalog.View, survey
 	if err := pool.CheckUpload(policy, probeBytes); err != nil {
 		status.UploadRefusal = fmt.Sprintf("%v; the largest upload that fits has %s", err, humanize.IBytes(uint64(status.GetAdmissibleBytes())))
 	}
-	for reason, delay := range survey.Delays {
-		if known := delayReasons[reason]; delay.ExtentCount > 0 {
-			status.Delays = append(status.Delays, &pb.RepairDelay{Reason: known.code, Description: known.description, Extents: delay.ExtentCount, Bytes: delay.ByteCount})
+	addDelay := func(reason pb.RepairDelay_Reason, extentCount, byteCount int64) {
+		if extentCount > 0 {
+			delay := &pb.RepairDelay{Reason: reason, Description: delayDescriptions[reason], Extents: extentCount, Bytes: byteCount}
+			status.Delays = append(status.Delays, delay)
 		}
 	}
+	for reason, delay := range survey.Delays {
+		addDelay(pb.RepairDelay_Reason(reason), delay.ExtentCount, delay.ByteCount)
+	}
 	if survey.BacklogBytes > 0 && s.config.GetProjectedMiss != nil {
-		if missed := s.config.GetProjectedMiss(ctx); missed.GetExtents() > 0 {
-			status.Delays = append(status.Delays, &pb.RepairDelay{
-				Reason: pb.RepairDelay_REASON_TOO_SLOW, Description: tooSlowDescription,
-				Extents: missed.GetExtents(), Bytes: missed.GetBytes(),
-			})
-		}
+		missed := s.config.GetProjectedMiss(ctx)
+		addDelay(pb.RepairDelay_REASON_TOO_SLOW, missed.GetExtents(), missed.GetBytes())
 	}
 	return status, err
 }

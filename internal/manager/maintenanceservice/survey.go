@@ -9,7 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 const (
@@ -29,17 +29,17 @@ const (
 // surveyCache holds the last background survey.
 type surveyCache struct {
 	mutex                sync.Mutex
-	survey               reconcile.Survey
-	unusableDepots       map[catalog.DepotNumber]bool
+	survey               plan.Survey
+	unusableDepots       plan.Conditions
 	startedAt, expiresAt time.Time
 	isRequested          bool
 }
 
 // surveyDamage counts limited damage at once. For more, it returns the last background survey and its age, or else lower bounds.
-func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey reconcile.Survey, age time.Duration, err error) {
+func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey plan.Survey, age time.Duration, err error) {
 	isDirectoryKnown := s.config.Resolver.CheckDirectoryKnown(view) == nil // otherwise a depot that is down may not count yet
-	limits := reconcile.SurveyLimits{MaxExtents: s.maxRequestExtents, MaxFiles: s.maxRankedFiles}
-	survey, err = reconcile.SurveyDamage(ctx, view, s.config.Resolver, limits)
+	limits := plan.SurveyLimits{MaxExtents: s.maxRequestExtents, MaxFiles: s.maxRankedFiles}
+	survey, err = plan.SurveyDamage(ctx, view, s.config.Resolver, limits)
 	if err != nil || !survey.IsPartial || !isDirectoryKnown {
 		survey.IsPartial = !isDirectoryKnown
 		return survey, 0, err
@@ -48,7 +48,7 @@ func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey 
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.isRequested = true
-	cached, unusableDepots := cache.survey, reconcile.ListUnusableDepots(view, s.config.Resolver)
+	cached, unusableDepots := cache.survey, plan.ReadConditions(view, s.config.Resolver)
 	cached.IsPartial = !haveSameDepots(cache.unusableDepots, unusableDepots)
 	isValid := time.Now().Before(cache.expiresAt)
 	for number := range cache.unusableDepots { // its lost extents stay lost until a depot returns
@@ -61,30 +61,30 @@ func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (survey 
 	return survey, 0, nil
 }
 
-// haveSameDepots ignores which depots are awaited, which changes no count of the damage.
-func haveSameDepots(first, second map[catalog.DepotNumber]bool) bool {
-	return maps.EqualFunc(first, second, func(bool, bool) bool { return true })
+// haveSameDepots ignores the conditions, which change no count of the damage.
+func haveSameDepots(first, second plan.Conditions) bool {
+	return maps.EqualFunc(first, second, func(_, _ plan.Condition) bool { return true })
 }
 
-func (s *Service) surveyAll(ctx context.Context, view *catalog.View, after *reconcile.DamagedContent) (reconcile.Survey, error) {
-	limits := reconcile.SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: s.maxRankedFiles, After: after}
-	return reconcile.SurveyDamage(ctx, view, s.config.Resolver, limits)
+func (s *Service) surveyAll(ctx context.Context, view *catalog.View, after *plan.DamagedContent) (plan.Survey, error) {
+	limits := plan.SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: s.maxRankedFiles, After: after}
+	return plan.SurveyDamage(ctx, view, s.config.Resolver, limits)
 }
 
 // laterRanks holds the last survey that was made to continue a truncated ranking.
 type laterRanks struct {
 	mutex     sync.Mutex // held during the survey, so that one runs at a time
-	after     reconcile.DamagedContent
-	survey    reconcile.Survey
+	after     plan.DamagedContent
+	survey    plan.Survey
 	expiresAt time.Time
 }
 
 // surveyLaterRanks returns a survey whose ranking has the files that follow after.
-func (s *Service) surveyLaterRanks(ctx context.Context, view *catalog.View, after reconcile.DamagedContent) (reconcile.Survey, error) {
+func (s *Service) surveyLaterRanks(ctx context.Context, view *catalog.View, after plan.DamagedContent) (plan.Survey, error) {
 	cache := &s.laterRanks
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if time.Now().Before(cache.expiresAt) && reconcile.CompareRanks(cache.after, after) <= 0 && !endsBefore(cache.survey, after) {
+	if time.Now().Before(cache.expiresAt) && plan.CompareRanks(cache.after, after) <= 0 && !endsBefore(cache.survey, after) {
 		return cache.survey, nil
 	}
 	survey, err := s.surveyAll(ctx, view, &after)
@@ -95,8 +95,8 @@ func (s *Service) surveyLaterRanks(ctx context.Context, view *catalog.View, afte
 }
 
 // endsBefore reports whether the files that follow after were cut from the ranking of survey.
-func endsBefore(survey reconcile.Survey, after reconcile.DamagedContent) bool {
-	return survey.IsTruncated() && reconcile.CompareRanks(survey.Ranking[len(survey.Ranking)-1], after) <= 0
+func endsBefore(survey plan.Survey, after plan.DamagedContent) bool {
+	return survey.IsTruncated() && plan.CompareRanks(survey.Ranking[len(survey.Ranking)-1], after) <= 0
 }
 
 // Run surveys extensive damage in the background until ctx ends. It starts when a
@@ -115,7 +115,7 @@ func (s *Service) waitForStableDepots(ctx context.Context) {
 	s.surveys.mutex.Unlock()
 	for range maxStableWaits {
 		view := s.config.Catalog.OpenLocalView()
-		current := reconcile.ListUnusableDepots(view, s.config.Resolver)
+		current := plan.ReadConditions(view, s.config.Resolver)
 		view.Close()
 		if haveSameDepots(last, current) || wait.Sleep(ctx, stableTime) != nil {
 			return
@@ -128,7 +128,7 @@ func (s *Service) waitForStableDepots(ctx context.Context) {
 func (s *Service) refreshSurvey(ctx context.Context) time.Duration {
 	view, cache, startedAt := s.config.Catalog.OpenLocalView(), &s.surveys, time.Now()
 	defer view.Close()
-	unusableDepots := reconcile.ListUnusableDepots(view, s.config.Resolver)
+	unusableDepots := plan.ReadConditions(view, s.config.Resolver)
 	var affectedCount int64
 	for number := range unusableDepots {
 		affectedCount += view.GetDepotUsage(number).Replicas

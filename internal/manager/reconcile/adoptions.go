@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // During the hold, depots have unlisted copies that package inventory is about to adopt. A repair copy
@@ -142,8 +143,8 @@ func (t *AdoptionTable) listAdoptingSites(view *catalog.View, id catalog.ExtentI
 
 // findSourceArrival returns when the first online depot of extent heard of the catalog's epoch, or zero if none reports that.
 // Neither repair nor adoption could start earlier, and a change of leader does not affect it.
-func findSourceArrival(view *catalog.View, extent *extentState, depots *directory.Directory) (arrivedAt time.Time) {
-	for _, replica := range extent.resolved {
+func findSourceArrival(view *catalog.View, extent *plan.Extent, depots *directory.Directory) (arrivedAt time.Time) {
+	for _, replica := range extent.Resolved {
 		entry := depots.Get(replica.Depot.ID)
 		isSource := entry.Online && replica.State == exnode.StateVerified && entry.Epoch == uint64(view.Revision())/consensus.EpochLength
 		if isSource && (arrivedAt.IsZero() || entry.EpochHeardAt.Before(arrivedAt)) {
@@ -170,11 +171,11 @@ func listSpaceLimitedSites(view *catalog.View, depots *directory.Directory) (sit
 }
 
 // findWaitStart stands in for findSourceArrival. It returns when this leader first waited for adoption, or the start of extent's oldest outage if that is earlier.
-func (t *AdoptionTable) findWaitStart(extent *extentState, depots *directory.Directory) time.Time {
+func (t *AdoptionTable) findWaitStart(extent *plan.Extent, depots *directory.Directory) time.Time {
 	t.mutex.Lock()
 	startedAt := t.firstAwaitedAt
 	t.mutex.Unlock()
-	for _, replica := range extent.resolved {
+	for _, replica := range extent.Resolved {
 		if entry := depots.Get(replica.Depot.ID); entry.IsOffline() && entry.OfflineSince.Before(startedAt) {
 			startedAt = entry.OfflineSince
 		}
@@ -183,25 +184,25 @@ func (t *AdoptionTable) findWaitStart(extent *extentState, depots *directory.Dir
 }
 
 // newAdoptionFilter returns a function that removes from a plan the copies that adoption may make needless.
-func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*extentState, plan) plan {
+func (r *Reconciler) newAdoptionFilter(view *catalog.View) func(*plan.Extent, plan.Work) plan.Work {
 	table := r.config.Adoptions
 	if isHeld, _ := view.IsHeld(); !isHeld || table == nil { // after an error, repair does not wait
-		return func(_ *extentState, work plan) plan { return work }
+		return func(_ *plan.Extent, work plan.Work) plan.Work { return work }
 	}
 	depots := r.config.Resolver.Directory
 	unsurveyedSites, limitedSites := table.listUnsurveyedSites(view, depots), listSpaceLimitedSites(view, depots)
-	return func(extent *extentState, work plan) plan {
-		sites := exnode.SubtractSites(listDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.heldSites)
+	return func(extent *plan.Extent, work plan.Work) plan.Work {
+		sites := exnode.SubtractSites(plan.ListDistinctSites(unsurveyedSites, table.listAdoptingSites(view, extent.ExtentID)), work.CoveredSites)
 		waitStart := cmp.Or(findSourceArrival(view, extent, depots), table.findWaitStart(extent, depots))
 		if time.Since(waitStart) >= view.Settings().RepairWindow/totalTimeoutDivisor {
 			// Repair makes every missing copy, but not where it would take the space that the adoption of that copy needs.
 			sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !slices.Contains(limitedSites, site) })
-			work.heldSites, work.missingPins = listDistinctSites(work.heldSites, sites), exnode.SubtractSites(work.missingPins, sites)
+			work.CoveredSites, work.MissingPins = plan.ListDistinctSites(work.CoveredSites, sites), exnode.SubtractSites(work.MissingPins, sites)
 			return work
 		}
-		work.heldSites, work.lastingSites = listDistinctSites(work.heldSites, sites), listDistinctSites(work.lastingSites, sites)
-		work.missingCount, work.missingPins = max(0, work.missingCount-len(sites)), exnode.SubtractSites(work.missingPins, sites)
-		work.isEssential = len(work.lastingSites) < extent.content.Policy.MinReplicas
+		work.CoveredSites, work.LastingSites = plan.ListDistinctSites(work.CoveredSites, sites), plan.ListDistinctSites(work.LastingSites, sites)
+		work.MissingCount, work.MissingPins = max(0, work.MissingCount-len(sites)), exnode.SubtractSites(work.MissingPins, sites)
+		work.IsEssential = len(work.LastingSites) < extent.File.Policy.MinReplicas
 		return work
 	}
 }

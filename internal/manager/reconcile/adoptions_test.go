@@ -9,21 +9,22 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// heldFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
-type heldFixture struct {
+// holdFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
+type holdFixture struct {
 	*fixture
 	dispatcher *dispatcher
 	adoptions  *AdoptionTable
 	extentIDs  []catalog.ExtentID
 }
 
-func newHeldFixture(t *testing.T) *heldFixture {
-	f := &heldFixture{fixture: newFixture(t, 5), adoptions: &AdoptionTable{}}
+func newHoldFixture(t *testing.T) *holdFixture {
+	f := &holdFixture{fixture: newFixture(t, 5), adoptions: &AdoptionTable{}}
 	f.SetRepairWindow(time.Hour)
 	f.SaveFile("/file", 1, 1, 2, 3)
 	f.Catalog.StartEpoch()
@@ -35,7 +36,7 @@ func newHeldFixture(t *testing.T) *heldFixture {
 }
 
 // listRepairTargets runs several rounds, and returns the depots that have received a replica.
-func (f *heldFixture) listRepairTargets() (depots []catalog.DepotNumber) {
+func (f *holdFixture) listRepairTargets() (depots []catalog.DepotNumber) {
 	for range 3 {
 		f.runRoundToCompletion(f.dispatcher)
 	}
@@ -47,12 +48,12 @@ func (f *heldFixture) listRepairTargets() (depots []catalog.DepotNumber) {
 	return depots
 }
 
-func (f *heldFixture) recordSurvey(extentsOnDepot4, extentsOnDepot5 []catalog.ExtentID) {
+func (f *holdFixture) recordSurvey(extentsOnDepot4, extentsOnDepot5 []catalog.ExtentID) {
 	f.adoptions.RecordSurvey(time.Now(), map[catalog.DepotNumber][]catalog.ExtentID{1: nil, 4: extentsOnDepot4, 5: extentsOnDepot5})
 }
 
 func TestRepairInTheHoldCopiesOnlyWhatNoDepotAdopts(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	require.Empty(t, f.listRepairTargets(), "no depot has been surveyed")
 	require.True(t, f.adoptions.IsSurveyDue())
 
@@ -62,7 +63,7 @@ func TestRepairInTheHoldCopiesOnlyWhatNoDepotAdopts(t *testing.T) {
 }
 
 func TestRepairReplacesAFailedAdoption(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	f.adoptions.RecordBatch(5, f.extentIDs, f.Catalog.GetView().Revision()+1000, true)
 	require.Empty(t, f.listRepairTargets(), "the view precedes the result of the batch")
@@ -72,7 +73,7 @@ func TestRepairReplacesAFailedAdoption(t *testing.T) {
 }
 
 func TestRepairDoesNotWaitAfterAFailedSurvey(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.RecordSurvey(time.Now(), nil)
 	require.False(t, f.adoptions.IsSurveyDue())
@@ -80,7 +81,7 @@ func TestRepairDoesNotWaitAfterAFailedSurvey(t *testing.T) {
 }
 
 func TestRepairWaitsForASurveyOnlyUntilItsTimeout(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	require.Empty(t, f.listRepairTargets())
 	for depot, since := range f.adoptions.awaitedSince {
 		f.adoptions.awaitedSince[depot] = since.Add(-time.Hour / surveyTimeoutDivisor)
@@ -89,7 +90,7 @@ func TestRepairWaitsForASurveyOnlyUntilItsTimeout(t *testing.T) {
 }
 
 func TestRepairWaitsForAStalledAdoptionOnlyUntilItsTimeout(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.progressTimes[4] = time.Now().Add(-time.Hour / adoptionTimeoutDivisor)
@@ -97,7 +98,7 @@ func TestRepairWaitsForAStalledAdoptionOnlyUntilItsTimeout(t *testing.T) {
 }
 
 func TestRepairWaitsForAProgressingAdoptionOnlyHalfTheWindow(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour / totalTimeoutDivisor)
@@ -105,17 +106,17 @@ func TestRepairWaitsForAProgressingAdoptionOnlyHalfTheWindow(t *testing.T) {
 }
 
 func TestWaitForAdoptionIncludesTheOutageBeforeALeadership(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(time.Hour)
-	extent := &extentState{resolved: []exnode.Replica{{Depot: f.Depots[1].Depot}, {Depot: f.Depots[3].Depot}, {Depot: f.Depots[2].Depot}}}
+	extent := &plan.Extent{Resolved: []exnode.Replica{{Depot: f.Depots[1].Depot}, {Depot: f.Depots[3].Depot}, {Depot: f.Depots[2].Depot}}}
 
 	require.Equal(t, f.Resolver.Directory.Get(f.Depots[2].ID).OfflineSince, f.adoptions.findWaitStart(extent, f.Resolver.Directory))
 }
 
 // sendEpochHeartbeat applies change to a heartbeat of a depot that has heard of the catalog's epoch.
-func (f *heldFixture) sendEpochHeartbeat(number catalog.DepotNumber, change func(*pb.HeartbeatRequest)) {
+func (f *holdFixture) sendEpochHeartbeat(number catalog.DepotNumber, change func(*pb.HeartbeatRequest)) {
 	depot := f.Depots[number]
 	status, secret := depot.GetStatus(), depot.GetSecret()
 	request := &pb.HeartbeatRequest{
@@ -127,12 +128,12 @@ func (f *heldFixture) sendEpochHeartbeat(number catalog.DepotNumber, change func
 	require.NoError(f.t, err)
 }
 
-func (f *heldFixture) setSourceEpochAge(age time.Duration) {
+func (f *holdFixture) setSourceEpochAge(age time.Duration) {
 	f.sendEpochHeartbeat(1, func(request *pb.HeartbeatRequest) { request.EpochAgeNanos = int64(age) })
 }
 
 func TestWaitForAdoptionOutlastsARestartOfTheLeader(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour / totalTimeoutDivisor)
@@ -145,7 +146,7 @@ func TestWaitForAdoptionOutlastsARestartOfTheLeader(t *testing.T) {
 }
 
 func TestWaitForAdoptionStartsWhenALateSourceArrives(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour)
 	f.setSourceEpochAge(time.Second)
@@ -155,7 +156,7 @@ func TestWaitForAdoptionStartsWhenALateSourceArrives(t *testing.T) {
 }
 
 func TestWaitForAdoptionIgnoresTheAgeOfAnotherEpoch(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	f.Catalog.StartEpoch()
 	f.setSourceEpochAge(time.Hour)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
@@ -164,8 +165,8 @@ func TestWaitForAdoptionIgnoresTheAgeOfAnotherEpoch(t *testing.T) {
 }
 
 // newOverdueFixture has waited for adoptions from depots 4 and 5 for the whole repair window.
-func newOverdueFixture(t *testing.T, nearlyFullDepots ...catalog.DepotNumber) *heldFixture {
-	f := newHeldFixture(t)
+func newOverdueFixture(t *testing.T, nearlyFullDepots ...catalog.DepotNumber) *holdFixture {
+	f := newHoldFixture(t)
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	require.Empty(t, f.listRepairTargets())
 	f.adoptions.firstAwaitedAt = time.Now().Add(-time.Hour)
@@ -190,7 +191,7 @@ func TestOverdueRepairBypassesTheAdoptionOfANearlyFullDepot(t *testing.T) {
 }
 
 func TestRepairWaitsForANewSurveyOfARestartedDepot(t *testing.T) {
-	f := newHeldFixture(t)
+	f := newHoldFixture(t)
 	require.Empty(t, f.listRepairTargets())
 	f.recordSurvey(f.extentIDs, f.extentIDs)
 	f.adoptions.RecordBatch(4, f.extentIDs, f.Catalog.GetView().Revision(), false)

@@ -10,26 +10,28 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 )
 
 func TestBacklogIsChargedToTheSitesThatCarryIt(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SaveFile("/file", 4, 1, 2, 3)
-	f.fillDepot(5, 0)
+	f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
 	f.StopDepot(1)
 
 	backlog := f.planRound(newDispatcher(f.reconciler)).pacer.backlog
 
-	require.Equal(t, siteBytes{"site-02": 2 * audittest.ExtentLength, "site-03": 2 * audittest.ExtentLength}, backlog.outbound)
-	require.Equal(t, siteBytes{"site-04": 4 * audittest.ExtentLength}, backlog.inbound)
+	require.Equal(t, reclaim.SiteBytes{"site-02": 2 * audittest.ExtentLength, "site-03": 2 * audittest.ExtentLength}, backlog.outbound)
+	require.Equal(t, reclaim.SiteBytes{"site-04": 4 * audittest.ExtentLength}, backlog.inbound)
 }
 
 func TestBusySiteIsPacedByItsOwnBacklog(t *testing.T) {
 	const backlogBytes = 1e9
 	p, now := newPacer(), time.Now()
 	p.update(now, backlogBytes, map[exnode.Site]int{"source": 1, "target": 1, "idle-1": 0, "idle-2": 0}, nil)
-	p.backlog = siteBacklog{inbound: siteBytes{"target": backlogBytes}, outbound: siteBytes{"source": backlogBytes}}
+	p.backlog = siteBacklog{inbound: reclaim.SiteBytes{"target": backlogBytes}, outbound: reclaim.SiteBytes{"source": backlogBytes}}
 
 	work := urgency{priority: 2, deadline: now.Add(100 * time.Second)}
 	p.chargeRates([]exnode.Replica{{Depot: exnode.Depot{Site: "source"}}}, "target", 1<<20, work)
@@ -78,7 +80,7 @@ func TestSurveyCountsAnExtentOnSeveralLostDepotsOnceAndKeepsTheWorstFiles(t *tes
 	f.StopDepot(1)
 	f.StopDepot(2)
 
-	survey, err := SurveyDamage(t.Context(), f.Catalog.GetView(), f.Resolver, SurveyLimits{MaxExtents: 65, MaxFiles: 2})
+	survey, err := plan.SurveyDamage(t.Context(), f.Catalog.GetView(), f.Resolver, plan.SurveyLimits{MaxExtents: 65, MaxFiles: 2})
 
 	require.NoError(t, err)
 	require.False(t, survey.IsPartial)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // A repair ends when its last uplink does. The targets' windows decide when a copy starts, and the rules here which site sends it,
@@ -42,10 +43,10 @@ func (p *pacer) forecastUplink(site exnode.Site, length int64, sourceCount int) 
 //
 // A site with spare time keeps its extents from the others, unless they are nearly idle. A site whose queue would outlast the repair
 // gets one only if it would deliver first. And the first offer of a task admits only short queues; see offerSkippedTasks.
-func (r *round) balanceSources(extent *extentState, indexes, ready []int) []int {
-	forecasts, best := make([]uplinkForecast, len(extent.resolved)), uplinkForecast{finishSeconds: math.Inf(1), backlogSeconds: math.Inf(1)}
+func (r *round) balanceSources(extent *plan.Extent, indexes, ready []int) []int {
+	forecasts, best := make([]uplinkForecast, len(extent.Resolved)), uplinkForecast{finishSeconds: math.Inf(1), backlogSeconds: math.Inf(1)}
 	for _, index := range indexes {
-		next := r.pacer.forecastUplink(extent.resolved[index].Depot.Site, extent.Length, len(indexes))
+		next := r.pacer.forecastUplink(extent.Resolved[index].Depot.Site, extent.Length, len(indexes))
 		best.finishSeconds, best.backlogSeconds = min(best.finishSeconds, next.finishSeconds), min(best.backlogSeconds, next.backlogSeconds)
 		forecasts[index], best.hasSpareTime = next, best.hasSpareTime || next.hasSpareTime
 	}

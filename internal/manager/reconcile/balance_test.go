@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 func TestBalanceSourcesLetsAllUplinksFinishTogether(t *testing.T) {
@@ -29,7 +30,7 @@ func TestBalanceSourcesLetsAllUplinksFinishTogether(t *testing.T) {
 		"both outlast the end":        {[2]uplink{{70, 40, false}, {80, 40, false}}, []int{0}, []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &extentState{}
+			current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &plan.Extent{}
 			current.pacer.leastRepairTime, current.pacer.backlog = time.Minute, newSiteBacklog()
 			for index, site := range []exnode.Site{"a", "b"} {
 				next := test.uplinks[index]
@@ -38,7 +39,7 @@ func TestBalanceSourcesLetsAllUplinksFinishTogether(t *testing.T) {
 					outbound.recentCost = 1e6
 				}
 				current.pacer.getLink(site).outbound, current.pacer.backlog.outbound[site] = outbound, int64(1e6*next.backlogMegabytes)
-				extent.resolved = append(extent.resolved, exnode.Replica{Depot: exnode.Depot{Site: site}})
+				extent.Resolved = append(extent.Resolved, exnode.Replica{Depot: exnode.Depot{Site: site}})
 			}
 
 			require.Equal(t, test.expectedFirst, current.balanceSources(extent, []int{0, 1}, []int{0, 1}))

@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -49,7 +50,7 @@ type copyOutcome struct {
 }
 
 func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, options depotclient.CallOptions) copyOutcome {
-	request := depotclient.FillRequest{Target: batch.target.Depot, Lease: batch.lease, Tag: encodeCopyTag(batch.lease), IdleTimeout: options.StallTimeout, CallOptions: options}
+	request := depotclient.FillRequest{Target: batch.target.Depot, Lease: batch.lease, Tag: reclaim.EncodeCopyTag(batch.lease), IdleTimeout: options.StallTimeout, CallOptions: options}
 	for _, item := range batch.items {
 		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
@@ -176,7 +177,7 @@ func (r *Reconciler) commitCopies(
 		return items, err
 	}
 	defer r.commitSlots.Release(int64(len(items)))
-	if slices.ContainsFunc(items, func(item copyItem) bool { return item.task.priority.isRepair() }) {
+	if slices.ContainsFunc(items, func(item copyItem) bool { return item.task.priority.IsRepair() }) {
 		ctx = catalog.WithoutPacing(ctx)
 	}
 	return catalog.ProposeInBatches(ctx, r.config.Catalog, items, maxBatchItems, func(part []copyItem) *pb.Command {

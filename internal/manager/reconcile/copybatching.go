@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -31,7 +32,7 @@ type targetSet struct {
 }
 
 // addCopy adds one copy of an extent to one of sites.
-func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
+func (r *round) addCopy(extent *plan.Extent, sourceIndexes []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
 	sources := r.selectSources(extent, sourceIndexes, pace)
 	targets, isPossible := r.selectTargets(extent, sources.indexes, sites, pace)
 	if !isPossible {
@@ -43,7 +44,7 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	if isSourceTrial && !r.peers.get(source).trial.admits(newTask(extent, pace.priority)) {
 		return "", attemptDeferred
 	}
-	batch := r.findOpenBatch(extent.Length, extent.resolved[sources.indexes[0]].Depot.Site, targets, pace)
+	batch := r.findOpenBatch(extent.Length, extent.Resolved[sources.indexes[0]].Depot.Site, targets, pace)
 	if batch == nil || isSourceTrial {
 		if batch = r.openBatch(extent.Length, targets, pace); batch == nil {
 			return "", attemptDeferred
@@ -56,21 +57,21 @@ func (r *round) addCopy(extent *extentState, sourceIndexes []int, sites []exnode
 	r.addItem(batch, extent, sources.indexes, pace)
 	batch.hasOtherSources = batch.hasOtherSources || sources.hasOthers
 	for _, index := range sourceIndexes {
-		if site := extent.resolved[index].Depot.Site; !slices.Contains(batch.sourceSites, site) {
+		if site := extent.Resolved[index].Depot.Site; !slices.Contains(batch.sourceSites, site) {
 			batch.sourceSites = append(batch.sourceSites, site)
 		}
 	}
 	return batch.target.Site, attemptStarted
 }
 
-func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []int, pace urgency) {
-	item := copyItem{task: newTask(extent, pace.priority), extent: extent.selectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
-	item.isDroppedByTrim = !pace.priority.isRepair() && !extent.isDisplaced() && !slices.Contains(extent.content.Policy.ExcludedSites, batch.target.Site)
+func (r *round) addItem(batch *copyBatch, extent *plan.Extent, sourceIndexes []int, pace urgency) {
+	item := copyItem{task: newTask(extent, pace.priority), extent: extent.SelectReplicas(sourceIndexes...), targetKey: exnode.NewManageKey()}
+	item.isDroppedByTrim = !pace.priority.IsRepair() && !extent.IsDisplaced() && !slices.Contains(extent.File.Policy.ExcludedSites, batch.target.Site)
 	for _, index := range sourceIndexes {
-		item.sources = append(item.sources, exnode.Replica{Depot: extent.resolved[index].Depot, ReadKey: extent.Replicas[index].Key.ReadKey()})
+		item.sources = append(item.sources, exnode.Replica{Depot: extent.Resolved[index].Depot, ReadKey: extent.Replicas[index].Key.ReadKey()})
 	}
 	batch.items, batch.cost, batch.byteCount = append(batch.items, item), batch.cost+getCopyCost(extent.Length), batch.byteCount+extent.Length
-	batch.maxLength, batch.isRepair = max(batch.maxLength, extent.Length), batch.isRepair || pace.priority.isRepair()
+	batch.maxLength, batch.isRepair = max(batch.maxLength, extent.Length), batch.isRepair || pace.priority.IsRepair()
 	r.batchesByExtent[extent.ExtentID] = append(r.batchesByExtent[extent.ExtentID], batch)
 	r.unlistedCount++
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
@@ -88,11 +89,11 @@ func (r *round) addItem(batch *copyBatch, extent *extentState, sourceIndexes []i
 // selectTargets returns the first of these sets that has a depot with space: the depots that are expected to be in time, at sites
 // that have answered; the other allowed depots at those sites; and the one site that failed to answer longest ago.
 // Such a site gets one copy at a time, because each may stall.
-func (r *round) selectTargets(extent *extentState, sourceIndexes []int, sites []exnode.Site, pace urgency) (_ targetSet, isPossible bool) {
+func (r *round) selectTargets(extent *plan.Extent, sourceIndexes []int, sites []exnode.Site, pace urgency) (_ targetSet, isPossible bool) {
 	isTimely, isAllowed := r.newTargetTests(extent, sourceIndexes, pace)
-	answering := exnode.SubtractSites(sites, r.snapshot.unansweredSites)
+	answering := exnode.SubtractSites(sites, r.snapshot.UnansweredSites)
 	choices := []targetSet{{answering, isTimely}, {answering, isAllowed}}
-	for _, site := range r.snapshot.unansweredSites {
+	for _, site := range r.snapshot.UnansweredSites {
 		if r.pacer.getLink(site).inbound.queuedCost == 0 && slices.Contains(sites, site) {
 			choices = append(choices, targetSet{[]exnode.Site{site}, isAllowed})
 		}
@@ -111,7 +112,7 @@ func (r *round) newPlacementRequest(length int64, targets targetSet) placement.R
 		Length:        length,
 		ExcludedSites: exnode.SubtractSites(r.onlineSites, targets.sites),
 		IsUsable: func(id exnode.DepotID) bool {
-			depot, _ := r.snapshot.view.Depots().GetByID(id)
+			depot, _ := r.snapshot.View.Depots().GetByID(id)
 			return r.peers.get(id).asTarget.isReady(r.pacer.now) && targets.isUsable(depot.Depot)
 		},
 	}
@@ -126,7 +127,7 @@ func (r *round) findOpenBatch(length int64, sourceSite exnode.Site, targets targ
 			batch.items[0].sources[0].Depot.Site == sourceSite &&
 			batch.isBackground == pace.isBackground() && batch.isHedge == pace.isHedge &&
 			r.hasDepotRoom(batch.target.Depot, 1, pace) && r.pacer.admitsTarget(site, pace) &&
-			(pace.priority.isRepair() || r.pacer.hasSiteRoom(site, 1, pace)) &&
+			(pace.priority.IsRepair() || r.pacer.hasSiteRoom(site, 1, pace)) &&
 			slices.Contains(targets.sites, site) && r.pool.HasSpace(batch.target.ID, length) && targets.isUsable(batch.target.Depot) {
 			return batch
 		}
@@ -150,8 +151,8 @@ func (r *round) admitsBatch(target exnode.Depot, class depotClass, pace urgency)
 // isClassFull reports whether no depot of class admits a new batch.
 // That lasts for the round, so its deferred tasks do not visit every depot.
 func (r *round) isClassFull(class depotClass, pace urgency) bool {
-	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.space.depots[class.site], func(space *depotSpace) bool {
-		depot, _ := r.snapshot.view.Depots().Get(space.number)
+	r.isFull[class] = r.isFull[class] || !slices.ContainsFunc(r.snapshot.Space.Depots[class.site], func(space *plan.DepotSpace) bool {
+		depot, _ := r.snapshot.View.Depots().Get(space.Number)
 		return r.admitsBatch(depot.Depot, class, pace)
 	})
 	return r.isFull[class]
@@ -165,7 +166,7 @@ func (r *round) listOpenClasses(length int64, sites []exnode.Site, pace urgency)
 	}
 	classes := map[exnode.Site]depotClass{}
 	for _, site := range sites {
-		class := depotClass{site, pace.priority.isRepair(), pace.isBackground(), !r.pacer.hasSiteRoom(site, openingShare, pace)}
+		class := depotClass{site, pace.priority.IsRepair(), pace.isBackground(), !r.pacer.hasSiteRoom(site, openingShare, pace)}
 		if r.pacer.admitsTarget(site, pace) && !r.isClassFull(class, pace) &&
 			(!class.mustBeIdle || pace.isOverdue || pace.isHedge && r.pacer.getLink(site).inbound.hasRateForBatch() ||
 				class.isRepair && r.pacer.admitsIdleDepots(site, getCopyCost(length), totalRate)) {
@@ -187,10 +188,10 @@ func (r *round) openBatch(length int64, targets targetSet, pace urgency) *copyBa
 	if err != nil {
 		return nil
 	}
-	target, settings := chosen[0], r.snapshot.view.Settings()
+	target, settings := chosen[0], r.snapshot.View.Settings()
 	batch := &copyBatch{
 		target: target, link: r.pacer.getLink(target.Site), load: r.pacer.getDepotLoad(target.Depot), charges: map[*meter]float64{},
-		isBackground: pace.isBackground(), isHedge: pace.isHedge, isTrial: slices.Contains(r.snapshot.unansweredSites, target.Site),
+		isBackground: pace.isBackground(), isHedge: pace.isHedge, isTrial: slices.Contains(r.snapshot.UnansweredSites, target.Site),
 		lease: settings.GetUnlistedLease(), repairWindow: settings.RepairWindow, startedAt: r.pacer.now, cancel: func() {},
 	}
 	r.copies, r.batches = append(r.copies, batch), append(r.batches, batch)

@@ -130,3 +130,15 @@ func (d *dispatcher) finishBatch(batch *copyBatch, outcome copyOutcome) {
 	}
 	d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
 }
+
+func (r *Reconciler) listRunningCopies(depot exnode.DepotID) map[exnode.AllocationID]bool {
+	isRunning := map[exnode.AllocationID]bool{}
+	for key := range r.runningBatches.Range {
+		if batch := key.(*copyBatch); batch.target.ID == depot {
+			for _, item := range batch.items {
+				isRunning[item.targetKey.AllocationID()] = true
+			}
+		}
+	}
+	return isRunning
+}

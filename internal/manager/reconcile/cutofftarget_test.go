@@ -19,7 +19,7 @@ func newTwoTargetFixture(t *testing.T) *fixture {
 	f.StopDepot(3)
 	f.Depots[5] = depottest.Start(t, identitytest.NewAuthority(t), depottest.Options{Site: f.Depots[4].Site, Capacity: 1 << 20})
 	f.Catalog.RegisterDepots(f.Depots[5].Depot)
-	f.fillDepot(4, 1<<19)
+	f.FillDepot(4, 1<<19)
 	f.SendHeartbeat(4)
 	f.SendHeartbeat(5)
 	return f

@@ -9,6 +9,8 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -19,12 +21,12 @@ const roundDelay = 10 * time.Millisecond
 // run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events        chan func()
-	backlogBytes  atomic.Int64 // of repair, as last scanned
-	jobs          sync.WaitGroup
-	shortages     shortageTable
-	displacements displacementTable
-	peers         *peerTable
+	events       chan func()
+	backlogBytes atomic.Int64 // of repair, as last scanned
+	jobs         sync.WaitGroup
+	backlogs     [plan.ScopeCount]atomic.Pointer[siteBacklog] // of the last scans
+	reclaimer    *reclaim.Reclaimer
+	peers        *peerTable
 	// slowSites have only overdue depots; see isSlowSite.
 	slowSites atomic.Pointer[[]exnode.Site]
 
@@ -54,6 +56,14 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		userLimits:      map[linkDirection]*userLimit{},
 	}
 	d.slowSites.Store(new([]exnode.Site))
+	for index := range d.backlogs {
+		d.backlogs[index].Store(&siteBacklog{})
+	}
+	d.reclaimer = reclaim.New(reclaim.Config{
+		Catalog: r.config.Catalog, Resolver: r.config.Resolver, Depots: r.config.Depots, Logger: r.config.Logger,
+		DisplacedReplicas: r.displacedReplicas, NewSnapshot: d.newSnapshot, ListRunningCopies: r.listRunningCopies,
+		QueueExtents: d.queueDisplaced,
+	})
 	return d
 }
 
@@ -62,6 +72,15 @@ func (d *dispatcher) postEvent(ctx context.Context, event func()) {
 	case d.events <- event:
 	case <-ctx.Done():
 	}
+}
+
+// queueDisplaced queues the work of extents that have their displacements applied.
+func (d *dispatcher) queueDisplaced(ctx context.Context, extents []*plan.Extent) {
+	tasks := make([]task, len(extents))
+	for index, extent := range extents {
+		tasks[index] = newTask(extent, plan.DecideWork(extent).Priority)
+	}
+	d.postEvent(ctx, func() { d.queue.addTasks(tasks) })
 }
 
 func (d *dispatcher) run(ctx context.Context) {
@@ -91,13 +110,14 @@ func (d *dispatcher) run(ctx context.Context) {
 }
 
 // newSnapshot adds to a snapshot what only the leader knows about the sites.
-func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
-	current := newSnapshot(view, d.config.Resolver)
-	current.space.reservedSites, current.overloadedSites = d.displacements.getReservedSites(), d.shortages.listOverloadedSites()
-	current.silentSites = d.config.ListSilentSites()
-	failedSites := exnode.SubtractSites(d.peers.listPenalizedSites(time.Now()), current.silentSites)
-	current.unansweredSites = slices.Concat(failedSites, current.silentSites)
-	current.space.penalizedSites = slices.Concat(*d.slowSites.Load(), current.unansweredSites)
+func (d *dispatcher) newSnapshot(view *catalog.View) *plan.Snapshot {
+	current := plan.NewSnapshot(view, d.config.Resolver)
+	current.Space.ReservedSites = d.reclaimer.GetReservedSites()
+	current.OverloadedSites = slices.Concat(d.backlogs[plan.ScopeUnsettled].Load().overloadedSites, d.backlogs[plan.ScopeAffected].Load().overloadedSites)
+	current.SilentSites = d.config.ListSilentSites()
+	failedSites := exnode.SubtractSites(d.peers.listPenalizedSites(time.Now()), current.SilentSites)
+	current.UnansweredSites = slices.Concat(failedSites, current.SilentSites)
+	current.Space.PenalizedSites = slices.Concat(*d.slowSites.Load(), current.UnansweredSites)
 	return current
 }
 
@@ -127,7 +147,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	for site, depotCount := range depotCounts {
 		d.pacer.getLink(site).onlineDepotCount = depotCount
 	}
-	candidates := listCandidates(view, directory)
+	candidates := plan.ListCandidates(view, directory)
 	for index, candidate := range candidates {
 		entry := d.config.Resolver.Directory.Get(candidate.ID)
 		candidates[index].FreeBytes = min(candidate.FreeBytes, entry.FreeBytes-d.charges.sumUnreportedBytes(candidate.ID, entry.LastHealthyAt))
@@ -135,7 +155,7 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 	d.pool.Update(candidates)
 	d.pacer.repairWindow = view.Settings().RepairWindow
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers, d.batches)
-	d.pacer.backlog = d.shortages.sumBacklogs()
+	d.pacer.backlog = d.sumBacklogs()
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()
@@ -170,7 +190,7 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 			}
 			for index, item := range batch.items {
 				if item.isDisplaced && !item.hasAllSurvivors(survivors[index]) {
-					d.displacements.abandonDisplacement(item.survivors.ExtentID)
+					d.reclaimer.AbandonDisplacement(item.survivors.ExtentID)
 				}
 				delete(d.hasRemoval, item.survivors.ExtentID)
 			}

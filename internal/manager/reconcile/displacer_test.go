@@ -8,7 +8,8 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
-	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -18,12 +19,31 @@ func (f *fixture) waitWithHeartbeats(description string, condition func() bool) 
 	f.WaitUntil(description, func() bool {
 		for number, depot := range f.Depots {
 			if f.Resolver.Directory.Get(depot.ID).Online {
-				f.deliverFreesTo(number)
+				f.DeliverFrees(number)
 				f.SendHeartbeat(number)
 			}
 		}
 		return condition()
 	})
+}
+
+// reclaimSpace runs one pass of the reclaimer of d, and queues the work of its displacements.
+func (f *fixture) reclaimSpace(d *dispatcher) {
+	d.events = make(chan func(), 1)
+	require.NoError(f.t, d.reclaimer.RunPass(f.t.Context()))
+	if len(d.events) > 0 {
+		(<-d.events)()
+	}
+	d.events = make(chan func())
+}
+
+// reclaimForRepair is reclaimSpace after a scan that has found repairs of extentCount extents, which can go only to sites.
+func (f *fixture) reclaimForRepair(d *dispatcher, extentCount int, sites ...exnode.Site) {
+	byteCount := int64(extentCount) * audittest.ExtentLength
+	missing := reclaim.Shortage{Sites: sites, IsEssential: true, Length: audittest.ExtentLength, ByteCount: byteCount, MissingBytes: byteCount}
+	space := plan.ReadSpace(f.Catalog.GetView(), f.Resolver)
+	d.reclaimer.PublishFindings(plan.ScopeAffected, &reclaim.Findings{Space: space, HasEssentialWork: true, Shortages: []reclaim.Shortage{missing}})
+	f.reclaimSpace(d)
 }
 
 func (f *fixture) waitUntilRepaired() {
@@ -53,8 +73,8 @@ func TestReplicasMoveToMakeRoom(t *testing.T) {
 	f.SaveFile("/damaged", 1, 1, 3, 4)
 	f.SaveFile("/first", 1, 2, 4)
 	f.SaveFile("/second", 1, 2, 3)
-	f.fillDepot(2, 0)
-	f.fillDepot(3, 0)
+	f.FillDepot(2, 0)
+	f.FillDepot(3, 0)
 	f.changePolicy("/second", &pb.PolicyChange{Sites: []string{"site-02"}})
 	f.StopDepot(1)
 
@@ -72,7 +92,7 @@ func TestWorkForASiteThatIsDownIsNotQueued(t *testing.T) {
 	f.changePolicy("/file", &pb.PolicyChange{Sites: []string{"site-04"}})
 	f.StopDepot(4)
 	d := newDispatcher(f.reconciler)
-	result, err := d.queueWork(t.Context(), unsettledScanner, func(tasks []task, _ int64, _ bool) { require.Empty(t, tasks) })
+	result, err := d.queueWork(t.Context(), plan.ScopeUnsettled, func(tasks []task, _ int64, _ bool) { require.Empty(t, tasks) })
 	require.NoError(t, err)
 	require.False(t, result.foundWork)
 	f.Catalog.AdvanceTime(time.Second)
@@ -105,14 +125,14 @@ func TestDrainEndsDespiteExclusionsAndSurplus(t *testing.T) {
 func TestFreeSpaceIsNotGivenAwayTwiceBetweenHeartbeats(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/file", 6, 1, 2, 3)
-	f.fillDepot(4, 2*audittest.ExtentLength)
+	f.FillDepot(4, 2*audittest.ExtentLength)
 	f.SendHeartbeat(4)
 	f.StopDepot(1)
 	d := newDispatcher(f.reconciler)
 
-	result, err := d.queueWork(t.Context(), affectedScanner, func([]task, int64, bool) {})
+	result, err := d.queueWork(t.Context(), plan.ScopeAffected, func([]task, int64, bool) {})
 	require.NoError(t, err)
-	require.EqualValues(t, 4*audittest.ExtentLength, result.shortages[0].missingBytes, "the shortage is known before the space is used up")
+	require.EqualValues(t, 4*audittest.ExtentLength, result.findings.Shortages[0].MissingBytes, "the shortage is known before the space is used up")
 	for range 3 {
 		f.runRoundToCompletion(d)
 	}
@@ -137,44 +157,6 @@ func TestCorruptReplicasGiveWayToTheirReplacements(t *testing.T) {
 	f.requireGoodCopies("/file", 3)
 }
 
-func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
-	f := newFixture(t, 4)
-	f.SaveFile("/file", 1, 1, 2, 3)
-	move := displacement{depot: 1, target: 4, targetSite: "site-04", siteCount: 3, length: audittest.ExtentLength}
-	for isRepairShort, expectedBytes := range map[bool]int64{false: audittest.ExtentLength, true: 0} {
-		runner := &displacer{dispatcher: newDispatcher(f.reconciler)}
-		current := runner.newSnapshot(f.Catalog.GetView())
-		extent, err := current.readExtent(f.ListExtents("/file")[0].ExtentID)
-		require.NoError(t, err)
-		runner.entries = map[catalog.ExtentID][]runningDisplacement{
-			extent.ExtentID: {{displacement: move, policyVersion: extent.content.PolicyVersion, expiresAt: time.Now().Add(time.Hour)}},
-		}
-		_, err = runner.updateEntries(current, isRepairShort)
-		current.Close()
-		require.NoError(t, err)
-		require.Equal(t, expectedBytes, current.space.depots["site-01"][0].vacatedBytes)
-	}
-}
-
-func TestReportedSpaceOfAFinishedDisplacementCountsOnce(t *testing.T) {
-	f := newFixture(t, 1)
-	release := f.fillDepot(1, 0)
-	runner := &displacer{dispatcher: newDispatcher(f.reconciler)}
-	runner.finished.addReleases(map[catalog.DepotNumber]int64{1: audittest.ExtentLength}, nil)
-	getVacatedBytes := func() int64 {
-		f.SendHeartbeat(1)
-		current := runner.newSnapshot(f.Catalog.GetView())
-		defer current.Close()
-		_, err := runner.updateEntries(current, true)
-		require.NoError(t, err)
-		return current.space.depots["site-01"][0].vacatedBytes
-	}
-
-	require.EqualValues(t, audittest.ExtentLength, getVacatedBytes())
-	release()
-	require.Zero(t, getVacatedBytes())
-}
-
 func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 	f := newFixture(t, 3)
 	f.SaveFile("/movable", 8, 1)
@@ -182,44 +164,35 @@ func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
 	d := newDispatcher(f.reconciler)
 	f.runRoundsUntilReplicaCount(d, 2)
-	f.fillDepot(1, 0)
+	f.FillDepot(1, 0)
 	f.SendHeartbeat(1)
-	space := readSpace(f.Catalog.GetView(), f.Resolver)
-	d.shortages.publishResult(affectedScanner, scanResult{space: space, hasEssentialWork: true, shortages: []shortage{{
-		sites: []exnode.Site{"site-01"}, isEssential: true, length: audittest.ExtentLength,
-		byteCount: 4 * audittest.ExtentLength, missingBytes: 4 * audittest.ExtentLength,
-	}}})
-	d.events = make(chan func(), 1)
-	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
 
-	require.NoError(t, runner.runPass(t.Context()))
+	f.reclaimForRepair(d, 4, "site-01")
 
-	require.Len(t, runner.entries, 5)
-	for _, displacements := range runner.entries {
-		require.Empty(t, displacements[0].targetSite)
-	}
+	require.Equal(t, 5, f.readMetric("displaced_replicas_total"))
+	current := f.planRound(d)
+	require.Empty(t, current.copies)
+	require.Len(t, current.removals[0].items, 5)
 }
 
 func TestShortageThatEndsWithTheReturnOfASiteCausesNoMove(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/movable", 4, 2, 3, 4)
 	f.SaveFile("/file", 4, 1, 2, 3)
-	f.fillDepot(4, 0)
+	f.FillDepot(4, 0)
 	f.SendHeartbeat(4)
 	f.StopDepot(1)
 	d := newDispatcher(f.reconciler)
-	result, err := d.queueWork(t.Context(), affectedScanner, func([]task, int64, bool) {})
+	result, err := d.queueWork(t.Context(), plan.ScopeAffected, func([]task, int64, bool) {})
 	require.NoError(t, err)
-	require.NotEmpty(t, result.shortages)
-	d.shortages.publishResult(affectedScanner, result)
+	require.NotEmpty(t, result.findings.Shortages)
+	d.publishResult(plan.ScopeAffected, result)
 	f.Depots[1].Restart()
 	f.SendHeartbeat(1)
-	d.events = make(chan func(), 1)
-	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
 
-	require.NoError(t, runner.runPass(t.Context()))
+	f.reclaimSpace(d)
 
-	require.Empty(t, runner.entries)
+	require.Zero(t, f.readMetric("displaced_replicas_total"))
 }
 
 func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
@@ -233,4 +206,42 @@ func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
 	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))
 
 	require.Zero(t, f.readMetric("failed_copies_total"))
+}
+
+func TestReplicasAreEvictedAtOnceForWhatAPurgeDoesNotCover(t *testing.T) {
+	f := newSizedFixture(t, 2, 2*audittest.ExtentLength)
+	f.SaveFile("/file", 1, 1)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
+	d := newDispatcher(f.reconciler)
+	f.runRoundsUntilReplicaCount(d, 2)
+	f.AddTrash("/removed", 1)
+	f.SendHeartbeat(1)
+
+	f.reclaimForRepair(d, 1, "site-01")
+	require.Zero(t, f.readMetric("displaced_replicas_total"), "the trash gives way first")
+	require.Equal(t, []exnode.Site{"site-01"}, d.reclaimer.GetReservedSites())
+
+	f.reclaimForRepair(d, 2, "site-01")
+	require.Equal(t, 1, f.readMetric("displaced_replicas_total"))
+}
+
+func TestPinToAFullSitePurgesNoTrash(t *testing.T) {
+	f := newSizedFixture(t, 2, 2*audittest.ExtentLength)
+	f.AddTrash("/first", 1, 2)
+	f.SaveFile("/file", 1, 1)
+	f.FillDepot(2, 0)
+	f.SendHeartbeat(1)
+	f.SendHeartbeat(2)
+	f.changePolicy("/file", &pb.PolicyChange{Sites: []string{"site-02"}})
+	d := newDispatcher(f.reconciler)
+	result, err := d.queueWork(t.Context(), plan.ScopeUnsettled, func([]task, int64, bool) {})
+	require.NoError(t, err)
+	require.Positive(t, result.findings.Shortages[0].MissingBytes)
+	d.publishResult(plan.ScopeUnsettled, result)
+
+	for range 3 {
+		f.reclaimSpace(d)
+	}
+
+	require.Equal(t, []string{"/first"}, f.ListTrash())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -24,19 +25,11 @@ func newEvictionFixture(t *testing.T) (*fixture, *dispatcher) {
 	return f, d
 }
 
-// evictForRepair runs one pass of the displacer for a repair that needs an extent's space at each of sites,
+// evictForRepair runs one pass of the reclaimer for a repair that needs an extent's space at each of sites,
 // and one round of the dispatcher. It returns the depots that then have /file.
 func (f *fixture) evictForRepair(d *dispatcher, sites ...exnode.Site) (depots []catalog.DepotNumber) {
-	byteCount := int64(len(sites)) * audittest.ExtentLength
-	d.shortages.publishResult(affectedScanner, scanResult{space: readSpace(f.Catalog.GetView(), f.Resolver), hasEssentialWork: true, shortages: []shortage{{
-		sites: sites, isEssential: true, length: audittest.ExtentLength, byteCount: byteCount, missingBytes: byteCount,
-	}}})
-	d.events = make(chan func(), 1)
-	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
-	require.NoError(f.t, runner.runPass(f.t.Context()))
-	require.Len(f.t, d.events, 1)
-	(<-d.events)()
-	d.events = make(chan func())
+	f.reclaimForRepair(d, len(sites), sites...)
+	require.Positive(f.t, d.queue.countTasks())
 	f.runRoundToCompletion(d)
 	for _, replica := range f.ListExtents("/file")[0].Replicas {
 		depots = append(depots, replica.Depot)
@@ -68,14 +61,14 @@ func TestEvictionWaitsIfAReplicaThatWouldStayIsCorrupt(t *testing.T) {
 func TestCopyToASilentSiteDoesNotDelayOneToASiteThatGainsRoom(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	release := f.fillDepot(5, 0)
+	release := f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
 	f.StopDepot(1)
 	f.silentSites = []exnode.Site{"site-04"}
 	d := newDispatcher(f.reconciler)
 	// No batch is started, so each stays in flight.
 	planTargets := func() (sites []exnode.Site) {
-		_, err := d.queueWork(t.Context(), affectedScanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+		_, err := d.queueWork(t.Context(), plan.ScopeAffected, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(t, err)
 		for _, batch := range d.planRound(f.Catalog.GetView()).copies {
 			sites = append(sites, batch.target.Site)

@@ -13,7 +13,7 @@ import (
 func TestSiteWhoseOnlyDiskHasFailedIsLeftOutOfTheSpaceEstimate(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.fillDepot(1, 0)
+	f.FillDepot(1, 0)
 	f.SendHeartbeat(1)
 	require.Len(t, f.Resolver.EstimateSpace(f.Catalog.GetView()).GetSites(), 5, "a full depot counts")
 

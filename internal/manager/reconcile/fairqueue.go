@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 const (
@@ -31,15 +32,15 @@ type flowKey struct {
 	site exnode.Site
 }
 
-func (e *extentState) getFlowKey() (key flowKey) {
-	missingPins := slices.DeleteFunc(slices.Clone(e.content.Policy.PinnedSites), func(site exnode.Site) bool {
-		return slices.ContainsFunc(e.resolved, func(replica exnode.Replica) bool { return replica.Depot.Site == site })
+func getFlowKey(extent *plan.Extent) (key flowKey) {
+	missingPins := slices.DeleteFunc(slices.Clone(extent.File.Policy.PinnedSites), func(site exnode.Site) bool {
+		return slices.ContainsFunc(extent.Resolved, func(replica exnode.Replica) bool { return replica.Depot.Site == site })
 	})
 	if len(missingPins) > 0 { // each of them gets a flow, although the task offers the extent to all
-		key.site = missingPins[maphash.Comparable(flowSeed, e.ExtentID)%uint64(len(missingPins))]
+		key.site = missingPins[maphash.Comparable(flowSeed, extent.ExtentID)%uint64(len(missingPins))]
 	}
-	if key.site != "" || len(e.Replicas) < e.content.Policy.TargetReplicas {
-		key.user = e.content.GetRequester(key.site)
+	if key.site != "" || len(extent.Replicas) < extent.File.Policy.TargetReplicas {
+		key.user = extent.File.GetRequester(key.site)
 	}
 	return key
 }
@@ -72,7 +73,7 @@ func (q *fairQueue) countTasks() int {
 func (q *fairQueue) addTasks(tasks []task) {
 	for index, next := range tasks {
 		queue := q.shared
-		if next.priority == priorityPolicy && !next.isHedge {
+		if next.priority == plan.PriorityPolicy && !next.isHedge {
 			if q.flows[next.flow] == nil {
 				q.flows[next.flow] = &flow{taskQueue: newTaskQueue()}
 				q.divideLimits()
@@ -93,7 +94,7 @@ func (q *fairQueue) divideLimits() {
 
 // chargeCopy counts a copy that has started against the flow of its task, if that has one.
 func (q *fairQueue) chargeCopy(started task, cost float64) {
-	if charged := q.flows[started.flow]; charged != nil && started.priority == priorityPolicy {
+	if charged := q.flows[started.flow]; charged != nil && started.priority == plan.PriorityPolicy {
 		charged.recentCost += cost
 	}
 }
@@ -130,8 +131,8 @@ func (d *dispatcher) runExpediter(ctx context.Context) {
 			current := d.newSnapshot(view)
 			var tasks []task
 			for _, id := range ids {
-				if extent, _ := current.readExtent(id); extent != nil { // a scan reports any error
-					tasks = append(tasks, newTask(extent, current.space.planWithinSpace(extent).getPriority()))
+				if extent, _ := current.ReadExtent(id); extent != nil { // a scan reports any error
+					tasks = append(tasks, newTask(extent, current.Space.DecideWork(extent).GetPriority()))
 				}
 			}
 			current.Close()

@@ -10,13 +10,14 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 func generateFlowTasks(user string, content exnode.ContentID, count int) []task {
 	tasks := make([]task, count)
 	for index := range tasks {
 		id := catalog.ExtentID{Content: content, Offset: int64(index)}
-		tasks[index] = task{ExtentID: id, priority: priorityPolicy, flow: unique.Make(flowKey{user, "site-05"})}
+		tasks[index] = task{ExtentID: id, priority: plan.PriorityPolicy, flow: unique.Make(flowKey{user, "site-05"})}
 	}
 	return tasks
 }
@@ -69,23 +70,23 @@ func TestFullQueueDropsOnlyTheTasksOfTheLargestFlow(t *testing.T) {
 }
 
 func TestCopyBelongsToTheUserWhoPinnedItsSite(t *testing.T) {
-	extent := &extentState{resolved: []exnode.Replica{{Depot: exnode.Depot{Site: "site-04"}}}, content: catalog.Content{
+	extent := &plan.Extent{Resolved: []exnode.Replica{{Depot: exnode.Depot{Site: "site-04"}}}, File: catalog.Content{
 		Owner:  "mira",
 		Policy: exnode.Policy{TargetReplicas: 5, PinnedSites: []exnode.Site{"site-04", "site-05"}},
 		Additions: []catalog.ReplicaAddition{
 			{User: "omar", Replicas: 1, PinnedSites: []exnode.Site{"site-05"}}, {User: "noor", Replicas: 1, PinnedSites: []exnode.Site{"site-04"}},
 		},
 	}}
-	require.Equal(t, flowKey{"omar", "site-05"}, extent.getFlowKey())
+	require.Equal(t, flowKey{"omar", "site-05"}, getFlowKey(extent))
 }
 
 func TestEachMissingPinnedSiteHasAFlow(t *testing.T) {
-	extent := &extentState{resolved: []exnode.Replica{{Depot: exnode.Depot{Site: "site-01"}}}}
-	extent.content.Policy = exnode.Policy{TargetReplicas: 4, PinnedSites: []exnode.Site{"site-01", "site-02", "site-03", "site-04"}}
+	extent := &plan.Extent{Resolved: []exnode.Replica{{Depot: exnode.Depot{Site: "site-01"}}}}
+	extent.File.Policy = exnode.Policy{TargetReplicas: 4, PinnedSites: []exnode.Site{"site-01", "site-02", "site-03", "site-04"}}
 	flowSites := map[exnode.Site]bool{}
 	for index := range int64(1000) {
 		extent.Offset = index * exnode.MaxExtentSize
-		flowSites[extent.getFlowKey().site] = true
+		flowSites[getFlowKey(extent).site] = true
 	}
 	require.Equal(t, map[exnode.Site]bool{"site-02": true, "site-03": true, "site-04": true}, flowSites)
 }

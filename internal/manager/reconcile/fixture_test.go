@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -42,8 +43,8 @@ func (f *fixture) startReconciler() { f.RunInBackground(f.reconciler.Run) }
 
 // runRoundToCompletion scans, runs one round of d with no depot in backoff, and waits for its jobs.
 func (f *fixture) runRoundToCompletion(d *dispatcher) {
-	for scanner := range scannerCount {
-		_, err := d.queueWork(f.t.Context(), scanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+	for scanned := range plan.ScopeCount {
+		_, err := d.queueWork(f.t.Context(), scanned, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(f.t, err)
 	}
 	for _, known := range d.peers.depots {
@@ -130,19 +131,8 @@ func (f *fixture) waitForReplicas(path string, replicaCount int, avoided ...cata
 // deliverFrees sends every free that the catalog has ever queued, so earlier ones arrive again, late.
 func (f *fixture) deliverFrees() {
 	for number := range f.Depots {
-		f.deliverFreesTo(number)
+		f.DeliverFrees(number)
 	}
-}
-
-func (f *fixture) deliverFreesTo(number catalog.DepotNumber) {
-	view := f.Catalog.OpenLocalView()
-	defer view.Close()
-	var keys []exnode.ManageKey
-	for batch, err := range view.ScanFreeQueue(number) {
-		require.NoError(f.t, err)
-		keys = append(keys, batch.Keys...)
-	}
-	require.NoError(f.t, f.DepotClient.Free(f.t.Context(), f.Depots[number].Depot, keys))
 }
 
 // requireGoodCopies asks the depots themselves whether each extent of a file has good copies at siteCount sites.
@@ -161,15 +151,8 @@ func (f *fixture) requireGoodCopies(path string, siteCount int) {
 	}
 }
 
-func (f *fixture) surveyDamage() Survey {
-	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver, SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
+func (f *fixture) surveyDamage() plan.Survey {
+	survey, err := plan.SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver, plan.SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
 	require.NoError(f.t, err)
 	return survey
-}
-
-// fillDepot takes all but freeBytes of a depot's space, without a heartbeat. The returned function gives it back.
-func (f *fixture) fillDepot(number catalog.DepotNumber, freeBytes int64) (release func()) {
-	depot, key := f.Depots[number], exnode.NewManageKey()
-	depot.Store(key, make([]byte, depot.GetStatus().FreeBytes-freeBytes))
-	return func() { require.NoError(f.t, f.DepotClient.Free(f.t.Context(), depot.Depot, []exnode.ManageKey{key})) }
 }

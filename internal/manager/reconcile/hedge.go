@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // A copy runs for as long as its target answers. If it is slow, its extents get another copy, a hedge, and the first that is listed
@@ -56,14 +57,14 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 
 // getLongestObservation returns how long a copy is watched before it counts as overdue, while much of repairWindow is left.
 func getLongestObservation(repairWindow time.Duration) time.Duration {
-	return max(repairWindow/graceDivisor, averagingTime)
+	return max(repairWindow/plan.GraceDivisor, averagingTime)
 }
 
 // computeAllowedTime returns how long a copy with this urgency may still take. Near the end
 // of the window and after it, a copy is not replaced by another that would end only a little sooner.
 func (u urgency) computeAllowedTime(repairWindow time.Duration) time.Duration {
 	allowed := scaleDuration(max(0, time.Until(cmp.Or(u.windowEnd, time.Now().Add(repairWindow)))), timeLeftShare)
-	if u.priority == priorityLastReplica {
+	if u.priority == plan.PriorityLastReplica {
 		allowed = min(allowed, repairWindow/lastReplicaDivisor)
 	}
 	return max(allowed, getLongestObservation(repairWindow))
@@ -94,7 +95,7 @@ func (b *copyBatch) getStallTime() time.Duration {
 
 // reviewBatches finds the slow batches and queues their hedges. It cancels those that are of no more use.
 func (r *round) reviewBatches() {
-	repairWindow := r.snapshot.view.Settings().RepairWindow
+	repairWindow := r.snapshot.View.Settings().RepairWindow
 	longestPeriod := getLongestObservation(repairWindow) / reviewsPerObservation
 	stragglerTime := max(averagingTime, r.pacer.leastRepairTime)
 	for _, batch := range r.batches {
@@ -118,29 +119,29 @@ func (r *round) reviewBatches() {
 			r.peers.recordSiteProgress(site, batch.startedAt.Add(time.Duration(batch.progressAge.Load())))
 		}
 	}
-	sites := slices.DeleteFunc(slices.Clone(r.snapshot.space.sites), func(site exnode.Site) bool { return !r.isSlowSite(site) })
+	sites := slices.DeleteFunc(slices.Clone(r.snapshot.Space.Sites), func(site exnode.Site) bool { return !r.isSlowSite(site) })
 	r.slowSites.Store(&sites)
 }
 
 // reviewBatch plans the batch's extents again, because one may have fallen below k or have been repaired meanwhile.
 func (r *round) reviewBatch(batch *copyBatch, repairWindow time.Duration) {
 	var hedges []task
-	pace := urgency{priority: priorityRemoval, windowEnd: batch.startedAt.Add(repairWindow)}
+	pace := urgency{priority: plan.PriorityRemoval, windowEnd: batch.startedAt.Add(repairWindow)}
 	for _, item := range batch.items {
-		extent, err := r.snapshot.readExtent(item.task.ExtentID)
+		extent, err := r.snapshot.ReadExtent(item.task.ExtentID)
 		if err != nil {
 			return // the scanners log it
 		} else if extent == nil {
 			continue
 		}
 		// Without a source, this copy may be the last.
-		if work := planExtent(r.displacements.applyTo(extent)); work.missingCount+len(work.missingPins) > 0 {
-			hedges, pace.priority = append(hedges, newTask(extent, work.priority).asHedge()), min(pace.priority, work.priority)
-			pace.windowEnd = getEarlierTime(pace.windowEnd, r.snapshot.getUrgency(extent, work.priority).windowEnd)
+		if work := plan.DecideWork(r.reclaimer.ApplyDisplacements(extent)); work.MissingCount+len(work.MissingPins) > 0 {
+			hedges, pace.priority = append(hedges, newTask(extent, work.Priority).asHedge()), min(pace.priority, work.Priority)
+			pace.windowEnd = getEarlierTime(pace.windowEnd, getUrgency(r.snapshot, extent, work.Priority).windowEnd)
 		}
 	}
 	observation := min(max(time.Until(pace.windowEnd)/4, averagingTime), getLongestObservation(repairWindow))
-	batch.isRepair = pace.priority.isRepair()
+	batch.isRepair = pace.priority.IsRepair()
 	if !batch.project(pace, observation, r.pacer.repairTime, repairWindow) || len(hedges) == 0 {
 		batch.overdueSince = time.Time{}
 	} else if !batch.isOverdue() {
@@ -211,9 +212,9 @@ func (r *round) isSlowSite(site exnode.Site) bool {
 	for _, load := range link.depots {
 		length = max(length, load.overdueLength)
 	}
-	return length > 0 && !slices.ContainsFunc(r.snapshot.space.depots[site], func(space *depotSpace) bool {
-		depot, _ := r.snapshot.view.Depots().Get(space.number)
-		return space.freeBytes >= length && r.pacer.getDepotLoad(depot.Depot).overdueLength == 0
+	return length > 0 && !slices.ContainsFunc(r.snapshot.Space.Depots[site], func(space *plan.DepotSpace) bool {
+		depot, _ := r.snapshot.View.Depots().Get(space.Number)
+		return space.FreeBytes >= length && r.pacer.getDepotLoad(depot.Depot).overdueLength == 0
 	})
 }
 
@@ -231,8 +232,8 @@ func (d *dispatcher) lacksTimelyCopy(id catalog.ExtentID) bool {
 
 // newTargetTests returns a test for the depots that are expected to store extent in time, and one for those that may take it otherwise.
 // For a hedge, these must be much faster than the running copies. If those are overdue, an unknown depot that is idle will do.
-func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace urgency) (isTimely, isAllowed func(exnode.Depot) bool) {
-	repairWindow := r.snapshot.view.Settings().RepairWindow
+func (r *round) newTargetTests(extent *plan.Extent, sourceIndexes []int, pace urgency) (isTimely, isAllowed func(exnode.Depot) bool) {
+	repairWindow := r.snapshot.View.Settings().RepairWindow
 	allowedTime := pace.computeAllowedTime(repairWindow)
 	estimate := func(depot exnode.Depot) (_ time.Duration, isKnown bool) {
 		load := r.pacer.getDepotLoad(depot)
@@ -257,7 +258,7 @@ func (r *round) newTargetTests(extent *extentState, sourceIndexes []int, pace ur
 		}
 	}
 	for _, index := range sourceIndexes {
-		sourceWait = max(sourceWait, r.pacer.getLink(extent.resolved[index].Depot.Site).outbound.estimateWait(extent.Length))
+		sourceWait = max(sourceWait, r.pacer.getLink(extent.Resolved[index].Depot.Site).outbound.estimateWait(extent.Length))
 	}
 	isFaster := func(depot exnode.Depot, limit time.Duration) bool {
 		copyTime, isKnown := estimate(depot)

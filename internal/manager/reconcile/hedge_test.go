@@ -24,7 +24,7 @@ func planOneRepair(t *testing.T) (*fixture, *dispatcher, *copyBatch) {
 	f := newFixture(t, 6)
 	f.SetRepairWindow(hedgeRepairWindow)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 3, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	d := newDispatcher(f.reconciler)
 	return f, d, f.planRound(d).copies[0]
 }
@@ -99,7 +99,7 @@ func TestRepairDoesNotWaitForASlowCopyThatBeganAtK(t *testing.T) {
 	slow := f.planRound(d).copies[0]
 	require.Empty(t, f.planCopiesAfter(d, slow, time.Hour, 0.1, 0), "the extent is at k")
 
-	f.markReplicas(3, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 3, pb.ReplicaState_REPLICA_STATE_ABSENT)
 
 	repairs := f.planCopiesAfter(d, slow, time.Hour, 0.1, 0)
 	require.NotEmpty(t, repairs)
@@ -112,16 +112,17 @@ func TestFreeSpaceOfAHungDiskDoesNotKeepTheTrashElsewhere(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SetRepairWindow(hedgeRepairWindow)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	f.addTrash("/removed", 5)
-	f.fillDepot(5, 0)
+	f.AddTrash("/removed", 5)
+	f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
-	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	f.StopDepot(1)
 	d := newDispatcher(f.reconciler)
 	hung := f.planRound(d).copies[0]
 	listTrashAfterPass := func() []string {
 		f.planRound(d)
-		return f.runPurger(&trashPurger{Reconciler: f.reconciler}, d.shortages.results[unsettledScanner])
+		f.reclaimSpace(d)
+		return f.ListTrash()
 	}
 	require.Len(t, listTrashAfterPass(), 1)
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // The links that repair shares with users have an unknown capacity, and their queues are in routers. So the leader
@@ -97,7 +98,7 @@ func getTimeLimits(windowEnd time.Time, repairWindow time.Duration) (behind, lat
 
 // controlUsers projects the end of repair once in each control interval, and publishes the limits for users.
 func (r *round) controlUsers() {
-	repairWindow, now := r.snapshot.view.Settings().RepairWindow, time.Now()
+	repairWindow, now := r.snapshot.View.Settings().RepairWindow, time.Now()
 	interval := max(repairWindow/controlDivisor, controlHeartbeats*r.config.Resolver.Directory.GetHeartbeatInterval(), averagingTime)
 	if now.Sub(r.controlledAt) < interval {
 		return
@@ -124,8 +125,8 @@ func (r *round) controlUsers() {
 }
 
 // projectBacklog covers the repairs for which every possible site has had a queue since the last call. Another site could take more.
-func (r *round) projectBacklog(rates map[exnode.Site]float64, repairWindow time.Duration) (map[exnode.Site]*projection, Delay) {
-	groups := slices.DeleteFunc(r.shortages.listTargetGroups(), func(group targetGroup) bool {
+func (r *round) projectBacklog(rates map[exnode.Site]float64, repairWindow time.Duration) (map[exnode.Site]*projection, plan.Delay) {
+	groups := slices.DeleteFunc(r.listTargetGroups(), func(group targetGroup) bool {
 		return slices.ContainsFunc(group.sites, func(site exnode.Site) bool { return rates[site] == 0 })
 	})
 	projections := map[exnode.Site]*projection{}
@@ -147,7 +148,7 @@ func (r *round) projectBacklog(rates map[exnode.Site]float64, repairWindow time.
 			projected.seconds -= float64(batch.receivedBytes.Load()) / rates[batch.target.Site]
 		}
 	}
-	var missed Delay
+	var missed plan.Delay
 	for _, group := range groups {
 		if projected := projections[group.sites[0]]; projected.seconds > time.Until(projected.windowEnd).Seconds() {
 			missed.ExtentCount, missed.ByteCount = missed.ExtentCount+group.ExtentCount, missed.ByteCount+group.ByteCount
@@ -197,12 +198,4 @@ func (b *copyBatch) listLinks() []linkDirection {
 		links = append(links, linkDirection{site, false})
 	}
 	return links
-}
-
-// getEarlierTime ignores a time that is zero.
-func getEarlierTime(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -16,12 +17,12 @@ type LateRepairTable struct {
 	mutex          sync.Mutex
 	expiresAt      time.Time
 	transferCounts map[linkDirection]float64
-	missed         Delay
+	missed         plan.Delay
 	// reportedAt has the depots at which users have lately transferred across each limited link.
 	reportedAt map[linkDirection]map[exnode.DepotID]time.Time
 }
 
-func (t *LateRepairTable) publish(transferCounts map[linkDirection]float64, missed Delay, validity time.Duration) {
+func (t *LateRepairTable) publish(transferCounts map[linkDirection]float64, missed plan.Delay, validity time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.reportedAt
@@ -62,11 +63,11 @@ func (t *LateRepairTable) GetProjectedMiss(context.Context, *pb.GetProjectedMiss
 	return &pb.GetProjectedMissResponse{Extents: missed.ExtentCount, Bytes: missed.ByteCount}, nil
 }
 
-func (t *LateRepairTable) getProjectedMiss() Delay {
+func (t *LateRepairTable) getProjectedMiss() plan.Delay {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if time.Now().After(t.expiresAt) {
-		return Delay{}
+		return plan.Delay{}
 	}
 	return t.missed
 }

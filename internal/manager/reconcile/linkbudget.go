@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 )
 
 const (
@@ -24,13 +26,13 @@ type linkSample struct {
 // linkBudget keeps one scan from counting on free space that repairs cannot reach in time. Without
 // it, one empty depot behind a slow link would keep the trash at all other sites.
 type linkBudget struct {
-	remainingBytes siteBytes // of the measured sites
+	remainingBytes reclaim.SiteBytes // of the measured sites
 	// overloadedSites cannot receive in time the repairs that could go there.
 	overloadedSites []exnode.Site
 }
 
 func newLinkBudget(samples map[exnode.Site]linkSample, repairWindow time.Duration) *linkBudget {
-	budget := &linkBudget{remainingBytes: siteBytes{}}
+	budget := &linkBudget{remainingBytes: reclaim.SiteBytes{}}
 	for site, sample := range samples {
 		if sample.duration >= max(averagingTime, repairWindow/measurementDivisor) {
 			budget.remainingBytes[site] = int64(float64(sample.cost) / sample.duration.Seconds() * repairWindow.Seconds() / budgetDivisor)
@@ -40,7 +42,7 @@ func newLinkBudget(samples map[exnode.Site]linkSample, repairWindow time.Duratio
 }
 
 // selectSites charges a repair of length bytes to one of targetSites, and returns those at which space is of use to it.
-func (b *linkBudget) selectSites(space *spaceMap, targetSites []exnode.Site, length int64) []exnode.Site {
+func (b *linkBudget) selectSites(space *plan.SpaceMap, targetSites []exnode.Site, length int64) []exnode.Site {
 	var measured []exnode.Site
 	for _, site := range targetSites {
 		if _, isMeasured := b.remainingBytes[site]; isMeasured {
@@ -57,8 +59,8 @@ func (b *linkBudget) selectSites(space *spaceMap, targetSites []exnode.Site, len
 		b.remainingBytes[best] -= cost
 		return targetSites
 	}
-	b.overloadedSites = listDistinctSites(b.overloadedSites, measured)
-	if others := exnode.SubtractSites(targetSites, slices.Concat(measured, space.penalizedSites)); len(others) > 0 {
+	b.overloadedSites = plan.ListDistinctSites(b.overloadedSites, measured)
+	if others := exnode.SubtractSites(targetSites, slices.Concat(measured, space.PenalizedSites)); len(others) > 0 {
 		return others
 	}
 	return targetSites

@@ -19,17 +19,6 @@ const (
 	minRepairRate = 512 << 10
 )
 
-// urgency says how a copy may compete with users.
-type urgency struct {
-	priority priority
-	// A repair is paced to end by deadline, and must end by windowEnd. They are zero if the age of the damage is unknown.
-	deadline, windowEnd time.Time
-	// isHedge means that the extent has other copies, and isOverdue that none of them will end in time.
-	isHedge, isOverdue bool
-}
-
-func (u urgency) isBackground() bool { return u.priority != priorityLastReplica }
-
 // pacer measures the sites and depots, and decides when a site gets another copy; the receiving depot decides how to read it.
 // At a site with user transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
 type pacer struct {
@@ -141,7 +130,7 @@ func (p *pacer) getSamples() map[exnode.Site]linkSample {
 func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }
 
 func (p *pacer) isPaced(site exnode.Site, work urgency) bool {
-	return work.isBackground() && work.priority.isRepair() && !work.isOverdue && p.isBusy(site) && p.now.Before(work.deadline)
+	return work.isBackground() && work.priority.IsRepair() && !work.isOverdue && p.isBusy(site) && p.now.Before(work.deadline)
 }
 
 // isDue allows for the time until the next round.

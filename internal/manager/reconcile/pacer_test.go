@@ -12,11 +12,12 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // simulateRepair returns how long a pacer takes to admit 1 GiB of instant copies from site "a" to "b", with a deadline of 100 s.
-func simulateRepair(level priority, userTransfers map[exnode.Site]int) time.Duration {
+func simulateRepair(level plan.Priority, userTransfers map[exnode.Site]int) time.Duration {
 	const length = 1 << 20
 	p, start := newPacer(), time.Now()
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
@@ -33,7 +34,7 @@ func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
 	for _, site := range []exnode.Site{"a", "b"} {
 		require.InDelta(t, 100, simulateRepair(2, map[exnode.Site]int{site: 1}).Seconds(), 1)
 		require.Less(t, simulateRepair(2, map[exnode.Site]int{site: 0}), 5*time.Second)
-		require.Less(t, simulateRepair(priorityLastReplica, map[exnode.Site]int{site: 1}), 5*time.Second)
+		require.Less(t, simulateRepair(plan.PriorityLastReplica, map[exnode.Site]int{site: 1}), 5*time.Second)
 	}
 }
 
@@ -91,7 +92,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 		for index := range tasks {
 			id := catalog.ExtentID{Offset: random.Int64N(50)}
 			tasks[index] = task{
-				ExtentID: id, priority: priority(random.IntN(3)), isHedge: random.IntN(2) == 0, sizeClass: uint8(random.IntN(2)), rank: random.Uint32N(2),
+				ExtentID: id, priority: plan.Priority(random.IntN(3)), isHedge: random.IntN(2) == 0, sizeClass: uint8(random.IntN(2)), rank: random.Uint32N(2),
 			}
 		}
 		expected = append(expected, tasks...)
@@ -102,7 +103,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 }
 
 func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
-	tasks := []task{{priority: priorityPolicy}}
+	tasks := []task{{priority: plan.PriorityPolicy}}
 	for offset := range int64(3 * maxDeferredTasks) {
 		tasks = append(tasks, task{ExtentID: catalog.ExtentID{Offset: offset}, priority: 2})
 	}
@@ -112,7 +113,7 @@ func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
 
 	queue.offerTasks(func(next task) bool {
 		offerCount++
-		return next.priority == priorityPolicy
+		return next.priority == plan.PriorityPolicy
 	})
 
 	require.Equal(t, maxDeferredTasks+1, offerCount)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 func TestFewUserTransfersDoNotShrinkTheWindowOfASiteOfManyDepots(t *testing.T) {
@@ -20,7 +21,7 @@ func TestFewUserTransfersDoNotShrinkTheWindowOfASiteOfManyDepots(t *testing.T) {
 		link := p.getLink("a")
 		link.onlineDepotCount = test.depotCount
 		p.update(time.Now(), 0, map[exnode.Site]int{"a": test.transferCount}, nil)
-		window := p.computeWindow(&meter{recentCost: siteRate}, initialWindowCost, "a", urgency{priority: priorityPolicy})
+		window := p.computeWindow(&meter{recentCost: siteRate}, initialWindowCost, "a", urgency{priority: plan.PriorityPolicy})
 		require.Equal(t, test.isLimited, window < siteRate, "%+v", test)
 	}
 }
@@ -35,14 +36,14 @@ func TestRuleCausesNoUnpinnedCopyWhileAPinnedSiteWaits(t *testing.T) {
 	defer current.snapshot.Close()
 	current.onlineSites = sites
 	stored := f.ListExtents("/file")[0]
-	extent, err := current.snapshot.readExtent(catalog.ExtentID{Content: stored.Content})
+	extent, err := current.snapshot.ReadExtent(catalog.ExtentID{Content: stored.Content})
 	require.NoError(t, err)
 	pins := []exnode.Site{f.Depots[2].Site, f.Depots[3].Site}
-	extent.content.Policy = exnode.Policy{MinReplicas: 2, TargetReplicas: 4, PinnedSites: pins, RuleSites: pins, RuleReplicas: 2}
-	current.addCopies(extent, planExtent(extent), false)
+	extent.File.Policy = exnode.Policy{MinReplicas: 2, TargetReplicas: 4, PinnedSites: pins, RuleSites: pins, RuleReplicas: 2}
+	current.addCopies(extent, plan.DecideWork(extent), false)
 	require.Empty(t, current.copies)
 
-	extent.content.Policy.RuleReplicas = 1 // a user has asked for the other
-	current.addCopies(extent, planExtent(extent), false)
+	extent.File.Policy.RuleReplicas = 1 // a user has asked for the other
+	current.addCopies(extent, plan.DecideWork(extent), false)
 	require.Len(t, current.copies, 1)
 }

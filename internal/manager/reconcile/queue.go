@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 const (
@@ -22,13 +23,13 @@ const (
 	trashSizeClass = 64
 	// Smaller files stay in the catalog's order, in which they are cheapest to read and to commit.
 	minShuffledSize = 1 << 20
-	priorityCount   = int(priorityRemoval) + 1
+	priorityCount   = int(plan.PriorityRemoval) + 1
 )
 
 // task is an extent that needed work when it was scanned.
 type task struct {
 	catalog.ExtentID
-	priority priority
+	priority plan.Priority
 	// isHedge means that the extent's copies are slow. It comes before first copies, because they occupy windows meanwhile.
 	isHedge bool
 	// sizeClass puts small files first, so that a huge augment does not delay a small
@@ -44,15 +45,15 @@ func (t task) asHedge() task {
 	return t
 }
 
-func newTask(extent *extentState, level priority) task {
-	sizeClass := uint8(bits.Len64(uint64(extent.content.Size) >> 20))
-	if extent.isRemoved || extent.content.IsPending() {
+func newTask(extent *plan.Extent, level plan.Priority) task {
+	sizeClass := uint8(bits.Len64(uint64(extent.File.Size) >> 20))
+	if extent.IsRemoved || extent.File.IsPending() {
 		sizeClass += trashSizeClass
 	}
 	next := task{ExtentID: extent.ExtentID, priority: level, sizeClass: sizeClass}
-	if level == priorityPolicy {
-		next.flow = unique.Make(extent.getFlowKey())
-	} else if level.isRepair() && extent.content.Size >= minShuffledSize {
+	if level == plan.PriorityPolicy {
+		next.flow = unique.Make(getFlowKey(extent))
+	} else if level.IsRepair() && extent.File.Size >= minShuffledSize {
 		next.rank = uint32(rand.NewPCG(uint64(extent.Content), uint64(extent.Offset/minShuffledSize)).Uint64())
 	}
 	return next
@@ -62,7 +63,7 @@ func compareTasks(a, b task) int {
 	if first, second := a.getClassKey(), b.getClassKey(); first != second {
 		return cmp.Compare(first, second)
 	}
-	return compareExtentIDs(a.ExtentID, b.ExtentID)
+	return plan.CompareExtentIDs(a.ExtentID, b.ExtentID)
 }
 
 // getClassKey orders tasks by all fields but the extent.
@@ -72,10 +73,6 @@ func (t task) getClassKey() uint64 {
 		key |= 1 << 40
 	}
 	return key
-}
-
-func compareExtentIDs(a, b catalog.ExtentID) int {
-	return cmp.Or(cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
 }
 
 // taskQueue holds distinct tasks, most urgent first.
@@ -120,7 +117,7 @@ func (q *taskQueue) offerTasks(accept func(task) bool) {
 		level := head.priority
 		exists = false
 		q.tasks.Ascend(task{priority: level + 1, isHedge: true}, func(next task) bool {
-			head, exists = next, level < priorityRemoval
+			head, exists = next, level < plan.PriorityRemoval
 			return false
 		})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -26,7 +27,7 @@ func TestCopiesForARaisedMinimumAreNoRepairWhileTheirTaskIsOpen(t *testing.T) {
 	f.raiseMinReplicas("/file", 4)
 	taskID := f.raiseMinReplicas("/file", 5)
 	require.Zero(t, f.surveyDamage().UnderReplicatedExtents)
-	require.Equal(t, priorityPolicy, f.planRound(newDispatcher(f.reconciler)).copies[0].items[0].task.priority)
+	require.Equal(t, plan.PriorityPolicy, f.planRound(newDispatcher(f.reconciler)).copies[0].items[0].task.priority)
 
 	cancel := &pb.Command_CancelTask{CancelTask: &pb.CancelTaskRequest{Id: taskID}}
 	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: cancel})

@@ -2,12 +2,11 @@
 // and drain are all the same two steps: copy and commit, then verify and remove.
 //
 // Two scanners find extents that need work (scanner.go) and feed a priority
-// queue, in which users take turns (fairqueue.go). The dispatcher plans each one again from the latest catalog (plan.go),
+// queue, in which users take turns (fairqueue.go). The dispatcher plans each one again from the latest catalog (package plan),
 // so work that has become needless is dropped, and starts batches of copies and
 // removals as the links and depots allow (window.go, pacer.go, balance.go). A copy that would delay the end of the repair is
 // hedged (hedge.go), and users give way to a late repair (laterepair.go). For a copy that no depot has space
-// for, trash is purged (trash.go), other replicas are moved or evicted (displacer.go, displacementplan.go),
-// and allocations that the catalog can never list are freed (reclaim.go).
+// for, package reclaim makes room.
 //
 // It runs on the leader, so that one process paces each site. Safety does not
 // depend on that: it keeps no state that matters, frees no listed replica, and the
@@ -32,6 +31,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/audit"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 )
 
@@ -119,12 +119,11 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 	defer cancel()
 	d := newDispatcher(r)
 	workers.Go(func() { d.run(ctx) })
-	for scanner := range scannerCount {
-		workers.Go(func() { d.runScanner(ctx, scanner) })
+	for scanned := range plan.ScopeCount {
+		workers.Go(func() { d.runScanner(ctx, scanned) })
 	}
 	workers.Go(func() { d.runExpediter(ctx) })
-	workers.Go(func() { d.runDisplacer(ctx) })
-	workers.Go(func() { d.runReclaimer(ctx) })
+	workers.Go(func() { d.reclaimer.Run(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })
 	for r.config.Catalog.IsLeader() {
 		if wait.Sleep(ctx, pollInterval) != nil {

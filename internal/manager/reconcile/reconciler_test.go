@@ -10,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -18,9 +19,9 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.SaveFile("/file", 20, 1, 2, 3)
 	f.StopDepot(1)
 	f.StopDepot(2)
-	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
-	ranking := []DamagedContent{{f.ListExtents("/file")[0].Content, damage}}
-	require.Equal(t, Survey{Damage: damage, FileCount: 1, MissingBytes: damage.BacklogBytes, Ranking: ranking}, f.surveyDamage())
+	damage := plan.Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
+	ranking := []plan.DamagedContent{{Content: f.ListExtents("/file")[0].Content, Damage: damage}}
+	require.Equal(t, plan.Survey{Damage: damage, FileCount: 1, MissingBytes: damage.BacklogBytes, Ranking: ranking}, f.surveyDamage())
 
 	f.startReconciler()
 
@@ -50,8 +51,8 @@ func TestLastReplicasGetTheScarceSpace(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SaveFile("/two-left", 4, 1, 3, 4)
 	f.SaveFile("/one-left", 4, 1, 2, 3)
-	f.fillDepot(4, 0)
-	f.fillDepot(5, 4*audittest.ExtentLength)
+	f.FillDepot(4, 0)
+	f.FillDepot(5, 4*audittest.ExtentLength)
 	f.SendHeartbeat(4)
 	f.SendHeartbeat(5)
 	f.StopDepot(1)
@@ -112,7 +113,7 @@ func TestFailingTargetsCostNoSource(t *testing.T) {
 	f.SaveFile("/file", 4, 1, 2, 3)
 	before := f.ListExtents("/file")
 	f.StopDepot(1)
-	releaseSpace := f.fillDepot(4, 0)
+	releaseSpace := f.FillDepot(4, 0)
 	f.Depots[5].Stop() // the directory still lists both targets as usable
 	f.startReconciler()
 
@@ -132,7 +133,7 @@ func TestTwoReplicasAtOneSiteAreCopiedBeforeTheyAreTrimmed(t *testing.T) {
 	f.Depots[2].Site = f.Depots[1].Site
 	f.Catalog.RegisterDepots(f.Depots[2].Depot)
 	require.EqualValues(t, 4, f.surveyDamage().UnderReplicatedExtents)
-	before, releaseSpace := f.ListExtents("/file"), f.fillDepot(4, 0)
+	before, releaseSpace := f.ListExtents("/file"), f.FillDepot(4, 0)
 	f.startReconciler()
 	f.WaitUntil("a copy has failed", func() bool { return f.readMetric("failed_copies_total") > 0 })
 	require.Equal(t, before, f.ListExtents("/file"))
@@ -152,7 +153,7 @@ func TestTwoReplicasAtOneSiteAreCopiedBeforeTheyAreTrimmed(t *testing.T) {
 func TestRepairInAFullPoolIsBoundedAndEndsWhenTheSiteReturns(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/file", 20, 1, 2, 3)
-	releaseSpace := f.fillDepot(4, 5*audittest.ExtentLength)
+	releaseSpace := f.FillDepot(4, 5*audittest.ExtentLength)
 	f.SendHeartbeat(4)
 	f.StopDepot(1)
 	f.startReconciler()

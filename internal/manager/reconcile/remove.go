@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -62,15 +63,16 @@ func (b *removalBatch) isFull() bool {
 }
 
 // isOnlyDelisting reports whether work removes only replicas on offline depots, which frees no space.
-func (e *extentState) isOnlyDelisting(work plan) bool {
-	return !e.isDisplaced() && !slices.ContainsFunc(work.surplus, func(index int) bool {
-		return e.conditions[e.Replicas[index].Depot] != conditionFailed && e.conditions[e.Replicas[index].Depot] != conditionAwaited
+func isOnlyDelisting(extent *plan.Extent, work plan.Work) bool {
+	return !extent.IsDisplaced() && !slices.ContainsFunc(work.Surplus, func(index int) bool {
+		condition := extent.Conditions[extent.Replicas[index].Depot]
+		return condition != plan.ConditionFailed && condition != plan.ConditionAwaited
 	})
 }
 
 // postponesRemoval reports whether work waits for the end of a repair, whose work on the disks its re-reads would more than double.
-func (d *dispatcher) postponesRemoval(extent *extentState, work plan) bool {
-	return d.IsRepairing() && d.backlogBytes.Load() > 0 && extent.isOnlyDelisting(work)
+func (d *dispatcher) postponesRemoval(extent *plan.Extent, work plan.Work) bool {
+	return d.IsRepairing() && d.backlogBytes.Load() > 0 && isOnlyDelisting(extent, work)
 }
 
 // rereadSurvivors returns, for each item, the survivors as their depots report them.

@@ -7,15 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // planRound scans, and returns the batches of one round of d without starting them.
 func (f *fixture) planRound(d *dispatcher) *round {
-	for scanner := range scannerCount {
-		result, err := d.queueWork(f.t.Context(), scanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+	for scanned := range plan.ScopeCount {
+		result, err := d.queueWork(f.t.Context(), scanned, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(f.t, err)
-		d.shortages.publishResult(scanner, result)
+		d.publishResult(scanned, result)
 	}
 	return d.planRound(f.Catalog.GetView())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -48,7 +49,7 @@ func (r *Reconciler) planReplacements(ctx context.Context, extents []catalog.Ext
 		return nil, err
 	}
 	defer view.Close()
-	pool := placement.NewPool(listCandidates(view, r.config.Resolver.ListDepots(view)), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	pool := placement.NewPool(plan.ListCandidates(view, r.config.Resolver.ListDepots(view)), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	openBatches := map[exnode.DepotID]*copyBatch{}
 	for _, id := range extents {
 		content, extent, found, err := view.GetLiveExtent(id)
@@ -86,7 +87,7 @@ func newReplacementItem(depots *catalog.DepotTable, extent catalog.Extent, slowD
 		depot, _ := depots.Get(replica.Depot)
 		item.sources, sites = append(item.sources, exnode.Replica{Depot: depot.Depot, ReadKey: replica.Key.ReadKey()}), append(sites, depot.Site)
 	}
-	return item, listDistinctSites(sites)
+	return item, plan.ListDistinctSites(sites)
 }
 
 // chooseReplacementTarget prefers a site without any replica of extent, because the depots of a site may share the slow storage.

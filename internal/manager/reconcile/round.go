@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // attempt is the result of trying to add one copy to a round.
@@ -21,10 +22,10 @@ const (
 // round is one pass of the dispatcher over its queue. It gathers tasks into batches.
 type round struct {
 	*dispatcher
-	snapshot          *snapshot
+	snapshot          *plan.Snapshot
 	onlineSites       []exnode.Site
 	currentPenalties  map[exnode.DepotID]time.Duration
-	subtractAdoptions func(*extentState, plan) plan
+	subtractAdoptions func(*plan.Extent, plan.Work) plan.Work
 	unlistedCount     int // see maxUnlistedCopies
 	isFull            map[depotClass]bool
 	// skipped are the tasks of one priority that only balanceSources has deferred, which sets hasSkippedSource.
@@ -37,18 +38,18 @@ type round struct {
 	requeued     []task                           // tasks whose priority has fallen
 }
 
-func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
+func newRound(d *dispatcher, current *plan.Snapshot, userTransfers map[exnode.Site]int) *round {
 	penalties, targetPenalties := d.peers.listPenalties(d.pacer.now)
 	d.pool.SetPenalties(targetPenalties)
-	for _, depot := range current.view.Depots().List() {
-		if slices.Contains(current.silentSites, depot.Site) {
+	for _, depot := range current.View.Depots().List() {
+		if slices.Contains(current.SilentSites, depot.Site) {
 			penalties[depot.ID] = penaltyDuration
 		}
 	}
 	return &round{
 		unlistedCount: countUnlistedCopies(d.batches),
 		dispatcher:    d, snapshot: current, onlineSites: slices.Sorted(maps.Keys(userTransfers)),
-		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.view),
+		currentPenalties: penalties, subtractAdoptions: d.newAdoptionFilter(current.View),
 		isFull: map[depotClass]bool{},
 	}
 }
@@ -79,108 +80,108 @@ func (r *round) offerSkippedTasks() {
 // The copies and the removal of one extent do not wait for each other, since either may depend on a slow depot.
 func (r *round) acceptTask(next task) bool {
 	isCopying, isRemoving := r.isCopying(next), r.hasRemoval[next.ExtentID]
-	if isRemoval := next.priority == priorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
+	if isRemoval := next.priority == plan.PriorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
 		return true
 	} else if !isRemoval && !next.isHedge && !r.admitsUnlistedCopy(next.priority) {
 		return false
 	}
-	extent, err := r.snapshot.readExtent(next.ExtentID)
+	extent, err := r.snapshot.ReadExtent(next.ExtentID)
 	if err != nil {
 		r.config.Logger.Error("cannot read a queued extent", "error", err)
 	}
 	if extent == nil {
 		return true
 	}
-	extent.survivorPenalties = r.currentPenalties
-	extent = r.displacements.applyTo(extent)
-	work := r.subtractAdoptions(extent, r.snapshot.space.planWithinSpace(extent))
-	if extent.isDisplaced() && work.isBlocked && !isCopying && !next.isHedge {
-		r.displacements.abandonDisplacement(extent.ExtentID)
+	extent.SurvivorPenalties = r.currentPenalties
+	extent = r.reclaimer.ApplyDisplacements(extent)
+	work := r.subtractAdoptions(extent, r.snapshot.Space.DecideWork(extent))
+	if extent.IsDisplaced() && work.IsBlocked && !isCopying && !next.isHedge {
+		r.reclaimer.AbandonDisplacement(extent.ExtentID)
 	}
-	if work.getPriority() > next.priority && work.needsWork() {
-		r.requeued = append(r.requeued, newTask(extent, work.getPriority()))
+	if work.GetPriority() > next.priority && work.CanStart() {
+		r.requeued = append(r.requeued, newTask(extent, work.GetPriority()))
 		return true
 	}
-	if work.canCopy() && !isCopying {
+	if work.CanCopy() && !isCopying {
 		if result := r.addCopies(extent, work, next.isHedge && len(r.batchesByExtent[next.ExtentID]) > 0); result != attemptImpossible {
 			return result == attemptStarted
 		}
 	}
-	return len(work.surplus) == 0 || isRemoving || r.postponesRemoval(extent, work) || r.addRemoval(extent, work)
+	return len(work.Surplus) == 0 || isRemoving || r.postponesRemoval(extent, work) || r.addRemoval(extent, work)
 }
 
 // addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.
-func (r *round) addCopies(extent *extentState, work plan, isHedge bool) attempt {
-	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
-	pace := r.snapshot.getUrgency(extent, work.priority)
+func (r *round) addCopies(extent *plan.Extent, work plan.Work, isHedge bool) attempt {
+	result, usedSites := attemptImpossible, slices.Clone(work.CoveredSites)
+	pace := getUrgency(r.snapshot, extent, work.Priority)
 	pace.isHedge, pace.isOverdue = isHedge, isHedge && r.lacksTimelyCopy(extent.ExtentID)
 	// A deferred copy that mayWait counts toward the target, so that no other site stands in for it.
 	tryCopy := func(sites []exnode.Site, mayWait bool) {
-		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
+		if work.Priority == plan.PriorityLastReplica && len(usedSites) > len(work.CoveredSites) {
 			return // further copies are less urgent than the first copies of other extents
 		}
 		sites = exnode.SubtractSites(sites, usedSites)
-		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && !extent.isDisplaced() {
-			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
+		if copyCount := len(usedSites) - len(work.CoveredSites); len(work.LastingSites)+copyCount >= extent.File.Policy.MinReplicas && !extent.IsDisplaced() {
+			sites = exnode.SubtractSites(sites, r.snapshot.Space.ReservedSites)
 		}
-		site, next := r.addCopy(extent, work.sources, sites, pace)
+		site, next := r.addCopy(extent, work.Sources, sites, pace)
 		result = max(result, next)
 		if next == attemptStarted {
 			usedSites = append(usedSites, site)
 		}
 		if next == attemptStarted || next == attemptDeferred && mayWait {
-			work.missingCount--
+			work.MissingCount--
 		}
 	}
-	for _, site := range work.missingPins {
-		if work.isEssential && slices.Contains(r.snapshot.space.penalizedSites, site) {
+	for _, site := range work.MissingPins {
+		if work.IsEssential && slices.Contains(r.snapshot.Space.PenalizedSites, site) {
 			continue // k does not wait for a pinned site that may be cut off
 		}
-		tryCopy([]exnode.Site{site}, !work.isBelowK())
+		tryCopy([]exnode.Site{site}, !work.IsBelowK())
 	}
-	if !work.isEssential && result != attemptImpossible && len(exnode.SubtractSites(work.missingPins, usedSites)) > 0 {
+	if !work.IsEssential && result != attemptImpossible && len(exnode.SubtractSites(work.MissingPins, usedSites)) > 0 {
 		// No rule causes a copy elsewhere while a pinned site waits.
-		work.missingCount = min(work.missingCount, extent.content.Policy.WithoutRules().TargetReplicas-len(usedSites))
+		work.MissingCount = min(work.MissingCount, extent.File.Policy.WithoutRules().TargetReplicas-len(usedSites))
 	}
-	for range work.missingCount {
-		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites), true)
+	for range work.MissingCount {
+		tryCopy(exnode.SubtractSites(r.onlineSites, extent.File.Policy.ExcludedSites), true)
 	}
-	if result == attemptImpossible && work.isEssential && !isHedge ||
-		len(usedSites) == len(work.heldSites) && r.waitsForOverloadedSites(extent, work) {
+	if result == attemptImpossible && work.IsEssential && !isHedge ||
+		len(usedSites) == len(work.CoveredSites) && r.waitsForOverloadedSites(extent, work) {
 		// Reaching k matters more than an exclusion.
-		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites), true)
+		tryCopy(exnode.SubtractSites(extent.File.Policy.ExcludedSites, work.LastingSites), true)
 	}
 	return result
 }
 
 // waitsForOverloadedSites reports whether an extent below k has space only at sites that are overloaded or excluded.
-func (r *round) waitsForOverloadedSites(extent *extentState, work plan) bool {
-	avoided := slices.Concat(r.snapshot.overloadedSites, extent.content.Policy.ExcludedSites)
-	return work.isBelowK() && !r.snapshot.space.hasSpace(exnode.SubtractSites(work.targetSites, avoided), extent.Length)
+func (r *round) waitsForOverloadedSites(extent *plan.Extent, work plan.Work) bool {
+	avoided := slices.Concat(r.snapshot.OverloadedSites, extent.File.Policy.ExcludedSites)
+	return work.IsBelowK() && !r.snapshot.Space.HasSpace(exnode.SubtractSites(work.TargetSites, avoided), extent.Length)
 }
 
 // chooseRereadSurvivors returns the k survivors that are most likely to answer. The catalog
 // asks for no more, and a repair must not wait until every replica above k has been read.
-func (r *round) chooseRereadSurvivors(extent *extentState, survivors []int) []int {
+func (r *round) chooseRereadSurvivors(extent *plan.Extent, survivors []int) []int {
 	getPenalty := func(index int) time.Duration {
-		if slices.Contains(r.snapshot.space.penalizedSites, extent.resolved[index].Depot.Site) {
-			return penaltyDuration + extent.getSurvivorPenalty(index)
+		if slices.Contains(r.snapshot.Space.PenalizedSites, extent.Resolved[index].Depot.Site) {
+			return penaltyDuration + extent.GetSurvivorPenalty(index)
 		}
-		return extent.getSurvivorPenalty(index)
+		return extent.GetSurvivorPenalty(index)
 	}
 	sorted := slices.SortedStableFunc(slices.Values(survivors), func(a, b int) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
-	return sorted[:min(len(sorted), extent.content.Policy.MinReplicas)]
+	return sorted[:min(len(sorted), extent.File.Policy.MinReplicas)]
 }
 
 // addRemoval returns false if too many removals are running.
-func (r *round) addRemoval(extent *extentState, work plan) bool {
+func (r *round) addRemoval(extent *plan.Extent, work plan.Work) bool {
 	class := removalNormal
-	if extent.isUrgent {
-		class, work.survivors = removalUrgent, r.chooseRereadSurvivors(extent, work.survivors)
-	} else if extent.isOnlyDelisting(work) {
+	if extent.IsUrgent {
+		class, work.Survivors = removalUrgent, r.chooseRereadSurvivors(extent, work.Survivors)
+	} else if isOnlyDelisting(extent, work) {
 		class = removalIdle
 	}
-	if slices.ContainsFunc(work.survivors, func(index int) bool { return extent.getSurvivorPenalty(index) > 0 }) {
+	if slices.ContainsFunc(work.Survivors, func(index int) bool { return extent.GetSurvivorPenalty(index) > 0 }) {
 		class = removalSlow
 	}
 	batch := r.openRemovals[class]
@@ -193,15 +194,15 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		r.removalJobCounts[class]++
 	}
 	batch.items = append(batch.items, removalItem{
-		survivors:     extent.selectReplicas(work.survivors...),
-		surplus:       extent.selectReplicas(work.surplus...).Replicas,
-		policyVersion: extent.content.PolicyVersion,
-		isBelowK:      len(work.survivors) < extent.content.Policy.MinReplicas,
-		isDisplaced:   extent.isDisplaced(),
+		survivors:     extent.SelectReplicas(work.Survivors...),
+		surplus:       extent.SelectReplicas(work.Surplus...).Replicas,
+		policyVersion: extent.File.PolicyVersion,
+		isBelowK:      len(work.Survivors) < extent.File.Policy.MinReplicas,
+		isDisplaced:   extent.IsDisplaced(),
 	})
 	batch.byteCount += extent.Length
-	for _, index := range work.survivors {
-		if id := extent.resolved[index].Depot.ID; r.currentPenalties[id] > 0 {
+	for _, index := range work.Survivors {
+		if id := extent.Resolved[index].Depot.ID; r.currentPenalties[id] > 0 {
 			batch.stallTimeout = max(batch.stallTimeout, r.peers.get(id).rereadTimeout)
 		}
 	}

@@ -20,7 +20,7 @@ func TestCopyThatRenewalExtendsBeforeItIsListedIsNotReclaimed(t *testing.T) {
 	f.WaitUntil("the copy is stored", func() bool { return f.Depots[2].GetStatus().AllocationCount == 1 })
 	require.NoError(t, f.DepotClient.RefreshAll(t.Context(), depot.Depot, depotclient.LongestLease))
 
-	require.NoError(t, f.reconciler.reclaimUnlisted(t.Context(), depot))
+	require.NoError(t, d.reclaimer.FreeUnlisted(t.Context(), depot))
 
 	require.EqualValues(t, 1, f.Depots[2].GetStatus().AllocationCount)
 }

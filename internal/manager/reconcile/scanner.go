@@ -3,13 +3,12 @@ package reconcile
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/manager/reconcile/reclaim"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -24,45 +23,26 @@ const (
 	idleFactor  = 100
 )
 
-type scanFunc func(*snapshot, func(*extentState) error) error
-
-// The indexes of the scanners.
-const (
-	unsettledScanner = iota
-	affectedScanner
-	scannerCount
-)
-
-var scanFuncs = [scannerCount]scanFunc{(*snapshot).scanUnsettled, (*snapshot).scanAffected}
-
 // scanResult is what one scan found, and what it was based on.
 type scanResult struct {
-	conditions    depotConditions
-	space         *spaceMap
+	conditions    plan.Conditions
 	lastUnsettled catalog.Revision
-	superseded    <-chan struct{}
+	viewReplaced  <-chan struct{}
 
-	foundWork        bool // that can start
-	hasEssentialWork bool // that can start, or that waits for space
-	hasBlockedWork   bool
-	// hasSavedExtentBelowK leaves out pending files, whose uploads replace missing replicas themselves.
-	hasSavedExtentBelowK bool
-	shortages            []shortage
-	drainBlockers        drainBlockers
-	backlog              siteBacklog
-	overloadedSites      []exnode.Site
-	repairBytes          int64
-	taskCount            int
-	// awaitedSpace is missing from space, although its depots may be back by now.
-	awaitedSpace []directory.Entry
+	foundWork      bool // that can start
+	hasBlockedWork bool
+	findings       *reclaim.Findings
+	backlog        siteBacklog
+	repairBytes    int64
+	taskCount      int
 }
 
 // runScanner repeats a scan whenever its result may have changed, until ctx ends.
-func (d *dispatcher) runScanner(ctx context.Context, scanner int) {
+func (d *dispatcher) runScanner(ctx context.Context, scanned plan.Scope) {
 	var reportedBytes int64
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		result, err := d.queueWork(ctx, scanner, func(tasks []task, repairBytes int64, isLast bool) {
+		result, err := d.queueWork(ctx, scanned, func(tasks []task, repairBytes int64, isLast bool) {
 			if isLast || repairBytes > reportedBytes {
 				d.backlogBytes.Add(repairBytes - reportedBytes)
 				reportedBytes = repairBytes
@@ -75,43 +55,45 @@ func (d *dispatcher) runScanner(ctx context.Context, scanner int) {
 			d.config.Logger.Error("reconciler scan failed", "error", err)
 			result.foundWork = true
 		}
-		d.shortages.publishResult(scanner, result)
+		d.publishResult(scanned, result)
 		d.waitForNextScan(ctx, result, time.Since(startedAt))
 	}
 }
 
+func (d *dispatcher) publishResult(scanned plan.Scope, result scanResult) {
+	d.backlogs[scanned].Store(&result.backlog)
+	d.reclaimer.PublishFindings(scanned, result.findings)
+}
+
 // queueWork runs one scan. It passes each batch of tasks to submit, with the repair backlog so far.
-func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tasks []task, repairBytes int64, isLast bool)) (scanResult, error) {
+func (d *dispatcher) queueWork(ctx context.Context, scanned plan.Scope, submit func(tasks []task, repairBytes int64, isLast bool)) (scanResult, error) {
 	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
 	current := d.newSnapshot(view)
 	defer current.Close()
 	d.scans.Inc()
-	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
-	result.backlog, result.awaitedSpace = newSiteBacklog(), current.listAwaitedSpace()
-	undrainedSiteCount := len(view.Depots().CountUndrainedBySite())
+	result := scanResult{
+		conditions: current.Conditions, lastUnsettled: view.GetLastUnsettledRevision(), viewReplaced: view.Superseded(),
+		findings: reclaim.NewFindings(current), backlog: newSiteBacklog(),
+	}
 	var tasks []task
 	var settled []*pb.ExtentReference
-	shortages, budget := shortageSet{}, newLinkBudget(d.pacer.getSamples(), view.Settings().RepairWindow)
-	err := scanFuncs[scanner](current, func(extent *extentState) error {
-		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
+	budget := newLinkBudget(d.pacer.getSamples(), view.Settings().RepairWindow)
+	err := current.VisitExtents(scanned, func(extent *plan.Extent) error {
+		work, isAffected := current.Space.DecideWork(extent), extent.FindAffectedReplica() >= 0
 		result.recordPlan(work, extent.Length)
-		result.hasSavedExtentBelowK = result.hasSavedExtentBelowK || work.isBelowK() && !extent.content.IsPending()
-		if work.isEssential {
-			result.drainBlockers.addExtent(extent, undrainedSiteCount)
-		}
-		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
-			if work.isBelowK() {
+		if isAffected == (scanned == plan.ScopeAffected) { // both scanners may visit an extent
+			if work.IsBelowK() {
 				result.backlog.addRepair(current, work, extent)
-				work.targetSites = budget.selectSites(current.space, work.targetSites, extent.Length)
+				work.TargetSites = budget.selectSites(current.Space, work.TargetSites, extent.Length)
 			}
-			shortages.addCopies(current.space, work, extent)
+			result.findings.AddExtent(extent, work)
 		}
-		if work.needsWork() {
-			if work.canCopy() || !d.postponesRemoval(extent, work) {
-				tasks, result.taskCount = append(tasks, newTask(extent, work.getPriority())), result.taskCount+1
+		if work.CanStart() {
+			if work.CanCopy() || !d.postponesRemoval(extent, work) {
+				tasks, result.taskCount = append(tasks, newTask(extent, work.GetPriority())), result.taskCount+1
 			}
-		} else if len(settled) < scanBatchSize && !isAffected && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
+		} else if len(settled) < scanBatchSize && !isAffected && catalog.IsSettled(extent.Extent, extent.File.Policy, view.Depots()) {
 			settled = append(settled, extent.EncodeReference())
 		}
 		if len(tasks) == scanBatchSize {
@@ -121,7 +103,8 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		return ctx.Err()
 	})
 	submit(tasks, result.repairBytes, true)
-	result.shortages, result.overloadedSites = shortages.listShortages(current.space), budget.overloadedSites
+	result.findings.ComputeShortages()
+	result.backlog.overloadedSites = budget.overloadedSites
 	if err == nil && len(settled) > 0 {
 		result.foundWork = true
 		_, err = catalog.ProposeInBatches(ctx, d.config.Catalog, settled, scanBatchSize, newReassessCommand)
@@ -129,11 +112,10 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	return result, err
 }
 
-func (r *scanResult) recordPlan(work plan, length int64) {
-	r.foundWork, r.hasBlockedWork = r.foundWork || work.needsWork(), r.hasBlockedWork || work.isBlocked
-	r.hasEssentialWork = r.hasEssentialWork || work.isEssential && len(work.targetSites) > 0
-	if work.priority.isRepair() && len(work.targetSites) > 0 {
-		r.repairBytes += length * int64(work.missingCount)
+func (r *scanResult) recordPlan(work plan.Work, length int64) {
+	r.foundWork, r.hasBlockedWork = r.foundWork || work.CanStart(), r.hasBlockedWork || work.IsBlocked
+	if work.Priority.IsRepair() && len(work.TargetSites) > 0 {
+		r.repairBytes += length * int64(work.MissingCount)
 	}
 }
 
@@ -153,33 +135,27 @@ func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanD
 			return
 		}
 		select {
-		case <-last.superseded:
+		case <-last.viewReplaced:
 			if last.foundWork {
 				return
 			}
-			last.superseded = d.getSuperseded()
+			view := d.config.Catalog.OpenLocalView()
+			last.viewReplaced = view.Superseded()
+			view.Close()
 		case <-time.After(pollInterval):
 		}
 	}
-}
-
-func (d *dispatcher) getSuperseded() <-chan struct{} {
-	view := d.config.Catalog.OpenLocalView()
-	defer view.Close()
-	return view.Superseded()
 }
 
 // compareWithScan reports what has changed since a scan that could change its result.
 func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveExtentsChanged bool) {
 	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
-	haveDepotsChanged = !maps.Equal(last.conditions, readConditions(view, d.config.Resolver))
+	haveDepotsChanged = !maps.Equal(last.conditions, plan.ReadConditions(view, d.config.Resolver))
 	if last.hasBlockedWork && !haveDepotsChanged {
-		space := readSpace(view, d.config.Resolver)
-		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(d.displacements.getReservedSites(), last.space.reservedSites) ||
-			slices.ContainsFunc(last.shortages, func(next shortage) bool {
-				return space.hasSpace(next.sites, next.length) && !last.space.hasSpace(next.sites, next.length)
-			})
+		space := plan.ReadSpace(view, d.config.Resolver)
+		space.ReservedSites = d.reclaimer.GetReservedSites()
+		haveDepotsChanged = last.findings.IsOutdatedBy(space)
 	}
 	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/manager/renewal/lease"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -232,7 +233,7 @@ func (c *shapedCluster) repairLoss(lost *shapedDepot, onSecond func()) time.Dura
 			onSecond()
 		}
 		view := c.catalog.OpenLocalView()
-		survey, err := SurveyDamage(c.ctx, view, c.reconciler.config.Resolver, SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
+		survey, err := plan.SurveyDamage(c.ctx, view, c.reconciler.config.Resolver, plan.SurveyLimits{MaxExtents: math.MaxInt64, MaxFiles: 100})
 		view.Close()
 		require.NoError(c.t, err)
 		duration := time.Since(lostAt)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
-	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -38,30 +37,21 @@ func (f *fixture) newDispatcherWithBusyLink(receivedBytes int64) *dispatcher {
 	return d
 }
 
-// markReplicas records a state for the replicas of /file on depot.
-func (f *fixture) markReplicas(depot catalog.DepotNumber, state pb.ReplicaState) {
-	command := &pb.MarkReplicasCommand{}
-	for _, extent := range f.ListExtents("/file") {
-		key := extent.Replicas[(&extentState{Extent: extent}).findReplicaOn(depot)].Key
-		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{Replica: extent.EncodeReplicaReference(depot, key), State: state})
-	}
-	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
-}
-
 func TestTrashIsPurgedIfTheFreeSpaceCannotBeReachedInTime(t *testing.T) {
 	f := newFixture(t, 5)
 	f.SetRepairWindow(2 * time.Minute)
 	f.SaveFile("/file", 4, 1, 2, 3)
-	f.addTrash("/at-slow-site", 4)
-	f.addTrash("/at-fast-site", 5)
-	f.fillDepot(5, 0)
+	f.AddTrash("/at-slow-site", 4)
+	f.AddTrash("/at-fast-site", 5)
+	f.FillDepot(5, 0)
 	f.SendHeartbeat(5)
-	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	f.StopDepot(1)
 	listTrashAfterPass := func(extentsPerMinute int64) []string {
 		d := f.newDispatcherWithBusyLink(extentsPerMinute * audittest.ExtentLength)
 		f.planRound(d)
-		return f.runPurger(&trashPurger{Reconciler: f.reconciler}, d.shortages.results[unsettledScanner])
+		f.reclaimSpace(d)
+		return f.ListTrash()
 	}
 
 	require.Len(t, listTrashAfterPass(40), 2)
@@ -73,7 +63,7 @@ func TestRepairUsesAnExcludedSiteIfTheOthersAreTooSlow(t *testing.T) {
 	f.SetRepairWindow(2 * time.Minute)
 	f.SaveFile("/file", 4, 1, 2, 3)
 	f.changePolicy("/file", &pb.PolicyChange{Trim: true, Sites: []string{"site-05"}})
-	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_ABSENT)
+	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_ABSENT)
 	f.StopDepot(1)
 
 	require.Empty(t, f.planRound(f.newDispatcherWithBusyLink(40*audittest.ExtentLength)).copies)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // sourceChoice is the replicas from which one copy is read. It has no indexes if the copy must wait.
@@ -21,9 +22,9 @@ type sourceChoice struct {
 //
 // A copy waits for a source without a penalty if there is one:
 // a source that is cut off always has an idle link, and each attempt costs a timeout.
-func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) sourceChoice {
+func (r *round) selectSources(extent *plan.Extent, indexes []int, pace urgency) sourceChoice {
 	omit := func(isOmitted func(exnode.Depot) bool) []int {
-		return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return isOmitted(extent.resolved[index].Depot) })
+		return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return isOmitted(extent.Resolved[index].Depot) })
 	}
 	hasFailed := func(depot exnode.Depot) bool {
 		return r.currentPenalties[depot.ID] > 0 || r.peers.get(depot.ID).asSource.doublings > 0
@@ -37,14 +38,14 @@ func (r *round) selectSources(extent *extentState, indexes []int, pace urgency) 
 			!pace.isOverdue && !r.pacer.hasSourceRoom(depot, pace)
 	})
 	rivals := r.batchesByExtent[extent.ExtentID]
-	if pace.priority.isRepair() && !hasFailure && !pace.isHedge && len(indexes) > 1 {
+	if pace.priority.IsRepair() && !hasFailure && !pace.isHedge && len(indexes) > 1 {
 		ready = r.balanceSources(extent, indexes, ready)
 	}
 	if hasFailure || len(ready) == 0 || slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.hedgePause > 0 }) {
 		return sourceChoice{indexes: ready[:min(len(ready), wire.MaxSourceCount)]} // a depot refuses more sources
 	}
 	estimateRate := func(index int) float64 {
-		source := extent.resolved[index].Depot
+		source := extent.Resolved[index].Depot
 		outbound := &r.pacer.getDepotLoad(source).outbound
 		if slices.ContainsFunc(rivals, func(rival *copyBatch) bool { return rival.charges[outbound] > 0 }) {
 			return 0 // it may be why they are slow

@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -15,8 +16,8 @@ func TestLastReplicaIsCopiedAfterATransientReadError(t *testing.T) {
 	f.SaveFile("/file", 1, 1, 2, 3)
 	f.StopDepot(2)
 	f.StopDepot(3)
-	f.markReplicas(1, pb.ReplicaState_REPLICA_STATE_UNKNOWN)
-	require.EqualValues(t, 1, f.surveyDamage().Delays[DelayNoSource].ExtentCount)
+	f.MarkReplicas("/file", 1, pb.ReplicaState_REPLICA_STATE_UNKNOWN)
+	require.EqualValues(t, 1, f.surveyDamage().Delays[pb.RepairDelay_REASON_NO_SOURCE].ExtentCount)
 	require.Len(t, f.planRound(newDispatcher(f.reconciler)).copies, 1)
 
 	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))
@@ -25,13 +26,13 @@ func TestLastReplicaIsCopiedAfterATransientReadError(t *testing.T) {
 }
 
 func TestCopyNamesNoMoreSourcesThanADepotAccepts(t *testing.T) {
-	current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &extentState{resolved: make([]exnode.Replica, wire.MaxSourceCount+1)}
+	current, extent := &round{dispatcher: newDispatcher(&Reconciler{})}, &plan.Extent{Resolved: make([]exnode.Replica, wire.MaxSourceCount+1)}
 	var indexes []int
-	for index := range extent.resolved {
+	for index := range extent.Resolved {
 		indexes = append(indexes, index)
 	}
 	current.peers.get(exnode.DepotID{}).asSource.doublings = 1
-	require.Len(t, current.selectSources(extent, indexes, urgency{priority: priorityPolicy}).indexes, wire.MaxSourceCount)
+	require.Len(t, current.selectSources(extent, indexes, urgency{priority: plan.PriorityPolicy}).indexes, wire.MaxSourceCount)
 }
 
 func TestLastReplicaIsCopiedFromARunningDepotThatIsKeptOffline(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // sourceTrial limits the copies from a source of last resort that has stopped answering. They have the
@@ -17,12 +18,12 @@ type sourceTrial struct {
 }
 
 // findTrialSource returns the depot on whose trial a copy depends, if it has only silent sources of last resort.
-func (r *round) findTrialSource(extent *extentState, sourceIndexes []int) (_ exnode.DepotID, isTrial bool) {
+func (r *round) findTrialSource(extent *plan.Extent, sourceIndexes []int) (_ exnode.DepotID, isTrial bool) {
 	isTrial = !slices.ContainsFunc(sourceIndexes, func(index int) bool {
-		source := extent.resolved[index]
+		source := extent.Resolved[index]
 		return source.State == exnode.StateVerified || r.currentPenalties[source.Depot.ID] == 0
 	})
-	return extent.resolved[sourceIndexes[0]].Depot.ID, isTrial
+	return extent.Resolved[sourceIndexes[0]].Depot.ID, isTrial
 }
 
 func (t *sourceTrial) admits(next task) bool {

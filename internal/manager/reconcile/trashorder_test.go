@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 func TestSavedFilesAreRepairedBeforeTheTrash(t *testing.T) {
 	f := newFixture(t, 4)
-	f.addTrash("/removed", 1, 2, 3)
+	f.AddTrash("/removed", 1, 2, 3)
 	f.SaveFile("/saved", 1, 1, 2, 3)
 	f.SetRepairWindow(time.Nanosecond)
 	f.StopDepot(3)
@@ -22,8 +23,8 @@ func TestSavedFilesAreRepairedBeforeTheTrash(t *testing.T) {
 }
 
 func TestSavedFilesAreRepairedBeforeUncommittedUploads(t *testing.T) {
-	saved := newTask(&extentState{content: catalog.Content{Size: 1 << 40}}, priorityLastReplica)
-	pending := newTask(&extentState{content: catalog.Content{Upload: 1}}, priorityLastReplica)
+	saved := newTask(&plan.Extent{File: catalog.Content{Size: 1 << 40}}, plan.PriorityLastReplica)
+	pending := newTask(&plan.Extent{File: catalog.Content{Upload: 1}}, plan.PriorityLastReplica)
 
 	require.Negative(t, compareTasks(saved, pending))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 )
 
 // Each site's link and each depot has a window in each direction: what it carries in a few seconds. So every one of them
@@ -37,7 +38,7 @@ const (
 
 // computeWindow returns the window of measured, which starts from leastCost and belongs to site.
 func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Site, work urgency) float64 {
-	if work.priority.isRepair() && work.isBackground() {
+	if work.priority.IsRepair() && work.isBackground() {
 		leastCost *= min(max(1, float64(p.bytesPerSite)/initialBacklogDivisor/initialWindowCost), maxInitialFactor)
 		if measured.recentSeconds > 1 {
 			leastCost = minWindowCost
@@ -47,7 +48,7 @@ func (p *pacer) computeWindow(measured *meter, leastCost float64, site exnode.Si
 	switch {
 	case !work.isBackground():
 		window = 2*window + 8*leastCost // the most urgent copies wait for no others
-	case !work.priority.isRepair() && p.now.Before(p.getLink(site).heavilyUsedUntil):
+	case !work.priority.IsRepair() && p.now.Before(p.getLink(site).heavilyUsedUntil):
 		window = initialWindowCost
 	}
 	return window
@@ -62,9 +63,9 @@ func (p *pacer) hasSiteRoom(site exnode.Site, share float64, work urgency) bool 
 // hasDepotRoom reports whether less than share of the inbound window of target is in use.
 func (r *round) hasDepotRoom(target exnode.Depot, share float64, work urgency) bool {
 	inbound := &r.pacer.getDepotLoad(target).inbound
-	leastCost := max(initialWindowCost/max(1, len(r.snapshot.space.depots[target.Site])), minWindowCost)
+	leastCost := max(initialWindowCost/max(1, len(r.snapshot.Space.Depots[target.Site])), minWindowCost)
 	window := r.pacer.computeWindow(inbound, float64(leastCost), target.Site, work)
-	if work.priority.isRepair() {
+	if work.priority.IsRepair() {
 		window = max(window, depotWindowFactor*inbound.getRate()*r.pacer.windowTime.Seconds())
 	}
 	return inbound.limitingCost < share*window
@@ -81,7 +82,7 @@ func (p *pacer) hasSourceRoom(source exnode.Depot, work urgency) bool {
 
 // needsProbe reports whether a repair may exceed a window that has long admitted none. One hung depot at the other end may have filled it.
 func (p *pacer) needsProbe(measured *meter, work urgency) bool {
-	return work.priority.isRepair() && p.now.Sub(measured.lastChargedAt) > probeInterval && measured.hasRateForBatch()
+	return work.priority.IsRepair() && p.now.Sub(measured.lastChargedAt) > probeInterval && measured.hasRateForBatch()
 }
 
 func (m *meter) hasRateForBatch() bool {
@@ -109,9 +110,9 @@ func countUnlistedCopies(batches []*copyBatch) (count int) {
 }
 
 // admitsUnlistedCopy starts no copies until there is room for a whole batch, and keeps room for last replicas.
-func (r *round) admitsUnlistedCopy(level priority) bool {
+func (r *round) admitsUnlistedCopy(level plan.Priority) bool {
 	limit := maxUnlistedCopies
-	if level == priorityLastReplica {
+	if level == plan.PriorityLastReplica {
 		limit *= 2
 	}
 	if len(r.copies) == 0 {

@@ -140,6 +140,48 @@ func (c *Cluster) ListExtents(path string) []catalog.Extent {
 	return extents
 }
 
+// AddTrash saves a file of one extent on the given depots, and removes it.
+func (c *Cluster) AddTrash(path string, depots ...catalog.DepotNumber) {
+	c.SaveFile(path, 1, depots...)
+	c.Catalog.MustPropose(c.t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
+}
+
+// ListTrash returns the paths of the items in the trash.
+func (c *Cluster) ListTrash() (paths []string) {
+	for item, err := range c.Catalog.GetView().ScanTrash("/", "") {
+		require.NoError(c.t, err)
+		paths = append(paths, item.Entry.Path)
+	}
+	return paths
+}
+
+// MarkReplicas records a state for the replicas of a file on depot.
+func (c *Cluster) MarkReplicas(path string, depot catalog.DepotNumber, state pb.ReplicaState) {
+	command := &pb.MarkReplicasCommand{}
+	for _, extent := range c.ListExtents(path) {
+		key := extent.Replicas[slices.IndexFunc(extent.Replicas, func(replica catalog.Replica) bool { return replica.Depot == depot })].Key
+		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{Replica: extent.EncodeReplicaReference(depot, key), State: state})
+	}
+	c.Catalog.MustPropose(c.t.Context(), &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
+}
+
+// FillDepot takes all but freeBytes of a depot's space, without a heartbeat. The returned function gives it back.
+func (c *Cluster) FillDepot(number catalog.DepotNumber, freeBytes int64) (release func()) {
+	depot, key := c.Depots[number], exnode.NewManageKey()
+	depot.Store(key, make([]byte, depot.GetStatus().FreeBytes-freeBytes))
+	return func() { require.NoError(c.t, c.DepotClient.Free(c.t.Context(), depot.Depot, []exnode.ManageKey{key})) }
+}
+
+// DeliverFrees sends a depot every free in its queue, and leaves them there.
+func (c *Cluster) DeliverFrees(number catalog.DepotNumber) {
+	view := c.Catalog.OpenLocalView()
+	defer view.Close()
+	for batch, err := range view.ScanFreeQueue(number) {
+		require.NoError(c.t, err)
+		require.NoError(c.t, c.DepotClient.Free(c.t.Context(), c.Depots[number].Depot, batch.Keys))
+	}
+}
+
 // RunInBackground runs a loop until the returned function is called or the test ends.
 func (c *Cluster) RunInBackground(run func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())

@@ -1,0 +1,51 @@
+package reclaim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestOnlyTrashThatAloneBlocksADrainIsPurged(t *testing.T) {
+	f := newFixture(t, 3)
+	f.AddTrash("/movable", 2, 3)
+	f.AddTrash("/blocking", 1, 2, 3)
+	f.SaveFile("/saved", 1, 1, 2, 3)
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+	require.Len(t, f.runPass(f.scanExtents(plan.ScopeAffected)), 2, "a saved file blocks the drain too")
+
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/saved")}}})
+
+	require.Equal(t, []string{"/movable"}, f.runPass(f.scanExtents(plan.ScopeAffected)))
+}
+
+func TestTrashStaysIfASavedFileHasBlockedTheDrainSinceTheScan(t *testing.T) {
+	f := newFixture(t, 3)
+	f.AddTrash("/blocking", 1, 2, 3)
+	f.SaveFile("/saved", 1, 1, 2, 3)
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+
+	require.NotEmpty(t, f.runPass(&Findings{isDrainBlockedByTrash: true})) // as before /saved was restored
+}
+
+func TestLostFileInTheTrashDoesNotBlockADrain(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	for _, depot := range []catalog.DepotNumber{1, 2, 3} {
+		f.MarkReplicas("/file", depot, pb.ReplicaState_REPLICA_STATE_CORRUPT)
+	}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/file")}}})
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-03"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+
+	f.runPass(f.scanExtents(plan.ScopeAffected))
+	f.delistGarbage()
+
+	require.Zero(t, f.Catalog.GetView().GetDepotUsage(3).Replicas)
+}
