@@ -86,8 +86,8 @@ func (s *stubDepots) startDepot(
 	sender := directory.Sender{
 		Dialer: transport.Dialer{Credentials: credentials}, Secret: secret, Address: address, Managers: []string{manager},
 		OnManagersChanged: func([]string) {}, OnRevocations: func([]string) {}, Logger: slog.New(slog.DiscardHandler),
-		GetStatus: func() directory.Status {
-			return directory.Status{CapacityBytes: stubCapacityBytes, MaxLease: s.maxLease}
+		GetStatus: func() *pb.HeartbeatRequest {
+			return &pb.HeartbeatRequest{CapacityBytes: stubCapacityBytes, MaxLeaseNanos: int64(s.maxLease)}
 		},
 	}
 	go sender.Run(ctx)

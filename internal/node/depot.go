@@ -125,16 +125,20 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 	return directory.Sender{
 		Dialer: n.dialer, Secret: server.GetSecret(), Address: n.config.Address, Managers: known.Managers, Announcements: announcements, Logger: n.logger,
 		Links: server,
-		GetStatus: func() directory.Status {
+		GetStatus: func() *pb.HeartbeatRequest {
 			status := server.GetStatus()
-			return directory.Status{
-				Version:       version.Get(),
-				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
-				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers, LinkRate: status.LinkRate,
-				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt, DeficitBytes: status.DeficitBytes, HasStalledRead: status.HasStalledRead,
-				ReclaimableBytes: status.ReclaimableBytes, FileSystemID: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
+			request := &pb.HeartbeatRequest{
+				Version: version.Get(), MaxLeaseNanos: int64(status.MaxLease), AllocationCount: status.AllocationCount,
+				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes,
+				DeficitBytes: status.DeficitBytes, ReclaimableBytes: status.ReclaimableBytes,
+				FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes, HasStalledRead: status.HasStalledRead,
+				ActiveTransfers: uint32(status.ActiveTransfers), LinkRate: status.LinkRate,
 				Cache: n.advertiseCache(status.Cache), InboundBytes: status.InboundBytes, OutboundBytes: status.OutboundBytes,
 			}
+			if status.Damage.Count > 0 {
+				request.DamagedAllocations, request.LastDamageAgeNanos = status.Damage.Count, int64(time.Since(status.Damage.LastAt))
+			}
+			return request
 		},
 		OnManagersChanged: func(addresses []string) {
 			known.Managers = addresses

@@ -77,10 +77,7 @@ func (r *Recorder) RecordReads(ctx context.Context, reads []Read) {
 	defer r.mutex.Unlock()
 	r.readBytes[caller.GetName()] += byteCount
 	r.directories.addReads(reads)
-	select {
-	case r.hasPending <- struct{}{}:
-	default:
-	}
+	wait.Notify(r.hasPending)
 }
 
 // RunFlush adds the recorded reads to the catalog until ctx ends, and once more then.

@@ -295,3 +295,13 @@ func countMissingBytes(capacities []float64, loads []load) (missingBytes float64
 func formatSize[T int64 | float64](byteCount T) string {
 	return humanize.IBytes(uint64(min(max(float64(byteCount), 0), 1<<63)))
 }
+
+// WithoutData returns the pool as it would be if all files were removed and all uploads ended.
+func (p Pool) WithoutData() Pool {
+	empty := Pool{DefaultReplicas: p.DefaultReplicas}
+	for _, site := range p.Sites {
+		site.FreeBytes = site.CapacityBytes
+		empty.Sites = append(empty.Sites, site)
+	}
+	return empty
+}

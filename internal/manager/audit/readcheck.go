@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
 )
 
 // Heartbeats and renewals are small, and may reach other managers only. So they do not show that the leader can
@@ -31,25 +32,25 @@ const (
 
 // checkReadable returns errNoAnswer, so that it is repeated, for as long as a running depot sends no block.
 func (a *Auditor) checkReadable(ctx context.Context, depot catalog.Depot) error {
-	tasks, directory, startedAt := a.getTasks(depot.Number), a.config.Resolver.Directory, time.Now()
-	sentBytes := directory.Get(depot.ID).OutboundBytes
-	isDown := directory.Get(depot.ID).IsOffline() && !directory.IsHeard(depot.ID)
+	tasks, depotDirectory, startedAt := a.getTasks(depot.Number), a.config.Resolver.Directory, time.Now()
+	sentBytes := depotDirectory.Get(depot.ID).OutboundBytes
+	isDown := depotDirectory.Get(depot.ID).IsOffline() && !depotDirectory.IsHeard(depot.ID)
 	if isDown || !a.config.Catalog.IsLeader() || a.canLoadBlock(ctx, depot) {
 		tasks.unreadableSince = time.Time{}
-		directory.SetUnreadable(depot.ID, false)
+		depotDirectory.SetBlocker(depot.ID, directory.BlockerUnreadable, false)
 		return nil
 	}
 	view := a.config.Catalog.OpenLocalView()
 	depots, timeout := view.Depots().List(), max(minUnreadableTime, view.Settings().RepairWindow/unreadableTimeDivisor)
 	view.Close()
 	tasks.unreadableSince = cmp.Or(tasks.unreadableSince, startedAt)
-	entry := directory.Get(depot.ID)
+	entry := depotDirectory.Get(depot.ID)
 	// Load explains a slow failure, but not a refused connection.
 	if duration := time.Since(startedAt); duration >= initialTimeout && float64(entry.OutboundBytes-sentBytes) >= minBusyRate*duration.Seconds() {
 		tasks.unreadableSince = time.Now()
 	}
 	if time.Since(tasks.unreadableSince) >= timeout && entry.Online && a.canLoadFromOtherSites(ctx, depots, depot.Site) {
-		directory.SetUnreadable(depot.ID, true)
+		depotDirectory.SetBlocker(depot.ID, directory.BlockerUnreadable, true)
 	}
 	return errNoAnswer
 }

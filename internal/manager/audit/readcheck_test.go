@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestDepotThatSendsOnlyHeartbeatsIsOfflineUntilABlockArrives(t *testing.T) {
@@ -47,8 +49,10 @@ func TestDepotThatIsBusySendingStaysOnline(t *testing.T) {
 		c.Auditor.RunRequestedReadCheck(ctx, depot, time.Hour)
 	})
 
+	var sentBytes int64
+	c.EditHeartbeat = func(_ catalog.DepotNumber, request *pb.HeartbeatRequest) { request.OutboundBytes = sentBytes }
 	c.WaitUntil("the read check has ended", func() bool {
-		c.OutboundBytes += 1 << 30
+		sentBytes += 1 << 30
 		c.SendHeartbeat(1)
 		return ctx.Err() != nil
 	})

@@ -49,18 +49,16 @@ func New(replicated *catalog.Catalog, depots DepotClient, logger *slog.Logger) *
 
 // Run collects garbage whenever this manager leads, until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	frees := newFreeScheduler(c, (*catalog.View).ListDepotsWithFrees, c.planDelistedJob)
-	orphans := newFreeScheduler(c, (*catalog.View).ListDepotsWithOrphans, c.planOrphanJob)
+	frees := &freeScheduler{Collector: c, listDepots: (*catalog.View).ListDepotsWithFrees, planJob: c.planDelistedJob}
+	orphans := &freeScheduler{Collector: c, listDepots: (*catalog.View).ListDepotsWithOrphans, planJob: c.planOrphanJob}
 	var loops sync.WaitGroup
 	loops.Go(func() { c.repeatPass(ctx, "expire files", c.expireFiles) })
 	loops.Go(func() { c.repeatPass(ctx, "expire trash", c.expireTrash) })
 	loops.Go(func() { c.repeatPass(ctx, "delete entries", c.deleteEntries) })
 	loops.Go(func() { c.repeatPass(ctx, "delete extents", c.deleteExtents) })
-	loops.Go(func() { c.repeatPass(ctx, "free allocations", frees.runPass) })
-	loops.Go(func() { c.repeatPass(ctx, "free orphans", orphans.runPass) })
+	loops.Go(func() { frees.run(ctx, "free allocations") })
+	loops.Go(func() { orphans.run(ctx, "free orphans") })
 	loops.Wait()
-	frees.workers.Wait()
-	orphans.workers.Wait()
 }
 
 func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(context.Context, *catalog.View) error) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxJobItems is the keys or epochs after which a job takes no further row. It bounds the memory held for each depot.
+	// maxJobItems is the keys or tags after which a job takes no further row. It bounds the memory held for each depot.
 	maxJobItems  = 16 << 10
 	depotTimeout = 30 * time.Second
 )
@@ -35,15 +35,15 @@ func (c *Collector) planDelistedJob(view *catalog.View, number catalog.DepotNumb
 	}}, nil
 }
 
-// planOrphanJob frees what the upload epochs in a depot's orphan queue stored there and did not register.
+// planOrphanJob frees what the uploads whose tags are in a depot's orphan queue stored there and did not register.
 func (c *Collector) planOrphanJob(view *catalog.View, number catalog.DepotNumber) (freeJob, error) {
-	epochs, _, err := catalog.Collect(view.ScanOrphanQueue(number), maxJobItems)
+	tags, _, err := catalog.Collect(view.ScanOrphanQueue(number), maxJobItems)
 	dequeue := &pb.DequeueFreesCommand{}
-	for _, epoch := range epochs {
-		dequeue.OrphanBatches = append(dequeue.OrphanBatches, &pb.DequeueFreesCommand_Batch{DepotNumber: uint32(number), Revision: epoch})
+	for _, tag := range tags {
+		dequeue.OrphanBatches = append(dequeue.OrphanBatches, &pb.DequeueFreesCommand_Batch{DepotNumber: uint32(number), Revision: tag})
 	}
 	return freeJob{dequeue: dequeue, attempt: func(ctx context.Context, depot catalog.Depot) error {
-		orphans, err := c.findOrphans(ctx, depot, epochs)
+		orphans, err := c.findOrphans(ctx, depot, tags)
 		if err != nil {
 			return err
 		}
@@ -53,10 +53,10 @@ func (c *Collector) planOrphanJob(view *catalog.View, number catalog.DepotNumber
 	}}, err
 }
 
-func (c *Collector) findOrphans(ctx context.Context, depot catalog.Depot, epochs []uint64) ([]exnode.AllocationID, error) {
+func (c *Collector) findOrphans(ctx context.Context, depot catalog.Depot, tags []uint64) ([]exnode.AllocationID, error) {
 	depotCtx, cancel := context.WithTimeout(ctx, depotTimeout)
 	defer cancel()
-	tagged, err := c.depots.FenceTags(depotCtx, depot.Depot, epochs)
+	tagged, err := c.depots.FenceTags(depotCtx, depot.Depot, tags)
 	if err != nil || len(tagged) == 0 {
 		return nil, err
 	}
@@ -67,5 +67,5 @@ func (c *Collector) findOrphans(ctx context.Context, depot catalog.Depot, epochs
 	}
 	view := c.catalog.OpenLocalView()
 	defer view.Close()
-	return view.FindOrphans(depot.Number, epochs, tagged)
+	return view.FindOrphans(depot.Number, tags, tagged)
 }

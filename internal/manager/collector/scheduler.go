@@ -25,23 +25,21 @@ type freeJob struct {
 	plannedAt catalog.Revision
 }
 
-type (
-	listDepotsFunc func(*catalog.View) ([]catalog.DepotNumber, error)
-	planJobFunc    func(*catalog.View, catalog.DepotNumber) (freeJob, error)
-)
-
 // freeScheduler drains one of the catalog's queues with one worker per depot, so that a
 // stalled depot delays no other.
 type freeScheduler struct {
 	*Collector
-	listDepots listDepotsFunc
-	planJob    planJobFunc
+	listDepots func(*catalog.View) ([]catalog.DepotNumber, error)
+	planJob    func(*catalog.View, catalog.DepotNumber) (freeJob, error)
 	jobs       map[catalog.DepotNumber]freeJob
 	workers    sync.WaitGroup
 }
 
-func newFreeScheduler(collector *Collector, listDepots listDepotsFunc, planJob planJobFunc) *freeScheduler {
-	return &freeScheduler{Collector: collector, listDepots: listDepots, planJob: planJob, jobs: map[catalog.DepotNumber]freeJob{}}
+// run frees the allocations of one queue until ctx ends.
+func (s *freeScheduler) run(ctx context.Context, name string) {
+	s.jobs = map[catalog.DepotNumber]freeJob{}
+	s.repeatPass(ctx, name, s.runPass)
+	s.workers.Wait()
 }
 
 func (s *freeScheduler) runPass(ctx context.Context, view *catalog.View) error {
@@ -50,42 +48,29 @@ func (s *freeScheduler) runPass(ctx context.Context, view *catalog.View) error {
 		return err
 	}
 	for _, number := range depots {
-		if _, running := s.jobs[number]; !running {
-			if err := s.startJob(ctx, view, number); err != nil {
-				return err
-			}
+		if _, isRunning := s.jobs[number]; isRunning {
+			continue
 		}
+		job, err := s.planJob(view, number)
+		if err != nil {
+			return err
+		}
+		job.done, job.plannedAt = make(chan struct{}), view.Revision()
+		s.jobs[number] = job
+		s.workers.Go(func() { s.runJob(ctx, number, job) })
 	}
 	return s.dequeueFinishedJobs(ctx)
 }
 
-func (s *freeScheduler) startJob(ctx context.Context, view *catalog.View, number catalog.DepotNumber) error {
-	job, err := s.planJob(view, number)
-	if err != nil {
-		return err
-	}
-	job.done, job.plannedAt = make(chan struct{}), view.Revision()
-	s.jobs[number] = job
-	s.workers.Go(func() {
-		if s.runJob(ctx, number, job) {
-			close(job.done)
-		}
-	})
-	return nil
-}
-
-// runJob retries until the depot has freed the allocations, or their
-// leases, which nobody renews, must have ended. It returns false if ctx ends first.
-func (s *freeScheduler) runJob(ctx context.Context, number catalog.DepotNumber, job freeJob) bool {
-	start := time.Now()
-	for retryCount := 0; ; retryCount++ {
-		if s.attemptJob(ctx, number, job, start) {
-			return true
-		}
+// runJob retries until the depot has freed the allocations, or their leases, which nobody
+// renews, must have ended. It then closes job.done, unless ctx has ended first.
+func (s *freeScheduler) runJob(ctx context.Context, number catalog.DepotNumber, job freeJob) {
+	for retryCount, start := 0, time.Now(); !s.attemptJob(ctx, number, job, start); retryCount++ {
 		if wait.Sleep(ctx, wait.ComputeBackoff(passInterval, retryCount, maxRetryDelay)) != nil {
-			return false
+			return
 		}
 	}
+	close(job.done)
 }
 
 // attemptJob reports whether job has ended. A restored or recovered catalog may list its allocations

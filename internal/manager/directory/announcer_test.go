@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -45,7 +46,7 @@ func TestSenderAcceptsAnnouncedManagerThatStoppedOnesOmitted(t *testing.T) {
 	announcements, replies := make(chan []string), make(chan struct{}, 1000)
 	sender := Sender{
 		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "depot", "site-02")},
-		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return Status{MaxLease: time.Hour} },
+		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() *pb.HeartbeatRequest { return &pb.HeartbeatRequest{MaxLeaseNanos: int64(time.Hour)} },
 		Managers: addresses[:2], Announcements: announcements, Logger: testLogger,
 		OnManagersChanged: func([]string) {}, OnRevocations: func([]string) {}, OnEpoch: func(uint64) { replies <- struct{}{} },
 	}

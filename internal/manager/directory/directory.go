@@ -29,7 +29,7 @@ const (
 	// heartbeatGracePeriod is added to 1.25 intervals and the delay allowance to give the silence timeout.
 	heartbeatGracePeriod = 3 * time.Second
 	silenceTick          = 250 * time.Millisecond
-	// The interval falls by at most this much in one tick, so that no request that is already held outlasts the silence timeout.
+	// The interval falls by at most this much in one tick, so that no reply that is already delayed outlasts the silence timeout.
 	maxIntervalDecrease = silenceTick / 5
 	// forgetTimeout is the least silence after which a depot's record is deleted.
 	forgetTimeout = 24 * time.Hour
@@ -41,19 +41,14 @@ const (
 
 type record struct {
 	Entry
-	incarnation    uint64
-	uptime         time.Duration // in the last heartbeat
-	heardAt        time.Duration // in Directory.listeningTime
-	renewalFailing bool
-	isPortClosed   bool
-	isPortFiltered bool
-	isUnreadable   bool
-	// isReportedUnreadable is the isUnreadable of another manager.
-	isReportedUnreadable bool
-	reportedFreeBytes    int64 // before shareDiskSpace
-	outages              outageHistory
-	heartbeatAt          time.Duration // in Directory.listeningTime
-	firstLateGrantAt     time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
+	incarnation       uint64
+	uptime            time.Duration // in the last heartbeat
+	heardAt           time.Duration // in Directory.listeningTime
+	blockers          [blockerCount]bool
+	reportedFreeBytes int64 // before shareDiskSpace
+	outages           outageHistory
+	heartbeatAt       time.Duration // in Directory.listeningTime
+	firstLateGrantAt  time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
 	// receivedAt is heartbeatAt in real time.
 	receivedAt time.Time
 	// repliedAt is when the last direct heartbeat was or will be answered. The depot then sends the next.
@@ -107,7 +102,7 @@ func (d *Directory) getEntry(id exnode.DepotID) Entry {
 	if record, found := d.records[id]; found {
 		entry := record.Entry
 		if entry.IsOffline() && d.isHeard(record) {
-			entry.blocker = record.getBlocker()
+			entry.blocker = record.describeBlocker()
 		}
 		return entry
 	}
@@ -162,7 +157,8 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		return
 	}
 	record := d.ensureRecord(id)
-	isBlocked := record.HasStalledRead || record.IsMostlyStopped || record.isUnreadable || record.isReportedUnreadable || record.isPortFiltered
+	isBlocked := record.HasStalledRead || record.IsMostlyStopped ||
+		record.blockers[BlockerUnreadable] || record.blockers[BlockerReportedUnreadable] || record.blockers[BlockerPortFiltered]
 	if grantedAt.After(record.LastGrantAt) && !isBlocked {
 		record.LastGrantAt = grantedAt
 		if !d.acceptGrantAsHeartbeat(record) {
@@ -170,7 +166,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		}
 		record.heardAt = max(record.heardAt, d.listeningTime-age)
 		if grantedAt.After(record.OfflineSince) {
-			record.isPortClosed = false
+			record.blockers[BlockerPortClosed] = false
 			d.markOnline(id)
 		}
 	}
@@ -187,17 +183,6 @@ func (d *Directory) acceptGrantAsHeartbeat(record *record) bool {
 		record.firstLateGrantAt = d.listeningTime
 	}
 	return d.listeningTime-record.firstLateGrantAt <= d.getSilenceTimeout()
-}
-
-// SetRenewalFailing keeps a depot offline, despite its heartbeats, while no
-// manager can renew its leases, so that repair starts before they end.
-func (d *Directory) SetRenewalFailing(id exnode.DepotID, failing bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.ensureRecord(id).renewalFailing = failing
-	if failing {
-		d.markOffline(id, reasonRenewalFailing)
-	}
 }
 
 // Run marks silent depots offline until ctx ends.
@@ -224,14 +209,14 @@ func (d *Directory) advanceTick() {
 			activeCount++
 		}
 		switch {
-		case record.IsOffline() && (record.HeartbeatCount > 0 || record.getBlocker() == "") && silence > max(record.MaxLease, forgetTimeout):
+		case record.IsOffline() && (record.HeartbeatCount > 0 || record.describeBlocker() == "") && silence > max(record.MaxLease, forgetTimeout):
 			delete(d.records, id) // its leases have ended, and getEntry reports an unknown depot as offline
 		case record.IsOffline():
 		case d.IsRevoked(record.NodeName):
 			d.markOffline(id, "it is revoked")
 		case d.listeningTime-record.heardAt > d.getSilenceTimeout():
 			d.markOffline(id, "heartbeat timeout")
-		case record.renewalFailing && time.Since(record.LastGrantAt) > d.getSilenceTimeout():
+		case record.blockers[BlockerRenewalFailing] && time.Since(record.LastGrantAt) > d.getSilenceTimeout():
 			d.markOffline(id, reasonRenewalFailing)
 		}
 	}

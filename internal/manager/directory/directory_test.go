@@ -139,11 +139,11 @@ func TestManagersReleaseADepotsHeartbeatsTogetherOncePerInterval(t *testing.T) {
 	for range 1000 {
 		depot, now := exnode.DepotID{byte(random.Uint32())}, time.Unix(0, random.Int64())
 		interval := minHeartbeatInterval + time.Duration(random.IntN(900))*intervalPerDepot
-		holdTime := computeHoldTime(depot, interval, now)
-		require.Positive(t, holdTime)
-		require.LessOrEqual(t, holdTime, interval)
-		require.Equal(t, holdTime-holdTime/2, computeHoldTime(depot, interval, now.Add(holdTime/2)))
-		require.Equal(t, interval, computeHoldTime(depot, interval, now.Add(holdTime)))
+		replyDelay := computeReplyDelay(depot, interval, now)
+		require.Positive(t, replyDelay)
+		require.LessOrEqual(t, replyDelay, interval)
+		require.Equal(t, replyDelay-replyDelay/2, computeReplyDelay(depot, interval, now.Add(replyDelay/2)))
+		require.Equal(t, interval, computeReplyDelay(depot, interval, now.Add(replyDelay)))
 	}
 }
 

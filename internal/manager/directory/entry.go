@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -17,7 +16,7 @@ type Status struct {
 	MaxLease        time.Duration // L
 	ActiveTransfers int
 	LinkRate        int64  // bytes per second; zero if unknown
-	Version         string // of its program; empty if that is too old to report one
+	Version         string // of its program
 	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
 	DamagedAllocations int64
 	LastDamageAt       time.Time
@@ -31,12 +30,12 @@ type Status struct {
 	ReclaimableBytes int64
 	// HasStalledRead means that a read of its disk does not return. That keeps the depot offline.
 	HasStalledRead bool
-	// IsMostlyStopped keeps it offline too; see stopMonitor. The [Sender] sets it.
+	// IsMostlyStopped keeps it offline too; see stopMonitor.
 	IsMostlyStopped bool
 	// FileSystemID is equal for the depots on one file system, or zero if unknown. FileSystemFreeBytes is its free space beyond the reserve.
 	FileSystemID        uint64
 	FileSystemFreeBytes int64
-	// Epoch is the highest catalog epoch that the depot's process has heard of, first at EpochHeardAt. The [Sender] sets both.
+	// Epoch is the highest catalog epoch that the depot's process has heard of, first at EpochHeardAt.
 	Epoch        uint64
 	EpochHeardAt time.Time
 }
@@ -49,10 +48,9 @@ func (s Status) GetLastDamageAge() time.Duration {
 	return time.Since(s.LastDamageAt)
 }
 
-// CanStoreNothing reports whether the depot would have no free space even if it were emptied, as after
-// a failed test write. listedBytes stands in for UsedBytes if that is zero.
-func (s Status) CanStoreNothing(listedBytes int64) bool {
-	return s.CapacityBytes > 0 && s.FreeBytes == 0 && s.DeficitBytes >= cmp.Or(s.UsedBytes, listedBytes)
+// CanStoreNothing reports whether the depot would have no free space even if it were emptied, as after a failed test write.
+func (s Status) CanStoreNothing() bool {
+	return s.CapacityBytes > 0 && s.FreeBytes == 0 && s.DeficitBytes >= s.UsedBytes
 }
 
 // IsOverQuota reports whether the depot takes no data although it and its file system have space, as at a quota or without inodes.

@@ -18,14 +18,14 @@ type heartbeat struct {
 	incarnation uint64
 	uptime      time.Duration
 	// direct is the request itself, unless another manager has relayed it.
-	direct *pb.HeartbeatRequest
-	isHeld bool // the reply waits until the next heartbeat is due
+	direct         *pb.HeartbeatRequest
+	isReplyDelayed bool // the reply waits until the next heartbeat is due
 }
 
 // receipt says what to do with the request of a heartbeat.
 type receipt struct {
-	number   uint64
-	holdTime time.Duration
+	number     uint64
+	replyDelay time.Duration
 	// A connection that closes before exitDeadline shows that the depot has exited. Later, a live one may have timed out.
 	exitDeadline time.Time
 }
@@ -36,21 +36,21 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
 	var result receipt
-	if beat.isHeld {
-		result.holdTime = computeHoldTime(beat.depot.ID, d.heartbeatInterval, clock.Wall())
+	if beat.isReplyDelayed {
+		result.replyDelay = computeReplyDelay(beat.depot.ID, d.heartbeatInterval, clock.Wall())
 	}
 	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
 		if record.isRelayed && beat.direct != nil { // its status is outdated, but the connection works
 			record.isRelayed = false
-			d.recordDirectHeartbeat(record, beat, result.holdTime)
+			d.recordDirectHeartbeat(record, beat, result.replyDelay)
 		}
 		return result, nil
 	}
 	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
-	if (record.Online || d.isHeard(record) && !record.isPortClosed) && record.Address != beat.depot.Address && d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+	if (record.Online || d.isHeard(record) && !record.blockers[BlockerPortClosed]) && record.Address != beat.depot.Address && d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
 		return result, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
 	}
-	if (!record.Online && record.getBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
+	if (!record.Online && record.describeBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
 	if seconds := (beat.uptime - record.uptime).Seconds(); record.incarnation == beat.incarnation && seconds > 0 {
@@ -64,25 +64,25 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	record.HeartbeatCount++
 	result.number, record.isRelayed = record.HeartbeatCount, beat.direct == nil
 	if !record.isRelayed {
-		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.holdTime).Add(d.heartbeatInterval + heartbeatGracePeriod/2)
+		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.replyDelay).Add(d.heartbeatInterval + heartbeatGracePeriod/2)
 	}
 	record.heartbeatAt, record.receivedAt, record.uptime = d.listeningTime, time.Now(), beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
 	record.LastHealthyAt = time.Time{}
-	if record.getBlocker() == "" {
+	if record.describeBlocker() == "" {
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
 	} else if record.HasStalledRead || record.IsMostlyStopped {
-		d.markOffline(beat.depot.ID, record.getBlocker())
+		d.markOffline(beat.depot.ID, record.describeBlocker())
 	}
 	d.shareDiskSpace(record)
 	return result, nil
 }
 
 // recordDirectHeartbeat measures the heartbeat's delay, and returns the earliest time at which it was sent.
-func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, holdTime time.Duration) (sentAt time.Time) {
+func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, replyDelay time.Duration) (sentAt time.Time) {
 	now := time.Now()
 	var delay time.Duration
 	if record.incarnation == beat.incarnation && record.directBeat != nil {
@@ -91,7 +91,7 @@ func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, holdTi
 	if d.listeningTime-record.directBeatAt <= d.getSilenceTimeout() && !beat.status.IsMostlyStopped { // a longer silence was an outage
 		d.recordDelay(delay)
 	}
-	record.directBeat, record.directBeatAt, record.repliedAt = beat.direct, d.listeningTime, now.Add(holdTime)
+	record.directBeat, record.directBeatAt, record.repliedAt = beat.direct, d.listeningTime, now.Add(replyDelay)
 	return now.Add(-delay)
 }
 

@@ -3,6 +3,8 @@ package directory
 import (
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,66 +19,59 @@ func (e Entry) DescribeProblem(minLease time.Duration) string {
 	return e.blocker
 }
 
-// getBlocker returns what keeps the depot offline despite its heartbeats, or "".
-func (r *record) getBlocker() string {
+// Blocker is a finding of the managers that keeps a depot offline despite its heartbeats.
+type Blocker int
+
+// A grant ends BlockerPortClosed, and overrules BlockerRenewalFailing for one silence timeout. It has no effect on the others.
+const (
+	BlockerPortClosed         Blocker = iota // no manager can connect to the depot
+	BlockerPortFiltered                      // only established connections to it work
+	BlockerUnreadable                        // this manager can load no block from it
+	BlockerReportedUnreadable                // another manager's ListUnreadable has it
+	BlockerRenewalFailing                    // no manager can renew its leases, so repair must start before they end
+	blockerCount
+)
+
+// describeBlocker returns what keeps the depot offline despite its heartbeats, or "".
+func (r *record) describeBlocker() string {
 	switch {
-	case r.isPortClosed:
+	case r.blockers[BlockerPortClosed]:
 		return fmt.Sprintf("no manager can connect to %s; open the port, or correct --address", r.Address)
-	case r.isPortFiltered:
+	case r.blockers[BlockerPortFiltered]:
 		return fmt.Sprintf("no manager can open a new connection to %s; open the port in the firewall", r.Address)
 	case r.HasStalledRead:
 		return reasonStalledRead
 	case r.IsMostlyStopped:
 		return reasonMostlyStopped
-	case r.isUnreadable || r.isReportedUnreadable:
+	case r.blockers[BlockerUnreadable] || r.blockers[BlockerReportedUnreadable]:
 		return "the leading manager receives no data from it; check the firewall and the path MTU"
-	case r.renewalFailing:
+	case r.blockers[BlockerRenewalFailing]:
 		return reasonRenewalFailing
 	default:
 		return ""
 	}
 }
 
-// SetPortClosed keeps a depot offline, despite its heartbeats, while no manager can connect to it.
-func (d *Directory) SetPortClosed(id exnode.DepotID, isClosed bool) {
-	d.updateBlocker(id, isClosed, func(record *record) { record.isPortClosed = isClosed })
+// SetBlocker starts or ends one of a depot's blockers.
+func (d *Directory) SetBlocker(id exnode.DepotID, blocker Blocker, isBlocked bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := d.ensureRecord(id)
+	if record.blockers[blocker] = isBlocked; isBlocked {
+		d.markOffline(id, record.describeBlocker())
+	}
 }
 
-// SetPortFiltered keeps a depot offline, despite its heartbeats and grants, while only established connections to it work.
-func (d *Directory) SetPortFiltered(id exnode.DepotID, isFiltered bool) {
-	d.updateBlocker(id, isFiltered, func(record *record) { record.isPortFiltered = isFiltered })
-}
-
-// SetUnreadable keeps a depot offline, despite its heartbeats and grants, while this manager can load no block from it.
-func (d *Directory) SetUnreadable(id exnode.DepotID, isUnreadable bool) {
-	d.updateBlocker(id, isUnreadable, func(record *record) { record.isUnreadable = isUnreadable })
-}
-
-// ListUnreadable returns the depots that [Directory.SetUnreadable] keeps offline.
+// ListUnreadable returns the depots that have BlockerUnreadable.
 func (d *Directory) ListUnreadable() (ids []exnode.DepotID) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for id, record := range d.records {
-		if record.isUnreadable {
+		if record.blockers[BlockerUnreadable] {
 			ids = append(ids, id)
 		}
 	}
 	return ids
-}
-
-// SetReportedUnreadable keeps a depot offline while another manager's [Directory.ListUnreadable] has it.
-func (d *Directory) SetReportedUnreadable(id exnode.DepotID, isUnreadable bool) {
-	d.updateBlocker(id, isUnreadable, func(record *record) { record.isReportedUnreadable = isUnreadable })
-}
-
-func (d *Directory) updateBlocker(id exnode.DepotID, isBlocked bool, update func(*record)) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	record := d.ensureRecord(id)
-	update(record)
-	if isBlocked {
-		d.markOffline(id, record.getBlocker())
-	}
 }
 
 // problemLog writes what the managers say about a depot to its own log, once for each change.
@@ -88,21 +83,13 @@ type problemLog struct {
 func (l *problemLog) recordReply(logger *slog.Logger, manager, problem string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if problem == "" {
-		if l.problems[manager] != "" {
-			delete(l.problems, manager)
-			if len(l.problems) == 0 {
-				logger.Info("this depot is usable again")
-			}
-		}
-		return
+	previous := slices.Collect(maps.Values(l.problems))
+	if delete(l.problems, manager); problem != "" {
+		l.problems[manager] = problem
 	}
-	isKnown := false
-	for _, known := range l.problems {
-		isKnown = isKnown || known == problem
-	}
-	l.problems[manager] = problem
-	if !isKnown {
+	if problem != "" && !slices.Contains(previous, problem) {
 		logger.Error("this depot is unusable", "reason", problem, "manager", manager)
+	} else if len(previous) > 0 && len(l.problems) == 0 {
+		logger.Info("this depot is usable again")
 	}
 }

@@ -32,10 +32,11 @@ const (
 
 // Sender sends one depot's heartbeats to every manager. All fields but Announcements, OnEpoch, OnLiveEpoch and Links are required.
 type Sender struct {
-	Dialer    transport.Dialer
-	Secret    exnode.DepotSecret
-	Address   string // at which others reach the depot
-	GetStatus func() Status
+	Dialer  transport.Dialer
+	Secret  exnode.DepotSecret
+	Address string // at which others reach the depot
+	// GetStatus returns a new request with the figures of the depot itself. The Sender adds the other fields.
+	GetStatus func() *pb.HeartbeatRequest
 	// Managers are the addresses to start with. Replies add the others.
 	Managers []string
 	// Announcements delivers the lists that an [Announcer] has sent.
@@ -78,8 +79,7 @@ type senderSession struct {
 
 	workers sync.WaitGroup
 	cancels map[string]context.CancelFunc // by manager address
-	lists   map[string][]string           // the manager list that each answering manager last sent
-	epochs  map[string]uint64             // the epoch of the same reply
+	replies map[string]*pb.ClusterInfo    // the last of each manager, or nil if it does not answer
 }
 
 // Run sends heartbeats until ctx ends. It retries an unreachable manager forever.
@@ -92,8 +92,7 @@ func (s Sender) Run(ctx context.Context) {
 		updates:     make(chan clusterUpdate),
 		problems:    problemLog{problems: make(map[string]string)},
 		cancels:     make(map[string]context.CancelFunc),
-		lists:       make(map[string][]string),
-		epochs:      make(map[string]uint64),
+		replies:     make(map[string]*pb.ClusterInfo),
 	}
 	defer session.client.CloseIdleConnections()
 	defer session.workers.Wait()
@@ -117,7 +116,7 @@ func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 		s.revoked.Add(names...)
 	}
 	if s.cancels[update.manager] != nil {
-		s.lists[update.manager], s.epochs[update.manager] = update.cluster.GetManagerAddresses(), update.cluster.GetEpoch()
+		s.replies[update.manager] = update.cluster
 	}
 	s.updateManagers(ctx)
 	if update.cluster != nil && s.OnEpoch != nil {
@@ -126,9 +125,12 @@ func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
 }
 
 func (s *senderSession) updateManagers(ctx context.Context, announced ...string) {
-	// The managers of a replaced catalog must not outvote those of its successor.
-	lists, liveEpoch := maps.Clone(s.lists), s.findLiveEpoch()
-	maps.DeleteFunc(lists, func(manager string, _ []string) bool { return s.epochs[manager] < liveEpoch })
+	lists, liveEpoch := map[string][]string{}, s.findLiveEpoch()
+	for manager, reply := range s.replies {
+		if reply.GetEpoch() == liveEpoch { // the managers of a replaced catalog must not outvote those of its successor
+			lists[manager] = reply.GetManagerAddresses()
+		}
+	}
 	managers := mergeManagerLists(s.Managers, lists, announced...)
 	if !slices.Equal(managers, s.Managers) {
 		s.setManagers(ctx, managers)
@@ -139,8 +141,11 @@ func (s *senderSession) updateManagers(ctx context.Context, announced ...string)
 	}
 }
 
-func (s *senderSession) findLiveEpoch() uint64 {
-	return slices.Max(append(slices.Collect(maps.Values(s.epochs)), 0))
+func (s *senderSession) findLiveEpoch() (epoch uint64) {
+	for _, reply := range s.replies {
+		epoch = max(epoch, reply.GetEpoch())
+	}
+	return epoch
 }
 
 // mergeManagerLists returns, in order, every address that is in current, announced or
@@ -166,8 +171,7 @@ func (s *senderSession) setManagers(ctx context.Context, managers []string) {
 		if !slices.Contains(managers, address) {
 			cancel()
 			delete(s.cancels, address)
-			delete(s.lists, address)
-			delete(s.epochs, address)
+			delete(s.replies, address)
 		}
 	}
 	for _, address := range managers {
@@ -179,7 +183,7 @@ func (s *senderSession) setManagers(ctx context.Context, managers []string) {
 	}
 }
 
-// sendHeartbeats needs no timer while it succeeds: the manager paces it by holding each request.
+// sendHeartbeats needs no timer while it succeeds: the manager paces it by delaying each reply.
 func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	client := pbconnect.NewDirectoryServiceClient(s.client, "https://"+manager,
 		connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
@@ -188,11 +192,7 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	for ctx.Err() == nil {
 		sentAt := time.Now()
 		requestCtx, cancel := context.WithTimeout(ctx, timeout)
-		request := s.buildRequest(clusterDigest)
-		if s.Links != nil {
-			request.UsedLinks = s.Links.ListUsedLinks()
-		}
-		response, err := client.Heartbeat(requestCtx, request)
+		response, err := client.Heartbeat(requestCtx, s.buildRequest(clusterDigest))
 		cancel()
 		if err != nil {
 			if failureCount == 0 && ctx.Err() == nil {
@@ -233,42 +233,19 @@ func (s *senderSession) recordEpoch(epoch uint64) {
 	}
 }
 
-func (s *senderSession) getEpochAge() (epoch uint64, age time.Duration) {
+func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
+	request := s.GetStatus()
+	request.DepotSecret, request.Address = s.Secret[:], s.Address
+	request.Incarnation, request.UptimeNanos = s.incarnation, int64(time.Since(s.startedAt))
+	request.ClusterDigest, request.IsMostlyStopped = clusterDigest, s.stops.isMostlyStopped.Load()
+	_, request.RevokedNamesDigest = s.revoked.GetLog()
+	if s.Links != nil {
+		request.UsedLinks = s.Links.ListUsedLinks()
+	}
 	s.epochMutex.Lock()
 	defer s.epochMutex.Unlock()
-	if s.highestEpoch == 0 {
-		return 0, 0
+	if request.Epoch = s.highestEpoch; s.highestEpoch > 0 {
+		request.EpochAgeNanos = int64(time.Since(s.epochHeardAt))
 	}
-	return s.highestEpoch, time.Since(s.epochHeardAt)
-}
-
-func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
-	status := s.GetStatus()
-	epoch, epochAge := s.getEpochAge()
-	_, revokedDigest := s.revoked.GetLog()
-	return &pb.HeartbeatRequest{
-		DepotSecret:        s.Secret[:],
-		Address:            s.Address,
-		Incarnation:        s.incarnation,
-		UptimeNanos:        int64(time.Since(s.startedAt)),
-		CapacityBytes:      status.CapacityBytes,
-		UsedBytes:          status.UsedBytes,
-		FreeBytes:          status.FreeBytes,
-		AllocationCount:    status.AllocationCount,
-		MaxLeaseNanos:      int64(status.MaxLease),
-		ActiveTransfers:    uint32(status.ActiveTransfers),
-		LinkRate:           status.LinkRate,
-		Version:            status.Version,
-		ClusterDigest:      clusterDigest,
-		DamagedAllocations: status.DamagedAllocations,
-		LastDamageAgeNanos: int64(status.GetLastDamageAge()),
-		Cache:              status.Cache,
-		InboundBytes:       status.InboundBytes,
-		OutboundBytes:      status.OutboundBytes,
-		DeficitBytes:       status.DeficitBytes,
-		HasStalledRead:     status.HasStalledRead,
-
-		ReclaimableBytes: status.ReclaimableBytes, FileSystemId: status.FileSystemID, FileSystemFreeBytes: status.FileSystemFreeBytes,
-		Epoch: epoch, EpochAgeNanos: int64(epochAge), RevokedNamesDigest: revokedDigest, IsMostlyStopped: s.stops.isMostlyStopped.Load(),
-	}
+	return request
 }

@@ -59,7 +59,11 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 	managerLists := make(chan []string, 1)
 	sender := Sender{
 		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "depot", "site-02")},
-		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return status },
+		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() *pb.HeartbeatRequest {
+			return &pb.HeartbeatRequest{
+				CapacityBytes: 10, UsedBytes: 5, FreeBytes: 4, AllocationCount: 3, MaxLeaseNanos: int64(time.Hour), ActiveTransfers: 2,
+			}
+		},
 		Managers:          addresses[:1],
 		OnManagersChanged: func(managers []string) { managerLists <- managers },
 		OnRevocations:     func(names []string) { revocations.Add(names...) },
@@ -81,7 +85,7 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 
 func TestHeartbeatCarriesTheAgeOfTheHighestEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		session := &senderSession{Sender: Sender{Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return Status{MaxLease: time.Hour} }}}
+		session := &senderSession{Sender: Sender{Secret: testSecret, Address: "depot.example:7101", GetStatus: func() *pb.HeartbeatRequest { return &pb.HeartbeatRequest{MaxLeaseNanos: int64(time.Hour)} }}}
 		session.recordEpoch(1)
 		time.Sleep(time.Minute)
 		heardAt := time.Now()

@@ -33,7 +33,7 @@ type Service struct {
 	GetMinLease func() time.Duration
 	// ExchangeLinkLimits, if set, takes the links that a depot uses, and returns its limits with the given validity.
 	ExchangeLinkLimits func(exnode.DepotID, []*pb.SiteLink, time.Duration) []*pb.LinkLimit
-	// Stopping is closed when the manager stops, which releases the held requests.
+	// Stopping is closed when the manager stops, which ends the delays of the replies.
 	Stopping <-chan struct{}
 
 	watches sync.Map // exnode.DepotID to the function that stops its latest watchConnection
@@ -41,7 +41,7 @@ type Service struct {
 
 var _ pbconnect.DirectoryServiceHandler = (*Service)(nil)
 
-// Heartbeat records a depot's status, and holds the request until the next
+// Heartbeat records a depot's status, and delays the reply until the next
 // heartbeat is due. A killed depot closes the connection, so it is noticed at
 // once however long the interval is.
 func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
@@ -53,19 +53,19 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 		return nil, err
 	}
 	cluster := s.describeCluster(request)
-	beat.direct, beat.isHeld = request, bytes.Equal(cluster.GetDigest(), request.GetClusterDigest())
+	beat.direct, beat.isReplyDelayed = request, bytes.Equal(cluster.GetDigest(), request.GetClusterDigest())
 	recorded, err := s.Directory.recordHeartbeat(beat)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
 	}
 	s.watchConnection(ctx, beat.depot.ID, recorded)
 	response := &pb.HeartbeatResponse{Problem: s.Directory.Get(beat.depot.ID).DescribeProblem(s.GetMinLease())}
-	if !beat.isHeld {
+	if !beat.isReplyDelayed {
 		response.Cluster = cluster
 		return response, nil
 	}
 	select {
-	case <-time.After(recorded.holdTime):
+	case <-time.After(recorded.replyDelay):
 		if s.ExchangeLinkLimits != nil {
 			validity := 2*s.Directory.GetHeartbeatInterval() + heartbeatGracePeriod
 			response.LinkLimits = s.ExchangeLinkLimits(beat.depot.ID, request.GetUsedLinks(), validity)
@@ -95,7 +95,9 @@ func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, rec
 	stop := new(func() bool)
 	*stop = context.AfterFunc(transport.GetConnectionContext(ctx), func() {
 		s.watches.CompareAndDelete(depot, stop)
-		if !s.isStopping() {
+		select {
+		case <-s.Stopping:
+		default:
 			s.Directory.recordDisconnect(depot, recorded)
 		}
 	})
@@ -104,19 +106,10 @@ func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, rec
 	}
 }
 
-func (s *Service) isStopping() bool {
-	select {
-	case <-s.Stopping:
-		return true
-	default:
-		return false
-	}
-}
-
-// computeHoldTime returns the time, at most interval, until a depot's next heartbeat
+// computeReplyDelay returns the time, at most interval, until a depot's next heartbeat
 // is due. Waking a process costs more than a heartbeat, so the depots are due in a few
 // groups, and at the same instant at all managers whose clocks agree.
-func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time) time.Duration {
+func computeReplyDelay(depot exnode.DepotID, interval time.Duration, now time.Time) time.Duration {
 	const groupCount = 8
 	phase := interval / groupCount * time.Duration(depot[0]%groupCount)
 	return now.Add(-phase).Truncate(interval).Add(phase + interval).Sub(now)

@@ -92,7 +92,7 @@ func (s *Service) readCheckPage(ctx context.Context, request *pb.CheckFilesReque
 		}
 		files = access.ScanFiles(root, string(request.GetCursor().GetPath()))
 	}
-	page.response.NextCursor, err = walkPage(view, files, request.GetCursor(), page)
+	page.response.NextCursor, page.response.Files, err = walkPage(view, files, request.GetCursor(), page.addExtent)
 	return page, err
 }
 
@@ -112,14 +112,7 @@ func (p *checkPage) scanContents(access *catalog.Access, request *pb.CheckFilesR
 	}
 }
 
-func (p *checkPage) visitFile(_ catalog.File, isResumed bool) (bool, error) {
-	if !isResumed {
-		p.response.Files++
-	}
-	return true, nil
-}
-
-func (p *checkPage) visitExtent(file *catalog.File, extent catalog.Extent) bool {
+func (p *checkPage) addExtent(file *catalog.File, extent catalog.Extent) bool {
 	if p.isFull {
 		return false
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -27,24 +26,14 @@ func (s *Service) SumSiteUsage(ctx context.Context, request *pb.SumSiteUsageRequ
 	if err != nil {
 		return nil, err
 	}
-	sum := siteUsageSum{s.config.Resolver, view, &pb.SumSiteUsageResponse{SiteBytes: map[string]int64{}}}
-	files := access.ScanReadableFiles(root, string(request.GetCursor().GetPath()), &sum.response.HasUnreadableEntries)
-	sum.response.NextCursor, err = walkPage(view, files, request.GetCursor(), sum)
-	return sum.response, err
-}
-
-type siteUsageSum struct {
-	resolver *renewal.Resolver
-	view     *catalog.View
-	response *pb.SumSiteUsageResponse
-}
-
-func (siteUsageSum) visitFile(catalog.File, bool) (bool, error) { return true, nil }
-
-func (s siteUsageSum) visitExtent(_ *catalog.File, extent catalog.Extent) bool {
-	s.response.Bytes += extent.Length
-	for _, site := range exnode.AssessHealth(s.resolver.ResolveStates(s.view, extent), 0).Sites {
-		s.response.SiteBytes[string(site)] += extent.Length
-	}
-	return true
+	response := &pb.SumSiteUsageResponse{SiteBytes: map[string]int64{}}
+	files := access.ScanReadableFiles(root, string(request.GetCursor().GetPath()), &response.HasUnreadableEntries)
+	response.NextCursor, _, err = walkPage(view, files, request.GetCursor(), func(_ *catalog.File, extent catalog.Extent) bool {
+		response.Bytes += extent.Length
+		for _, site := range exnode.AssessHealth(s.config.Resolver.ResolveStates(view, extent), 0).Sites {
+			response.SiteBytes[string(site)] += extent.Length
+		}
+		return true
+	})
+	return response, err
 }

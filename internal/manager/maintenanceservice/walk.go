@@ -8,45 +8,33 @@ import (
 // maxPageRows bounds the files and extents that one request reads.
 const maxPageRows = 16384
 
-// visitor receives the files and extents of one page.
-type visitor interface {
-	// visitFile is called before a file's extents, and may skip them. isResumed
-	// means that an earlier page has visited the file.
-	visitFile(file catalog.File, isResumed bool) (includeExtents bool, err error)
-	// visitExtent returns false to make the extent the first of the next page.
-	visitExtent(file *catalog.File, extent catalog.Extent) bool
-}
-
-// walkPage visits files, which must start at cursor, and their extents. It
-// returns the cursor of the next page, or nil after the last.
-func walkPage(view *catalog.View, files catalog.Scan[catalog.File], cursor *pb.ExtentCursor, page visitor) (*pb.ExtentCursor, error) {
+// walkPage visits the extents of files, which must start at cursor. visit returns false to make its extent the first of the next page.
+// walkPage returns the cursor of that page, or nil after the last, and the number of files that no earlier page has reached.
+func walkPage(view *catalog.View, files catalog.Scan[catalog.File], cursor *pb.ExtentCursor, visit func(*catalog.File, catalog.Extent) bool,
+) (_ *pb.ExtentCursor, fileCount int64, _ error) {
 	extents := view.NewExtentReader()
 	defer extents.Close()
 	rowCount := 0
 	for file, err := range files {
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		next := &pb.ExtentCursor{Path: []byte(file.Path), ContentId: uint64(file.ID)}
-		isResumed := next.GetContentId() == cursor.GetContentId()
-		if isResumed {
+		if next.GetContentId() == cursor.GetContentId() {
 			next.Offset = max(cursor.GetOffset(), 0)
+		} else {
+			fileCount++
 		}
-		includeExtents, err := page.visitFile(file, isResumed)
-		rowCount++
-		if err != nil || rowCount > maxPageRows {
-			return next, err
-		}
-		if !includeExtents {
-			continue
+		if rowCount++; rowCount > maxPageRows {
+			return next, fileCount, nil
 		}
 		for extent, err := range extents.ScanSavedExtents(file.Content, next.GetOffset()) {
 			rowCount++
-			if err != nil || rowCount > maxPageRows || !page.visitExtent(&file, extent) {
-				return next, err
+			if err != nil || rowCount > maxPageRows || !visit(&file, extent) {
+				return next, fileCount, err
 			}
 			next.Offset = extent.End()
 		}
 	}
-	return nil, nil
+	return nil, fileCount, nil
 }

@@ -164,7 +164,7 @@ func (w *Watcher) fetchUnreadable(ctx context.Context, previous []exnode.DepotID
 		}
 	}
 	for _, id := range slices.Concat(previous, unreadable) {
-		w.Directory.SetReportedUnreadable(id, slices.Contains(unreadable, id))
+		w.Directory.SetBlocker(id, directory.BlockerReportedUnreadable, slices.Contains(unreadable, id))
 	}
 	return unreadable
 }
@@ -221,8 +221,8 @@ func (w *Watcher) checkPorts(ctx context.Context) {
 		hasFailed := !slices.Contains(open, number) && w.Directory.IsHeard(id) && ctx.Err() == nil
 		w.updateLink(id, func(l *link) { l.recordCheck(slices.Contains(silent, number), hasFailed, interval) })
 		isBlocked, hasAnswered := w.getLink(id).failureCount >= closedPortFailureCount, slices.Contains(answered, number)
-		w.Directory.SetPortClosed(id, isBlocked && !hasAnswered)
-		w.Directory.SetPortFiltered(id, isBlocked && hasAnswered)
+		w.Directory.SetBlocker(id, directory.BlockerPortClosed, isBlocked && !hasAnswered)
+		w.Directory.SetBlocker(id, directory.BlockerPortFiltered, isBlocked && hasAnswered)
 	}
 }
 

@@ -112,12 +112,12 @@ func TestFollowerLearnsThatTheLeaderCannotReadADepot(t *testing.T) {
 	}
 	require.True(t, isOnlineAfterHeartbeat())
 
-	c.Resolver.Directory.SetUnreadable(id, true)
+	c.Resolver.Directory.SetBlocker(id, directory.BlockerUnreadable, true)
 	unreadable := watcher.fetchUnreadable(t.Context(), nil)
 	require.False(t, isOnlineAfterHeartbeat())
 	require.Empty(t, watcher.Directory.ListUnreadable(), "two managers must not keep each other's report alive")
 
-	c.Resolver.Directory.SetUnreadable(id, false)
+	c.Resolver.Directory.SetBlocker(id, directory.BlockerUnreadable, false)
 	require.Empty(t, watcher.fetchUnreadable(t.Context(), unreadable))
 	require.True(t, isOnlineAfterHeartbeat())
 }

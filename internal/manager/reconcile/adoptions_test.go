@@ -8,11 +8,8 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
-	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // holdFixture has a held catalog, and one extent at k = 3 whose last reachable replica is on depot 1. Depots 4 and 5 are empty.
@@ -117,15 +114,11 @@ func TestWaitForAdoptionIncludesTheOutageBeforeALeadership(t *testing.T) {
 
 // sendEpochHeartbeat applies change to a heartbeat of a depot that has heard of the catalog's epoch.
 func (f *holdFixture) sendEpochHeartbeat(number catalog.DepotNumber, change func(*pb.HeartbeatRequest)) {
-	depot := f.Depots[number]
-	status, secret := depot.GetStatus(), depot.GetSecret()
-	request := &pb.HeartbeatRequest{
-		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease), Epoch: 1,
+	f.EditHeartbeat = func(_ catalog.DepotNumber, request *pb.HeartbeatRequest) {
+		request.Epoch, request.UsedBytes = 1, 0
+		change(request)
 	}
-	change(request)
-	service := directory.Service{Directory: f.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
-	_, err := service.Heartbeat(transport.WithPeer(f.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), request)
-	require.NoError(f.t, err)
+	f.SendHeartbeat(number)
 }
 
 func (f *holdFixture) setSourceEpochAge(age time.Duration) {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// busyHoldTime bridges the gaps between a user's transfers, and between heartbeats.
-	busyHoldTime = 2 * time.Second
+	// busyDuration bridges the gaps between a user's transfers, and between heartbeats.
+	busyDuration = 2 * time.Second
 	// A site with over one user transfer for each depotsPerUserTransfer depots gets its copies above k one at a time.
 	depotsPerUserTransfer = 4
 	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
@@ -112,7 +112,7 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 	for site, transferCount := range userTransfers {
 		p.getLink(site).userTransferCount = transferCount
 		if transferCount > 0 {
-			p.getLink(site).busyUntil = now.Add(busyHoldTime)
+			p.getLink(site).busyUntil = now.Add(busyDuration)
 		}
 		if link := p.getLink(site); transferCount*depotsPerUserTransfer > link.onlineDepotCount {
 			link.heavilyUsedUntil = link.busyUntil

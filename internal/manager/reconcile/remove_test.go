@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -24,7 +25,9 @@ func (f *fixture) planRound(d *dispatcher) *round {
 func TestTrimKeepsItsSurplusIfASurvivorFailsAfterItsReread(t *testing.T) {
 	for name, fail := range map[string]func(*fixture){
 		"stopped but still online": func(f *fixture) { f.Depots[1].Stop() },
-		"offline but answering":    func(f *fixture) { f.Resolver.Directory.SetRenewalFailing(f.Depots[1].ID, true) },
+		"offline but answering": func(f *fixture) {
+			f.Resolver.Directory.SetBlocker(f.Depots[1].ID, directory.BlockerRenewalFailing, true)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 4)

@@ -93,14 +93,14 @@ func newReplacementItem(depots *catalog.DepotTable, extent catalog.Extent, slowD
 // chooseReplacementTarget prefers a site without any replica of extent, because the depots of a site may share the slow storage.
 func chooseReplacementTarget(pool *placement.Pool, depots *catalog.DepotTable, extent catalog.Extent, excludedSites []exnode.Site,
 ) (placement.Candidate, error) {
-	var holders []exnode.DepotID
+	var replicaDepots []exnode.DepotID
 	request := placement.Request{Count: 1, Length: extent.Length, ExcludedSites: excludedSites}
 	for _, replica := range extent.Replicas {
 		depot, _ := depots.Get(replica.Depot)
-		holders, request.ExcludedSites = append(holders, depot.ID), append(slices.Clip(request.ExcludedSites), depot.Site)
+		replicaDepots, request.ExcludedSites = append(replicaDepots, depot.ID), append(slices.Clip(request.ExcludedSites), depot.Site)
 	}
 	if !pool.CanChoose(request) {
-		request.ExcludedSites, request.IsUsable = excludedSites, func(id exnode.DepotID) bool { return !slices.Contains(holders, id) }
+		request.ExcludedSites, request.IsUsable = excludedSites, func(id exnode.DepotID) bool { return !slices.Contains(replicaDepots, id) }
 	}
 	chosen, err := pool.Choose(request)
 	if err != nil {

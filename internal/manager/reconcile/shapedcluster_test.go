@@ -141,11 +141,11 @@ func (c *shapedCluster) addDepots(site exnode.Site, count int, maxRate int64) (a
 			Dialer: dialer, Secret: server.GetSecret(), Address: started.Address,
 			Managers: []string{c.manager.Addr().String()}, Logger: logger,
 			OnManagersChanged: func([]string) {}, Links: server,
-			GetStatus: func() directory.Status {
+			GetStatus: func() *pb.HeartbeatRequest {
 				status := server.GetStatus()
-				return directory.Status{
-					CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLease: status.MaxLease,
-					ActiveTransfers: status.ActiveTransfers,
+				return &pb.HeartbeatRequest{
+					CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes,
+					MaxLeaseNanos: int64(status.MaxLease), ActiveTransfers: uint32(status.ActiveTransfers),
 				}
 			},
 		}

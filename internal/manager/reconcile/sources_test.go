@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -42,7 +43,7 @@ func TestLastReplicaIsCopiedFromARunningDepotThatIsKeptOffline(t *testing.T) {
 	f.StopDepot(3)
 	f.Resolver.Directory.ReportUnreachable(f.Depots[1].ID)
 	require.Empty(t, f.planRound(newDispatcher(f.reconciler)).copies)
-	f.Resolver.Directory.SetUnreadable(f.Depots[1].ID, true)
+	f.Resolver.Directory.SetBlocker(f.Depots[1].ID, directory.BlockerUnreadable, true)
 	require.Len(t, f.planRound(newDispatcher(f.reconciler)).copies, 1)
 
 	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/directory"
 )
 
 func TestSilentSourceOfLastResortGetsOneCopyAtATimeOutsideTheWindow(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/scratch", 2, 1)
-	f.Resolver.Directory.SetUnreadable(f.Depots[1].ID, true)
+	f.Resolver.Directory.SetBlocker(f.Depots[1].ID, directory.BlockerUnreadable, true)
 	d := newDispatcher(f.reconciler)
 	d.peers.get(f.Depots[1].ID).asSource.unansweredAt = time.Now()
 	var offsets []int64

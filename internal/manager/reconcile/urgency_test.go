@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/reconcile/plan"
 	"github.com/suvela/depotfs/internal/manager/renewal/lease"
 )
@@ -26,7 +27,7 @@ func TestRepairDeadlineCountsFromTheOldestOutageNotFromItsDetection(t *testing.T
 	// Depot 2 still sends heartbeats, but was last renewed two hours ago.
 	sweptAt := time.Now().Add(-2 * time.Hour)
 	f.Resolver.Leases.RecordSweep(f.Depots[2].ID, lease.Sweep{Revision: current.View.Revision(), StartedAt: sweptAt})
-	f.Resolver.Directory.SetRenewalFailing(f.Depots[2].ID, true)
+	f.Resolver.Directory.SetBlocker(f.Depots[2].ID, directory.BlockerRenewalFailing, true)
 	f.SendHeartbeat(2)
 	require.Equal(t, sweptAt.Add(3*time.Hour), getUrgency(current, extent, 2).deadline)
 }

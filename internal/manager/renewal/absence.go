@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -17,12 +16,6 @@ type replicaFailure struct {
 	catalog.IndexRow
 	state  exnode.ReplicaState
 	lapsed bool // it is absent because its lease ended
-}
-
-// absenceQueue holds the absent and corrupt replicas that the catalog has not recorded yet. A later
-// sweep replaces its depot's list, so the queue stays bounded without a quorum.
-type absenceQueue struct {
-	byDepot sync.Map // catalog.DepotNumber to *[]replicaFailure
 }
 
 // queueAbsences classifies and queues the failures that a sweep found, unless the catalog has them already.
@@ -51,7 +44,7 @@ func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, failur
 		}
 	}
 	if queued := slices.Concat(absent, corrupt); len(queued) > 0 {
-		r.absences.byDepot.Store(depot.Number, &queued)
+		r.absences.Store(depot.Number, &queued)
 	}
 	return nil
 }
@@ -59,14 +52,14 @@ func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, failur
 // proposeAbsences records the queued absences in the catalog. It runs apart
 // from the sweeps, because it is the only part of renewal that needs a quorum.
 func (r *Renewer) proposeAbsences(ctx context.Context) {
-	for depot, absences := range r.absences.byDepot.Range {
+	for depot, absences := range r.absences.Range {
 		for batch := range slices.Chunk(*absences.(*[]replicaFailure), catalog.BatchLimit) {
 			if err := r.proposeBatch(ctx, depot.(catalog.DepotNumber), batch); err != nil {
 				r.config.Logger.Debug("recording absent replicas failed", "depot_number", depot, "error", err)
 				return
 			}
 		}
-		r.absences.byDepot.CompareAndDelete(depot, absences)
+		r.absences.CompareAndDelete(depot, absences)
 	}
 }
 
@@ -78,30 +71,22 @@ func (r *Renewer) proposeBatch(ctx context.Context, number catalog.DepotNumber, 
 		return err
 	}
 	defer view.Close()
-	absences = slices.DeleteFunc(slices.Clone(absences), func(absent replicaFailure) bool {
-		_, extent, _, err := view.GetLiveExtent(absent.ExtentID)
-		return err == nil && extent.FindReplica(number, absent.Key) < 0
-	})
-	if len(absences) == 0 {
+	command := &pb.MarkReplicasCommand{}
+	for _, absent := range absences {
+		if _, extent, _, err := view.GetLiveExtent(absent.ExtentID); err != nil || extent.FindReplica(number, absent.Key) >= 0 {
+			command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
+				Replica: absent.EncodeReplicaReference(number, absent.Key), State: pbconv.EncodeReplicaState(absent.state), Lapsed: absent.lapsed,
+			})
+		}
+	}
+	if len(command.Marks) == 0 {
 		return nil
 	}
-	if _, err := r.config.Catalog.Propose(ctx, encodeAbsences(number, absences)); err != nil {
+	if _, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}}); err != nil {
 		return err
 	}
 	depot, _ := view.Depots().Get(number)
-	r.config.Logger.Warn("listed replicas are absent or corrupt", "depot", depot.ID, "replica_count", len(absences),
-		"lapsed", slices.ContainsFunc(absences, func(absent replicaFailure) bool { return absent.lapsed }))
+	r.config.Logger.Warn("listed replicas are absent or corrupt", "depot", depot.ID, "replica_count", len(command.Marks),
+		"lapsed", slices.ContainsFunc(command.Marks, (*pb.MarkReplicasCommand_Mark).GetLapsed))
 	return nil
-}
-
-func encodeAbsences(depot catalog.DepotNumber, absences []replicaFailure) *pb.Command {
-	command := &pb.MarkReplicasCommand{}
-	for _, absent := range absences {
-		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
-			Replica: absent.EncodeReplicaReference(depot, absent.Key),
-			State:   pbconv.EncodeReplicaState(absent.state),
-			Lapsed:  absent.lapsed,
-		})
-	}
-	return &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}}
 }

@@ -14,8 +14,8 @@ func AttachLeaseTable(leases *lease.Table, config catalog.StoreConfig) catalog.S
 	config.OnReplicasAdded = func(depots *catalog.DepotTable, replicas []catalog.Replica, confirmation *pb.Confirmation) {
 		deadlines := make(map[catalog.DepotNumber]time.Time, len(confirmation.GetDepots()))
 		for _, answer := range confirmation.GetDepots() {
-			deadline := decodeInstant(confirmation.GetClock(), time.Duration(answer.GetLeaseNanos()))
-			deadlines[catalog.DepotNumber(answer.GetNumber())] = leases.ToLocalTime(deadline)
+			deadline := leases.ToLocalTime(confirmation.GetClock(), time.Duration(answer.GetLeaseNanos()))
+			deadlines[catalog.DepotNumber(answer.GetNumber())] = deadline
 		}
 		keysByDepot := make(map[catalog.DepotNumber][]exnode.ManageKey, len(deadlines))
 		for _, replica := range replicas {
@@ -39,5 +39,5 @@ func AttachLeaseTable(leases *lease.Table, config catalog.StoreConfig) catalog.S
 func (r *Resolver) EncodeLease(depot catalog.DepotNumber, deadline time.Time) *pb.Confirmation {
 	now := time.Now()
 	answer := &pb.Confirmation_Depot{Number: uint32(depot), LeaseNanos: int64(deadline.Sub(now))}
-	return &pb.Confirmation{Depots: []*pb.Confirmation_Depot{answer}, Clock: EncodeInstant(r.Leases.ToInstant(now))}
+	return &pb.Confirmation{Depots: []*pb.Confirmation_Depot{answer}, Clock: r.Leases.ReadClock(now)}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
@@ -66,7 +67,8 @@ func (r *Resolver) awaitPeers(ctx context.Context, view *catalog.View, extents [
 		}
 	}
 	for startedAt := time.Now(); len(unconfirmed) > 0 && r.Gossip != nil && time.Since(startedAt) < peerWaitTimeout && ctx.Err() == nil; {
-		<-r.Gossip.requestPoll()
+		wait.Notify(r.Gossip.wake) // it starts a round of polls early
+		time.Sleep(minRoundInterval / 2)
 		unconfirmed = slices.DeleteFunc(unconfirmed, func(replica catalog.Replica) bool { return !r.needsLeaseQuery(view, replica) })
 	}
 	return unconfirmed

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/renewal/lease"
@@ -38,9 +37,7 @@ type Gossip struct {
 	config GossipConfig
 	wake   chan struct{}
 
-	mutex   sync.Mutex
-	cursors map[string]*pb.LeaseCursor // by peer name
-	polling map[string]bool            // by peer name
+	mutex sync.Mutex
 	// peerRevision is the highest catalog revision that a peer has reported.
 	peerRevision catalog.Revision
 
@@ -49,22 +46,22 @@ type Gossip struct {
 
 // NewGossip returns a Gossip. The caller must call Run.
 func NewGossip(config GossipConfig) *Gossip {
-	return &Gossip{
-		config:  config,
-		wake:    make(chan struct{}, 1),
-		cursors: make(map[string]*pb.LeaseCursor),
-		polling: make(map[string]bool),
-	}
+	return &Gossip{config: config, wake: make(chan struct{}, 1)}
 }
 
 // Run polls the peers until ctx ends. A slow peer delays no other.
 func (g *Gossip) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
+	var cursors, isPolling sync.Map // by peer name
 	for {
 		for _, peer := range g.config.ListPeers() {
-			if cursor, started := g.startPoll(peer.Name); started {
-				polls.Go(func() { g.finishPoll(peer.Name, g.pollPeer(ctx, peer, cursor)) })
+			if _, isBusy := isPolling.LoadOrStore(peer.Name, nil); !isBusy {
+				polls.Go(func() {
+					defer isPolling.Delete(peer.Name)
+					cursor, _ := cursors.LoadOrStore(peer.Name, &pb.LeaseCursor{})
+					cursors.Store(peer.Name, g.pollPeer(ctx, peer, cursor.(*pb.LeaseCursor)))
+				})
 			}
 		}
 		time.Sleep(minRoundInterval)
@@ -77,27 +74,6 @@ func (g *Gossip) Run(ctx context.Context) {
 	}
 }
 
-// requestPoll starts a round of polls early. The result fires when it is worth
-// checking the table again.
-func (g *Gossip) requestPoll() <-chan time.Time {
-	wait.Notify(g.wake)
-	return time.After(minRoundInterval / 2)
-}
-
-func (g *Gossip) startPoll(peer string) (cursor *pb.LeaseCursor, started bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	started = !g.polling[peer]
-	g.polling[peer] = true
-	return g.cursors[peer], started
-}
-
-func (g *Gossip) finishPoll(peer string, cursor *pb.LeaseCursor) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.polling[peer], g.cursors[peer] = false, cursor
-}
-
 // pollPeer merges the peer's observations after cursor, and returns the next cursor.
 func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb.LeaseCursor) *pb.LeaseCursor {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -107,7 +83,7 @@ func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb
 		sentAt := time.Now()
 		response, err := client.PollLeases(ctx, &pb.PollLeasesRequest{Cursor: cursor})
 		if clock := response.GetClock(); clock != nil {
-			g.config.Leases.ObserveClock(decodeInstant(clock, 0), sentAt)
+			g.config.Leases.ObserveClock(clock, sentAt)
 		}
 		if err == nil {
 			err = mergeObservations(g.config.Leases, response.GetObservations(), sentAt)

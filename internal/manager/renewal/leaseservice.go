@@ -34,7 +34,7 @@ func NewLeaseService(leases *lease.Table) *LeaseService {
 // PollLeases returns one page of the observations after the request's cursor.
 func (s *LeaseService) PollLeases(_ context.Context, request *pb.PollLeasesRequest) (*pb.PollLeasesResponse, error) {
 	response := &pb.PollLeasesResponse{Cursor: &pb.LeaseCursor{Incarnation: s.incarnation}, Revision: uint64(s.leases.GetRevision())}
-	response.UnrenewedDepotIds, response.Clock = s.leases.ListUnrenewedDepots(), EncodeInstant(s.leases.ToInstant(time.Now()))
+	response.UnrenewedDepotIds, response.Clock = *s.leases.UnrenewedDepots.Load(), s.leases.ReadClock(time.Now())
 	isFirstPoll := request.GetCursor().GetIncarnation() != s.incarnation
 	if !isFirstPoll {
 		response.Cursor.Sequence = request.GetCursor().GetSequence()
@@ -106,14 +106,4 @@ func decodeObservation(message *pb.LeaseObservation, sentAt time.Time) (lease.Ob
 		sweep.Absent = append(sweep.Absent, key)
 	}
 	return lease.Observation{Depot: depot, AfterRevision: (*exnode.Version)(message.AfterRevision), Sweep: sweep}, nil
-}
-
-// EncodeInstant returns the message for instant.
-func EncodeInstant(instant lease.Instant) *pb.ClockReading {
-	return &pb.ClockReading{ClockId: instant.ClockID, ElapsedNanos: int64(instant.Elapsed)}
-}
-
-// decodeInstant returns the instant that follows reading by delay.
-func decodeInstant(reading *pb.ClockReading, delay time.Duration) lease.Instant {
-	return lease.Instant{ClockID: reading.GetClockId(), Elapsed: time.Duration(reading.GetElapsedNanos()) + delay}
 }

@@ -53,9 +53,11 @@ type Config struct {
 
 // Renewer runs one manager's sweeps.
 type Renewer struct {
-	config   Config
-	metrics  *metrics
-	absences absenceQueue
+	config  Config
+	metrics *metrics
+	// absences maps a catalog.DepotNumber to the *[]replicaFailure that the catalog has not recorded yet.
+	// A later sweep replaces its depot's list, so they stay bounded without a quorum.
+	absences sync.Map
 	// scanSlots limits concurrent index scans. A slot is never held during a
 	// request, so stalled depots cannot use them up.
 	scanSlots *semaphore.Weighted
@@ -182,10 +184,9 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 			jitter:         state.jitter,
 		}
 		// The other managers need no turn at a depot that reports the failure of its own disk.
-		hasFailedDisk := entry.CanStoreNothing(view.GetDepotUsage(depot.Number).Bytes)
-		if overdue := state.failureCount > 0 && (hasFailedDisk || plan.isOverdue(now)); overdue != state.overdue {
+		if overdue := state.failureCount > 0 && (entry.CanStoreNothing() || plan.isOverdue(now)); overdue != state.overdue {
 			state.overdue = overdue
-			r.config.Resolver.Directory.SetRenewalFailing(depot.ID, overdue)
+			r.config.Resolver.Directory.SetBlocker(depot.ID, directory.BlockerRenewalFailing, overdue)
 		}
 		dueTime := plan.getDueTime()
 		if !state.inFlight && !now.Before(dueTime) && plan.mayAttempt(state.attemptedAt, state.failureCount, now) {
@@ -265,7 +266,7 @@ func (r *Renewer) deleteForgottenDepots() {
 	for id, state := range r.states {
 		if isForgotten(id) && !state.inFlight {
 			if delete(r.states, id); state.overdue {
-				r.config.Resolver.Directory.SetRenewalFailing(id, false)
+				r.config.Resolver.Directory.SetBlocker(id, directory.BlockerRenewalFailing, false)
 			}
 			r.sweepCursors.Delete(id)
 		}

@@ -120,15 +120,19 @@ func TestPartialSweepExtendsNoReportedLease(t *testing.T) {
 	})
 }
 
+// encodeMark returns the command that records state for a replica on depot 1.
+func encodeMark(row catalog.IndexRow, state pb.ReplicaState) *pb.Command {
+	marks := []*pb.MarkReplicasCommand_Mark{{Replica: row.EncodeReplicaReference(1, row.Key), State: state}}
+	return &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: &pb.MarkReplicasCommand{Marks: marks}}}
+}
+
 // Good copies were once written off together as suspect (Rucio issue 4170).
 func TestSuspectReplicasAreRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 1, 1)
 		for row, err := range s.managers[0].fixture.GetView().ScanDepotIndex(1, catalog.IndexRow{}) {
 			require.NoError(t, err)
-			command := encodeAbsences(1, []replicaFailure{{state: exnode.StateAbsent, IndexRow: row}})
-			command.GetMarkReplicas().GetMarks()[0].State = pb.ReplicaState_REPLICA_STATE_CORRUPT
-			s.applyCommand(command)
+			s.applyCommand(encodeMark(row, pb.ReplicaState_REPLICA_STATE_CORRUPT))
 		}
 		time.Sleep(3 * testMaxLease)
 		requireLeaseMargin(t, healthyMargin, s.depots...)
@@ -202,7 +206,7 @@ func TestOlderViewDoesNotUseASweepThatSkippedADelistedReplica(t *testing.T) {
 		getLease := func() time.Duration { return manager.resolver.ResolveExtent(view, extent).Replicas[0].LeaseRemaining }
 
 		initialLease := getLease()
-		s.applyCommand(encodeAbsences(1, []replicaFailure{{state: exnode.StateAbsent, IndexRow: rows[0]}}))
+		s.applyCommand(encodeMark(rows[0], pb.ReplicaState_REPLICA_STATE_ABSENT))
 		time.Sleep(testMaxLease / 3)
 		require.Equal(t, initialLease-testMaxLease/3, getLease())
 		time.Sleep(testMaxLease)

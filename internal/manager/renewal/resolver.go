@@ -64,7 +64,7 @@ func getLeaseStatus(leases *lease.Table, view *catalog.View, replica catalog.Rep
 
 // GetRemainingLease returns the least that is left of a lease that counts from start. It is zero if start's clock is unknown.
 func (r *Resolver) GetRemainingLease(start *pb.ClockReading, duration time.Duration) time.Duration {
-	return max(0, time.Until(r.Leases.ToLocalTime(decodeInstant(start, duration))))
+	return max(0, time.Until(r.Leases.ToLocalTime(start, duration)))
 }
 
 // ImproveDeadline returns the later of deadline and the known lease of a replica

@@ -75,6 +75,6 @@ func (r *Resolver) CheckDirectoryKnown(view *catalog.View) error {
 func (r *Resolver) AddsSpace(view *catalog.View, depot catalog.Depot) bool {
 	// A depot that could store nothing even if it were emptied, as with a failing disk, would be a site of size zero.
 	entry := r.Directory.Get(depot.ID)
-	isUnwritable := entry.CanStoreNothing(view.GetDepotUsage(depot.Number).Bytes)
-	return !entry.IsOffline() && !isUnwritable && !depot.Draining && placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
+	return !entry.IsOffline() && !entry.CanStoreNothing() && !depot.Draining &&
+		placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
 }

@@ -31,7 +31,7 @@ func (s *simulation) storeUnlistedFile(depot *simulatedDepot) (keys []exnode.Man
 	return keys, command
 }
 
-func TestCommitHeldByStoppedManagersKeepsItsLeases(t *testing.T) {
+func TestCommitKnownOnlyToStoppedManagersKeepsItsLeases(t *testing.T) {
 	for phase := range time.Duration(5) { // seconds between two passes
 		synctest.Test(t, func(t *testing.T) {
 			s := startSimulation(t, 3, 1)

@@ -37,10 +37,10 @@ func (r *Renewer) sweepAfter(ctx context.Context, depot catalog.Depot, cursor ca
 	defer view.Close()
 	sweep := lease.Sweep{Revision: view.Revision(), StartedAt: time.Now()}
 	var failures []replicaFailure
-	batch := newSweepBatch(view.GetDepotUsage(depot.Number).Replicas)
-	batch.rows = append(batch.rows, cursor) // readNext continues after the last row
-	for {
-		err := batch.readNext(view, depot.Number)
+	capacity := min(max(view.GetDepotUsage(depot.Number).Replicas, 0), sweepBatchSize) // a damaged catalog can have a negative count
+	batch := &sweepBatch{rows: make([]catalog.IndexRow, 0, capacity), keys: make([]exnode.ManageKey, 0, capacity)}
+	for lastRow := cursor; ; {
+		err := batch.readAfter(view, depot.Number, lastRow)
 		r.scanSlots.Release(1)
 		if err != nil {
 			return fmt.Errorf("scan the depot index: %w", err)
@@ -56,7 +56,8 @@ func (r *Renewer) sweepAfter(ctx context.Context, depot catalog.Depot, cursor ca
 		if len(batch.keys) < sweepBatchSize {
 			break
 		}
-		r.sweepCursors.Store(depot.ID, batch.rows[sweepBatchSize-1])
+		lastRow = batch.rows[sweepBatchSize-1]
+		r.sweepCursors.Store(depot.ID, lastRow)
 		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -119,17 +120,8 @@ type sweepBatch struct {
 	totalRowCount int64
 }
 
-func newSweepBatch(replicaCount int64) *sweepBatch {
-	capacity := min(max(replicaCount, 0), sweepBatchSize) // a damaged catalog can have a negative count
-	return &sweepBatch{rows: make([]catalog.IndexRow, 0, capacity), keys: make([]exnode.ManageKey, 0, capacity)}
-}
-
-// readNext replaces the batch with the rows that follow it.
-func (b *sweepBatch) readNext(view *catalog.View, depot catalog.DepotNumber) error {
-	var lastRow catalog.IndexRow
-	if len(b.rows) > 0 {
-		lastRow = b.rows[len(b.rows)-1]
-	}
+// readAfter replaces the batch with the rows that follow lastRow.
+func (b *sweepBatch) readAfter(view *catalog.View, depot catalog.DepotNumber, lastRow catalog.IndexRow) error {
 	b.rows, b.keys = b.rows[:0], b.keys[:0]
 	for row, err := range view.ScanDepotIndex(depot, lastRow) {
 		if err != nil {
@@ -158,4 +150,19 @@ func (b *sweepBatch) recordResult(result depotclient.RefreshResult, sweep *lease
 		failures = append(failures, failure)
 	}
 	return failures
+}
+
+// sweepNowIntervalPerReplica limits unscheduled sweeps to 1,000 renewals a second on each depot.
+const sweepNowIntervalPerReplica = time.Millisecond
+
+// SweepNow sweeps a depot ahead of its schedule, so that the lease table shows
+// the effect of a user's refresh. It does nothing if the depot was just swept,
+// and leaves a failure for the scheduled sweeps to retry.
+func (r *Renewer) SweepNow(ctx context.Context, depot catalog.Depot) {
+	view := r.config.Catalog.OpenLocalView()
+	minInterval := time.Duration(view.GetDepotUsage(depot.Number).Replicas) * sweepNowIntervalPerReplica
+	view.Close()
+	if time.Since(r.config.Resolver.Leases.GetCoverage(depot.ID).SweptAt) >= minInterval && r.scanSlots.Acquire(ctx, 1) == nil {
+		_ = r.sweepDepot(ctx, depot, getRequestTimeout(depot.MaxLease, 0))
+	}
 }

@@ -52,11 +52,7 @@ type progressTracker struct {
 	isExpedited          bool
 	countedSurvey        *ruleSurvey
 	// copyRequest is that of the first extent that needs a copy, or nil. Other tasks read it.
-	copyRequest *atomic.Pointer[placement.Request]
-}
-
-func newProgressTracker() progressTracker {
-	return progressTracker{startedAt: time.Now(), copyRequest: &atomic.Pointer[placement.Request]{}}
+	copyRequest atomic.Pointer[placement.Request]
 }
 
 // trackProgress counts what a running task has left, stores that if it has changed, and waits until the next count is due.

@@ -108,7 +108,7 @@ func editsPolicies(task *pb.TaskRecord) bool {
 
 // addRun also returns what the task must wait for, so that one user's changes reach each file in the order of their start.
 func (r *Runner) addRun(task *pb.TaskRecord) (run *taskRun, predecessors []chan struct{}) {
-	run = &taskRun{Runner: r, initial: task, applied: make(chan struct{}), progressTracker: newProgressTracker()}
+	run = &taskRun{Runner: r, initial: task, applied: make(chan struct{}), progressTracker: progressTracker{startedAt: time.Now()}}
 	run.closeApplied = sync.OnceFunc(func() { close(run.applied) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

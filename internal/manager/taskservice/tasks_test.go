@@ -69,7 +69,7 @@ func (f fixture) requireFailure(id uint64, expected connect.Code) {
 	require.Equal(f.t, expected, connect.Code(task.GetProgress().GetErrorCode()), task)
 }
 
-func TestTaskSaysWhyItWaitsAndEndsWhenSuperseded(t *testing.T) {
+func TestTaskSaysWhyItWaitsAndEndsWhenItsChangeIsOverridden(t *testing.T) {
 	f := startFixture(t, 1<<20)
 	stopRunner := f.startRunner(true)
 	augment := &pb.PolicyChange{Sites: []string{"site-05"}}

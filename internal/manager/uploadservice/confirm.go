@@ -7,7 +7,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -93,6 +92,6 @@ func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map
 			Number: uint32(number), LeaseNanos: int64(max(0, answer.deadline.Sub(now))), FailedKeys: answer.failedKeys,
 		})
 	}
-	message.Clock = renewal.EncodeInstant(s.resolver.Leases.ToInstant(now))
+	message.Clock = s.resolver.Leases.ReadClock(now)
 	return confirmation{message: message}
 }

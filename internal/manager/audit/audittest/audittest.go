@@ -43,14 +43,8 @@ type Cluster struct {
 	DepotClient *depotclient.Client
 	Logger      *slog.Logger
 	Depots      map[catalog.DepotNumber]*depottest.Depot // depot n is at site n
-	// OutboundBytes is reported in every heartbeat.
-	OutboundBytes int64
-	// FailedDepot, if set, is reported with no free space and a deficit of all its bytes.
-	FailedDepot catalog.DepotNumber
-	// OverQuotaDepots are reported with no free space on a file system that has some.
-	OverQuotaDepots []catalog.DepotNumber
-	// DeficitBytes, if set, has the deficit that each depot's heartbeats report.
-	DeficitBytes map[catalog.DepotNumber]int64
+	// EditHeartbeat, if set, changes each heartbeat before it is sent.
+	EditHeartbeat func(catalog.DepotNumber, *pb.HeartbeatRequest)
 
 	t testing.TB
 }
@@ -86,18 +80,13 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) { c.PrepareHeartbeat
 func (c *Cluster) PrepareHeartbeat(number catalog.DepotNumber) (deliver func()) {
 	depot := c.Depots[number]
 	status, secret := depot.GetStatus(), depot.GetSecret()
-	deficitBytes := c.DeficitBytes[number]
-	if number == c.FailedDepot {
-		status.FreeBytes, deficitBytes = 0, status.UsedBytes
-	}
-	var fileSystemFreeBytes int64
-	if slices.Contains(c.OverQuotaDepots, number) {
-		status.FreeBytes, fileSystemFreeBytes = 0, status.CapacityBytes
-	}
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	request := &pb.HeartbeatRequest{
-		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
-		DamagedAllocations: status.Damage.Count, DeficitBytes: deficitBytes, OutboundBytes: c.OutboundBytes, FileSystemFreeBytes: fileSystemFreeBytes,
+		DepotSecret: secret[:], Address: depot.Address, MaxLeaseNanos: int64(status.MaxLease), DamagedAllocations: status.Damage.Count,
+		CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes,
+	}
+	if c.EditHeartbeat != nil {
+		c.EditHeartbeat(number, request)
 	}
 	return func() {
 		_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), request)

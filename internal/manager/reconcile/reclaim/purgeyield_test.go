@@ -21,7 +21,8 @@ func TestPurgesPauseWhileAnotherProgramTakesTheirSpace(t *testing.T) {
 		f.AddTrash(fmt.Sprint("/item-", index), 1)
 	}
 	f.SendHeartbeat(1)
-	f.DeficitBytes = map[catalog.DepotNumber]int64{}
+	var deficitBytes int64
+	f.EditHeartbeat = func(_ catalog.DepotNumber, request *pb.HeartbeatRequest) { request.DeficitBytes = deficitBytes }
 	purger, missing := f.newReclaimer(), Shortage{Sites: []exnode.Site{"site-01"}, IsEssential: true, MissingBytes: 1}
 	countItemsAfterPurge := func(takenBytes int64) int {
 		purger.nextSearchAt = time.Time{}
@@ -30,7 +31,7 @@ func TestPurgesPauseWhileAnotherProgramTakesTheirSpace(t *testing.T) {
 			f.delistGarbage()
 			f.drainFreeQueue(1)
 			f.runPurger(purger, f.newFindings())
-			f.DeficitBytes[1] += takenBytes
+			deficitBytes += takenBytes
 			f.SendHeartbeat(1)
 			purger.purges[0].reportedAt = time.Now()
 		}

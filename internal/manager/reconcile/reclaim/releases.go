@@ -47,7 +47,7 @@ func (l *releaseLedger) advanceReleases(current *plan.Snapshot, oldestReadAt tim
 func (r *release) advance(current *plan.Snapshot) error {
 	depot, _ := current.View.Depots().Get(r.depot)
 	entry := current.Resolver.Directory.Get(depot.ID)
-	canFree := !entry.CanStoreNothing(current.View.GetDepotUsage(r.depot).Bytes) && (!entry.IsOffline() || isRestarting(entry))
+	canFree := !entry.CanStoreNothing() && (!entry.IsOffline() || isRestarting(entry))
 	if r.reportedAt.IsZero() && (!canFree || r.reportNumber != 0 && entry.HeartbeatCount >= r.reportNumber) {
 		r.reportedAt = time.Now() // after current.Space was read, which may have the previous heartbeat
 	}

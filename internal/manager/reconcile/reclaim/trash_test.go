@@ -116,7 +116,7 @@ func TestTrashThatCannotCoverADeficitIsNeitherFreeNorPurged(t *testing.T) {
 	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 1000}, 1<<20)
 	require.NoError(t, err)
 	checkUpload := func(deficitBytes int64) error {
-		f.DeficitBytes = map[catalog.DepotNumber]int64{3: deficitBytes}
+		f.EditHeartbeat = func(_ catalog.DepotNumber, request *pb.HeartbeatRequest) { request.DeficitBytes = deficitBytes }
 		f.SendHeartbeat(3)
 		view := f.Catalog.GetView()
 		pool, err := view.ReadPool(f.Resolver.EstimateSpace(view))

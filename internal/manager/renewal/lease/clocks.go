@@ -1,6 +1,10 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
 
 // Only the manager that proposes a command has heard the leases of its replicas. So the command
 // states each deadline on that manager's clock. Every poll bounds the offset of that clock from the poller's.
@@ -8,29 +12,24 @@ import "time"
 // maxClockCount bounds the clocks of other processes that a table remembers.
 const maxClockCount = 64
 
-// Instant is a reading of the monotonic clock of one table.
-type Instant struct {
-	ClockID uint64
-	Elapsed time.Duration
+// ReadClock returns what this table's monotonic clock shows at a local time.
+func (t *Table) ReadClock(local time.Time) *pb.ClockReading {
+	return &pb.ClockReading{ClockId: t.clockID, ElapsedNanos: int64(local.Sub(t.createdAt))}
 }
 
-// ToInstant converts a local time.
-func (t *Table) ToInstant(local time.Time) Instant {
-	return Instant{ClockID: t.clockID, Elapsed: local.Sub(t.createdAt)}
+// ObserveClock records that another table's clock showed reading at or after the local time notBefore.
+func (t *Table) ObserveClock(reading *pb.ClockReading, notBefore time.Time) {
+	t.clockOrigins.Add(reading.GetClockId(), notBefore.Add(-time.Duration(reading.GetElapsedNanos())))
 }
 
-// ObserveClock records that another table's clock showed instant at or after the local time notBefore.
-func (t *Table) ObserveClock(instant Instant, notBefore time.Time) {
-	t.clockOrigins.Add(instant.ClockID, notBefore.Add(-instant.Elapsed))
-}
-
-// ToLocalTime returns the earliest local time that instant can be, or the zero time if its clock is unknown.
-func (t *Table) ToLocalTime(instant Instant) time.Time {
-	if instant.ClockID == t.clockID {
-		return t.createdAt.Add(instant.Elapsed)
+// ToLocalTime returns the earliest local time that can follow reading by delay, or the zero time if its clock is unknown.
+func (t *Table) ToLocalTime(reading *pb.ClockReading, delay time.Duration) time.Time {
+	elapsed := time.Duration(reading.GetElapsedNanos()) + delay
+	if reading.GetClockId() == t.clockID {
+		return t.createdAt.Add(elapsed)
 	}
-	if origin, found := t.clockOrigins.Peek(instant.ClockID); found {
-		return origin.Add(instant.Elapsed)
+	if origin, found := t.clockOrigins.Peek(reading.GetClockId()); found {
+		return origin.Add(elapsed)
 	}
 	return time.Time{}
 }

@@ -32,16 +32,16 @@ type depotLeases struct {
 	lastSequence, refreshSequence uint64
 }
 
-func (s Sweep) supersedes(other Sweep) bool {
+func (s Sweep) covers(other Sweep) bool {
 	return s.Revision >= other.Revision && !s.StartedAt.Before(other.StartedAt)
 }
 
 func (d *depotLeases) addSweep(sweep Sweep, sequence uint64) {
-	if slices.ContainsFunc(d.sweeps, func(kept recordedSweep) bool { return kept.supersedes(sweep) }) {
+	if slices.ContainsFunc(d.sweeps, func(kept recordedSweep) bool { return kept.covers(sweep) }) {
 		return
 	}
 	d.previous = &depotLeases{sweeps: slices.Clone(d.sweeps), additions: slices.Clone(d.additions), absent: maps.Clone(d.absent)}
-	d.sweeps = slices.DeleteFunc(d.sweeps, func(kept recordedSweep) bool { return sweep.supersedes(kept.Sweep) })
+	d.sweeps = slices.DeleteFunc(d.sweeps, func(kept recordedSweep) bool { return sweep.covers(kept.Sweep) })
 	d.sweeps = append(d.sweeps, recordedSweep{Sweep: sweep, sequence: sequence})
 	slices.SortFunc(d.sweeps, func(a, b recordedSweep) int { return cmp.Compare(a.Revision, b.Revision) })
 	d.additions = slices.DeleteFunc(d.additions, func(added additions) bool { return added.last <= sweep.Revision })

@@ -19,7 +19,7 @@ type Observation struct {
 }
 
 // ListObservations returns, in sequence order, this manager's own observations
-// after afterSequence that no later sweep has superseded. Merged observations
+// after afterSequence that no later sweep has replaced. Merged observations
 // are not among them, so a deadline is aged by at most one round trip.
 func (t *Table) ListObservations(afterSequence uint64) []Observation {
 	var observations []Observation

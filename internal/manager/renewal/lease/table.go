@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -69,6 +70,9 @@ type Coverage struct {
 // Table maps a depot and the revision that added a replica to a lease
 // deadline. It is safe for concurrent use.
 type Table struct {
+	// UnrenewedDepots has the IDs of the depots whose sweeps this manager is repeating in vain, for its peers.
+	UnrenewedDepots atomic.Pointer[[][]byte]
+
 	mutex  sync.RWMutex
 	depots map[exnode.DepotID]*depotLeases
 	// sequence numbers the local observations for ListObservations.
@@ -77,7 +81,6 @@ type Table struct {
 	epochStart uint64
 	revision   exnode.Version // of the local catalog
 	onLease    func(exnode.DepotID, time.Time)
-	unrenewed  [][]byte
 
 	clockID      uint64
 	createdAt    time.Time
@@ -87,10 +90,12 @@ type Table struct {
 // NewTable returns a table for an empty catalog.
 func NewTable() *Table {
 	clockOrigins, _ := lru.New[uint64, time.Time](maxClockCount) // fails only for a size below 1
-	return &Table{
+	table := &Table{
 		depots: make(map[exnode.DepotID]*depotLeases), onLease: func(exnode.DepotID, time.Time) {},
 		clockID: rand.Uint64(), createdAt: time.Now(), clockOrigins: clockOrigins,
 	}
+	table.UnrenewedDepots.Store(new([][]byte))
+	return table
 }
 
 // SetLeaseObserver sets a function that receives the deadline of every later
