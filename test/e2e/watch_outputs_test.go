@@ -34,6 +34,7 @@ func TestOutputs(t *testing.T) {
 		"staged version is pruned":                 testStagedVersionIsPruned,
 		"interrupted deletion goes on":             testInterruptedDeletionGoesOn,
 		"interrupted deletion of an argument":      testInterruptedDeletionOfAnArgumentGoesOn,
+		"subset of an unfinished tree":             testSubsetOfAnUnfinishedTreeIsNotPublished,
 		"watch without flags suggests some":        testWatchWithoutFlagsSuggestsSome,
 		"bad flags save nothing":                   testBadFlagsSaveNothing,
 		"atomic put":                               testAtomicPut,
@@ -267,6 +268,21 @@ func testInterruptedDeletionOfAnArgumentGoesOn(t *testing.T, user harness.User) 
 	require.Contains(t, user.MustRun(append(arguments, "--remove-source")...).Stderr, "has been saved and removed already")
 	require.NoDirExists(t, run.source+"/.depotfs-deleting-8-chk1")
 	run.requireWhole("chk1", whole)
+}
+
+func testSubsetOfAnUnfinishedTreeIsNotPublished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/unfinished-subset")
+	versions := map[string]map[string]string{}
+	for _, name := range []string{"plt1", "plt2", "plt3"} {
+		versions[name] = run.writeVersion(name, "a level/b", "state")
+	}
+	runPut(user, run.source, run.remotePath, "--partial")
+	run.deleteEntries("plt1/a", "plt1/level/b", "plt2/a")
+	run.endWatch(run.startWatch("--output", "rename:plt#", "--remove-source"))
+	for name, version := range versions {
+		run.requireWhole(name, version)
+	}
+	require.Empty(t, run.listKeptNames())
 }
 
 func testWatchWithoutFlagsSuggestsSome(t *testing.T, user harness.User) {

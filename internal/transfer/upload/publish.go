@@ -160,15 +160,17 @@ func (p *pipeline) discardRepetitions(candidates []*candidate) error {
 	return err
 }
 
-// isPublished reports whether the remote output has all that c has, so that c is no new version.
+// isPublished reports whether the remote output has all that c has, so that c is no new version. An unfinished tree
+// becomes an output by a version with all of its entries, but is not replaced by what is left of its source.
 func (p *pipeline) isPublished(c *candidate) bool {
 	remote := c.compared[0].remote
+	isSubset := remote.entryCount != int64(len(c.entries))
 	switch {
-	case slices.ContainsFunc(c.compared, lacksContent) || remote.isUnfinished:
+	case slices.ContainsFunc(c.compared, lacksContent) || remote.isUnfinished && (!isSubset || p.options.PartCount > 1):
 		return false
 	case p.options.PartCount > 1: // the other parts of a new version may differ
 		return c.isInherited || p.session == nil || uint64(remote.linkRevision) >= p.session.GetRunStatus().GetAttemptRevision()
-	case p.watch != nil || p.isPartial || p.options.hasPatterns() || remote.entryCount == int64(len(c.entries)):
+	case !isSubset || p.watch != nil || p.isPartial || p.options.hasPatterns() && !remote.isUnfinished:
 		return true
 	default: // fewer entries are a new version, unless they are what a removal of the sources has left
 		return p.options.RemoveSource &&
