@@ -20,26 +20,30 @@ const (
 	confirmTimeoutPerExtent = 20 * time.Microsecond
 )
 
-// confirmation is the result of asking the depots of a plan.
-type confirmation struct {
-	message      *pb.Confirmation
-	durableSites int
-}
-
 type confirmOptions struct {
 	timeout      time.Duration
 	silentDepots []uint32
-	durableSites int // manager sites that must store the command
+	durableSites int // manager sites that must store the command: the exNode is data too
 }
 
-// confirmPlan confirms a plan's replicas, and meanwhile that managers are live at enough sites.
-func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPlan, options confirmOptions) (confirmation, error) {
+// proposeConfirmed confirms a plan's replicas, and meanwhile that managers are live at enough sites. It then commits the
+// command that newCommand returns for the confirmation, and waits until managers at enough sites have it.
+func (s *Service) proposeConfirmed(ctx context.Context, plan *catalog.ConfirmationPlan, options confirmOptions,
+	newCommand func(*pb.Confirmation) *pb.Command) (*pb.CommandResult, error) {
 	answers := make(chan map[catalog.DepotNumber]depotAnswer, 1)
 	go func() { answers <- s.queryDepots(ctx, plan, options.timeout, options.silentDepots) }()
 	managerSites, err := s.catalog.ConfirmManagerSites(ctx, options.durableSites)
-	confirmed := s.encodeConfirmation(plan, <-answers)
-	confirmed.message.ManagerSites, confirmed.durableSites = managerSites, options.durableSites
-	return confirmed, err
+	confirmation := s.encodeConfirmation(plan, <-answers)
+	if err != nil {
+		return nil, err
+	}
+	command := newCommand(confirmation)
+	confirmation.ManagerSites, command.Space = managerSites, s.depotLists.getList().space
+	result, err := s.catalog.Propose(ctx, command)
+	if err == nil && options.durableSites > 0 {
+		err = s.catalog.WaitDurable(ctx, catalog.Revision(result.GetRevision()), options.durableSites)
+	}
+	return result, err
 }
 
 // queryDepots asks all depots of a plan in parallel. It returns when each has
@@ -81,7 +85,7 @@ func hasReachedTarget(plan *catalog.ConfirmationPlan, depots []catalog.DepotNumb
 	return exnode.AssessHealth(replicas, plan.MinLease).Satisfies(plan.Policy.TargetReplicas)
 }
 
-func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map[catalog.DepotNumber]depotAnswer) confirmation {
+func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map[catalog.DepotNumber]depotAnswer) *pb.Confirmation {
 	// The catalog time is read first, so a pause after this point ages the leases.
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
@@ -93,5 +97,5 @@ func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map
 		})
 	}
 	message.Clock = s.resolver.Leases.ReadClock(now)
-	return confirmation{message: message}
+	return message
 }

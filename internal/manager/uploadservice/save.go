@@ -30,12 +30,10 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 	if catalog.HasCommit(request.GetFiles()) {
 		options.durableSites = plan.Policy.MinReplicas
 	}
-	confirmed, err := s.confirmPlan(ctx, plan, options)
-	if err != nil {
-		return nil, err
-	}
-	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message, Completion: request.GetCompletion()}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.depotLists.getList().space, Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
+	result, err := s.proposeConfirmed(ctx, plan, options, func(confirmation *pb.Confirmation) *pb.Command {
+		command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmation, Completion: request.GetCompletion()}
+		return &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -58,12 +56,11 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 	if err != nil {
 		return nil, err
 	}
-	confirmed, err := s.confirmPlan(ctx, plan, confirmOptions{timeout: concatenateConfirmTimeout, durableSites: plan.Policy.MinReplicas})
-	if err != nil {
-		return nil, err
-	}
-	command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.depotLists.getList().space, Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
+	options := confirmOptions{timeout: concatenateConfirmTimeout, durableSites: plan.Policy.MinReplicas}
+	result, err := s.proposeConfirmed(ctx, plan, options, func(confirmation *pb.Confirmation) *pb.Command {
+		command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmation}
+		return &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Concatenate{Concatenate: command}}
+	})
 	return result.GetConcatenate(), err
 }
 
@@ -137,21 +134,6 @@ func commitsEarlierExtents(update *pb.FileUpdate) bool {
 		byteCount += extent.GetLength()
 	}
 	return byteCount < update.GetCommit().GetSize()
-}
-
-// proposeConfirmed commits a command that carries a confirmation, and returns
-// once managers at enough sites hold it: the exNode is data too.
-func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, confirmed confirmation) (*pb.CommandResult, error) {
-	result, err := s.catalog.Propose(ctx, command)
-	if err != nil {
-		return nil, err
-	}
-	if confirmed.durableSites > 0 {
-		if err := s.catalog.WaitDurable(ctx, catalog.Revision(result.GetRevision()), confirmed.durableSites); err != nil {
-			return nil, err
-		}
-	}
-	return result, nil
 }
 
 // describeResults adds the depots of the deficient extents to a response, and counts its results.

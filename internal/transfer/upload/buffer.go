@@ -66,31 +66,31 @@ func (b *streamBuffer) release() {
 // minScarceBufferSize is the shortest buffer, and so the shortest extent, that a lack of memory causes.
 const minScarceBufferSize = 1 << 20
 
-// Streams may buffer their goodput for holdTimeFactor times the fastest upload of a buffer, up to maxBufferedTime. A typical
+// Streams may buffer their goodput for uploadTimeFactor times the fastest upload of a buffer, up to maxBufferedTime. A typical
 // upload would be no measure, because it waits behind the other buffers.
-const holdTimeFactor, maxBufferedTime = 6, 8 * time.Second
+const uploadTimeFactor, maxBufferedTime = 6, 8 * time.Second
 
 // bufferQuota is one stream's share of the process's memory. A stream may always
 // have one buffer, so streams with stalled inputs cannot block the others.
 type bufferQuota struct {
 	memory *budget.Memory
 	// released has a value if a buffer has been released since the last wait.
-	released  chan struct{}
-	mutex     sync.Mutex
-	heldBytes int64
-	// minHoldTime is the least time that a full buffer has taken to be stored and registered.
-	minHoldTime time.Duration
+	released     chan struct{}
+	mutex        sync.Mutex
+	chargedBytes int64
+	// minUploadTime is the least time that a full buffer has taken to be stored and registered.
+	minUploadTime time.Duration
 }
 
 func newBufferQuota(memory *budget.Memory) *bufferQuota {
-	return &bufferQuota{memory: memory, released: make(chan struct{}, 1), minHoldTime: maxBufferedTime}
+	return &bufferQuota{memory: memory, released: make(chan struct{}, 1), minUploadTime: maxBufferedTime}
 }
 
 // getMaxBufferSize returns a power of two that the stream's share has room for, unless memory is very scarce.
 func (q *bufferQuota) getMaxBufferSize() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return units.RoundDownToPowerOfTwo(max(q.heldBytes+q.memory.GetAllowance(q.heldBytes), minScarceBufferSize))
+	return units.RoundDownToPowerOfTwo(max(q.chargedBytes+q.memory.GetAllowance(q.chargedBytes), minScarceBufferSize))
 }
 
 // acquire waits until the stream may fill a buffer of size bytes.
@@ -108,10 +108,10 @@ func (q *bufferQuota) acquire(ctx context.Context, size int64) (release func(), 
 func (q *bufferQuota) tryAcquire(size int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.heldBytes > 0 && q.memory.GetAllowance(q.heldBytes) < size {
+	if q.chargedBytes > 0 && q.memory.GetAllowance(q.chargedBytes) < size {
 		return false
 	}
-	q.heldBytes += size
+	q.chargedBytes += size
 	q.memory.Charge(size)
 	return true
 }
@@ -119,18 +119,18 @@ func (q *bufferQuota) tryAcquire(size int64) bool {
 func (q *bufferQuota) release(size int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	size = min(size, q.heldBytes)
-	q.heldBytes -= size
+	size = min(size, q.chargedBytes)
+	q.chargedBytes -= size
 	q.memory.Release(size)
 	wait.Notify(q.released)
 }
 
-// estimateDemand returns the memory that streams need for goodput bytes per second, now that one more buffer was held for holdTime.
-func (q *bufferQuota) estimateDemand(holdTime time.Duration, goodput float64) int64 {
+// estimateDemand returns the memory that streams need for goodput bytes per second, now that one more buffer was uploaded in uploadTime.
+func (q *bufferQuota) estimateDemand(uploadTime time.Duration, goodput float64) int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.minHoldTime = min(q.minHoldTime, holdTime)
-	return int64(goodput * min(holdTimeFactor*q.minHoldTime, maxBufferedTime).Seconds())
+	q.minUploadTime = min(q.minUploadTime, uploadTime)
+	return int64(goodput * min(uploadTimeFactor*q.minUploadTime, maxBufferedTime).Seconds())
 }
 
 // close returns the quota of the buffers that were not released.

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
@@ -285,11 +286,11 @@ func (u *treeImport) discardStaleOutput(output []*importedEntry) error {
 }
 
 func (u *treeImport) sealOutput(output []*importedEntry) {
-	outputPath, part := getFinalPath(output[0].path), session.Part{EntryCount: int64(len(output))}
+	outputPath, part := getFinalPath(output[0].path), &pb.Seal{EntryCount: int64(len(output))}
 	for _, e := range output {
 		part.ByteCount += e.size
 	}
-	if _, err := u.session.Seal(u.ctx, outputPath, part); err != nil {
+	if _, err := u.session.Seal(u.ctx, outputPath, part, nil); err != nil {
 		u.recordError(fmt.Errorf("publishing %s: %w", outputPath, err))
 	}
 }

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -235,9 +234,7 @@ func (p *pipeline) prepareStaged(staged []task) (hasChanged bool, err error) {
 
 // sealOutput follows the comparison of c with its staged version.
 func (p *pipeline) sealOutput(c *candidate) error {
-	part := session.Part{
-		EntryCount: int64(len(c.compared)), NeedsEveryPart: c.needsEveryPart, IfVersion: c.stagedVersion, IsIdentical: p.isIdenticalToSource,
-	}
+	part := &pb.Seal{EntryCount: int64(len(c.compared)), NeedsEveryPart: c.needsEveryPart, IfVersion: uint64(c.stagedVersion)}
 	for _, t := range c.compared {
 		switch part.ByteCount += t.Size(); {
 		case t.IsDir() || t.hasContent():
@@ -258,7 +255,7 @@ func (p *pipeline) sealOutput(c *candidate) error {
 			return err
 		}
 	}
-	result, err := p.session.Seal(p.ctx, p.getPublishedPath(c.output), part)
+	result, err := p.session.Seal(p.ctx, p.getPublishedPath(c.output), part, p.isIdenticalToSource)
 	switch state := result.GetState(); {
 	case connect.CodeOf(err) == connect.CodeAborted && p.share.IsDivided(): // another shard has staged something since
 		c.awaitsShards = true
@@ -310,8 +307,8 @@ func (p *pipeline) discardStaleEntries(staged []task) error {
 	return updateEach(stalePaths, func(stalePath string) error { return p.session.DiscardStaged(p.ctx, stalePath) })
 }
 
-// isIdenticalToSource is as in [session.Part].
-func (p *pipeline) isIdenticalToSource(_ context.Context, finalPath, sealedPath string) (bool, error) {
+// isIdenticalToSource is a [session.CompareFunc].
+func (p *pipeline) isIdenticalToSource(finalPath, sealedPath string) (bool, error) {
 	entry, err := p.tree.Lookup(p.getRelativePath(finalPath))
 	if err != nil {
 		return false, err

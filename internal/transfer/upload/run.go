@@ -91,7 +91,7 @@ func (p *pipeline) updateParts() error {
 		}
 	}
 	return updateEach(emptyPaths, func(outputPath string) error {
-		_, err := p.session.Seal(p.ctx, outputPath, session.Part{IsIdentical: p.isIdenticalToSource})
+		_, err := p.session.Seal(p.ctx, outputPath, &pb.Seal{}, p.isIdenticalToSource)
 		if connect.CodeOf(err) == connect.CodeNotFound || errors.Is(err, session.ErrContested) { // it may be discarded after the listing
 			return nil
 		}

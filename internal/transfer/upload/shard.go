@@ -129,7 +129,7 @@ func (p *pipeline) runLastPasses() error {
 
 // endShard passes on the result of the last comparison of the whole source, if there has been one.
 func (p *pipeline) endShard(isWhole bool) error {
-	status, closure, err := p.session.EndShard(p.ctx, &pb.ShardEnd{ComparedRevision: p.shardStatus.GetRevision(), IsWhole: isWhole})
+	status, closure, err := p.session.EndShare(p.ctx, &pb.ShardEnd{ComparedRevision: p.shardStatus.GetRevision(), IsWhole: isWhole})
 	p.reportClosure(closure)
 	p.shardStatus, p.hasFinishedRun = status, status.GetState() == pb.ShardState_SHARD_STATE_COMPLETED
 	return p.explainContest(err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -176,9 +178,8 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 		attributes, err = u.GetAttributes()
 	}
 	if diversion, isDiverted := errors.AsType[*Diversion](err); isDiverted {
-		err = u.saveDiverted(ctx, file, diversion)
-	}
-	if err != nil {
+		return Result{}, u.saveDiverted(ctx, file, diversion)
+	} else if err != nil {
 		file.Abort()
 		return Result{}, err
 	}
@@ -241,4 +242,28 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (bool,
 		return true, file.AddLast(batch)
 	}
 	return false, file.Add(batch)
+}
+
+// Diversion is an error of [StreamOptions.GetAttributes]. PutStream then leaves its own path unchanged, saves the input at Path
+// instead, and returns the Diversion, or the error of that save.
+type Diversion struct {
+	Path       string
+	Attributes exnode.Attributes
+}
+
+func (d *Diversion) Error() string { return fmt.Sprintf("the stream was saved at %q instead", d.Path) }
+
+// saveDiverted copies the pending file from depot to depot, because the catalog commits it only at the path at which it began.
+func (u *streamUpload) saveDiverted(ctx context.Context, file *session.File, diversion *Diversion) error {
+	registered, err := file.Commit(nil, nil)
+	if err != nil {
+		return err
+	}
+	pending := exnode.File{Attributes: diversion.Attributes, Content: registered.Content, Size: u.size}
+	pending.Type = exnode.TypeFile
+	source := exnode.ExNode{File: pending, Extents: u.engine.reader.Extents(ctx, listing.Entry{File: pending})}
+	if _, err := u.engine.Copy(ctx, source, diversion.Path, Options{}); err != nil {
+		return err
+	}
+	return diversion
 }

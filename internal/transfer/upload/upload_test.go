@@ -67,7 +67,7 @@ func TestMissingRangesComplementTheRegisteredExtents(t *testing.T) {
 	}
 }
 
-func TestBuffersHoldTheWholeStream(t *testing.T) {
+func TestBuffersContainTheWholeStream(t *testing.T) {
 	for _, size := range []int{0, 1, pageSize - 1, pageSize, pageSize + 1, 3 * pageSize} {
 		for _, limit := range []int64{1000, pageSize, 2*pageSize + 7} {
 			data := sampledata.GenerateBytes("", size)

@@ -81,10 +81,10 @@ func TestRemoveTestsTheLockOfAFileThatCannotBeHidden(t *testing.T) {
 	replaceHideFile(t, func(*os.Root, string, string) error { return syscall.ENOSPC })
 	path := t.TempDir() + "/plot.h5"
 	createFiles(t, path)
-	holder, err := os.Open(path) // like a writer on another host, it shows only by its lock
+	locker, err := os.Open(path) // like a writer on another host, it shows only by its lock
 	require.NoError(t, err)
-	defer holder.Close()
-	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	defer locker.Close()
+	require.NoError(t, unix.Flock(int(locker.Fd()), unix.LOCK_EX))
 	require.ErrorIs(t, openRoot(t, path).remove(acceptContent), ErrHasWriter)
 	require.FileExists(t, path)
 }

@@ -81,20 +81,18 @@ func (s *Session) sendDeclarations(declarations []*Declaration) (rest []*Declara
 	finishedCount := 0
 	for weight, pathBytes := 0, 0; weight < maxDeclarationWeight && pathBytes < maxSaveRequestBytes && finishedCount < len(declarations); {
 		update, nameCount, isLast := declarations[finishedCount].takeUpdate(maxDeclarationWeight - weight)
-		batch, weight, pathBytes = append(batch, s.newQueuedUpdate(update, 0)), weight+directoryWeight+nameCount, pathBytes+len(update.GetPath())
+		batch, weight, pathBytes = append(batch, s.newQueuedUpdate(s.ctx, update, 0)), weight+directoryWeight+nameCount, pathBytes+len(update.GetPath())
 		if isLast {
 			finishedCount++
 		} else {
 			s.completion.addUpdate()
 		}
 	}
-	if err := s.sendSaveRequest(batch); err != nil {
-		s.fail(err)
-	}
+	s.sendBatch(batch)
 	for index, queued := range batch {
 		declaration := declarations[index]
-		if reply, err := s.waitForReply(s.ctx, queued); declaration.err == nil {
-			declaration.saved, declaration.err = reply.getSaved(), err
+		if reply := queued.waitForReply(); declaration.err == nil {
+			declaration.saved, declaration.err = reply.getSaved(), reply.getError()
 		}
 		if index < finishedCount {
 			close(declaration.applied)

@@ -31,8 +31,8 @@ const (
 	// In the last maxShortUploadBytes of an upload, a file's first period is firstPeriodFactor times as long, so that one
 	// request registers and commits it. Before then, followers would fall behind by that time.
 	firstPeriodFactor, maxShortUploadBytes = 4, 128 << 20
-	// maxHeldExtents is the most extents of Add that a commit registers itself.
-	maxHeldExtents = 1024
+	// maxDeferredExtents is the most extents of Add that a commit registers itself.
+	maxDeferredExtents = 1024
 )
 
 // Batch is extents of one file in order of offset, of at most one depot request's size.
@@ -78,11 +78,11 @@ type File struct {
 	isRegistering atomic.Bool   // a period has ended before the commit
 	committing    chan struct{} // closed once Commit has been called and no batch is being stored
 
-	mutex           sync.Mutex
-	missing         []exnode.MissingExtent
-	periodEndsAt    time.Time
-	held            []*submittedBatch // stored, and left for the commit to register
-	heldExtentCount int
+	mutex               sync.Mutex
+	missing             []exnode.MissingExtent
+	periodEndsAt        time.Time
+	deferred            []*submittedBatch // stored, and left for the commit to register
+	deferredExtentCount int
 }
 
 type submittedBatch struct {
@@ -137,7 +137,7 @@ func (f *File) Add(batch Batch) error {
 		f.recordError(err)
 		f.stores.Done()
 		if err == nil {
-			if f.holdForCommit(submitted) {
+			if f.deferToCommit(submitted) {
 				return
 			}
 			_, err = f.registerBatches([]*submittedBatch{submitted}, nil)
@@ -148,10 +148,10 @@ func (f *File) Add(batch Batch) error {
 	return nil
 }
 
-// holdForCommit waits for the end of the registration period. If the file is ready for its commit before
+// deferToCommit waits for the end of the registration period. If the file is ready for its commit before
 // then, it leaves the batch to Commit and returns true. A file without data does not wait, because its
 // batches hold buffers until they are registered.
-func (f *File) holdForCommit(batch *submittedBatch) bool {
+func (f *File) deferToCommit(batch *submittedBatch) bool {
 	if f.data == nil {
 		return false
 	}
@@ -167,10 +167,10 @@ func (f *File) holdForCommit(batch *submittedBatch) bool {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.ctx.Err() != nil || f.heldExtentCount+len(batch.Extents) > maxHeldExtents {
+	if f.ctx.Err() != nil || f.deferredExtentCount+len(batch.Extents) > maxDeferredExtents {
 		return false
 	}
-	f.held, f.heldExtentCount = append(f.held, batch), f.heldExtentCount+len(batch.Extents)
+	f.deferred, f.deferredExtentCount = append(f.deferred, batch), f.deferredExtentCount+len(batch.Extents)
 	return true
 }
 
@@ -201,20 +201,6 @@ func (f *File) AddLast(batch Batch) (err error) {
 	return err
 }
 
-// RegisterPending follows AddLast. It registers all batches without a commit, and returns the pending content. Only Abort may follow.
-func (f *File) RegisterPending() (exnode.ContentID, error) {
-	last := f.last
-	f.last = nil
-	defer f.releaseBatch(last)
-	f.recordError(f.waitUntilStored(last))
-	if err := f.waitForRegistrations(); err != nil {
-		f.scheduler.Discard(&last.job)
-		return 0, err
-	}
-	reply, err := f.registerBatches([]*submittedBatch{last}, nil)
-	return reply.getSaved().Content, err
-}
-
 // Abort stops the file's transfers. The extents that are registered stay until the session closes.
 func (f *File) Abort() {
 	f.cancel(nil)
@@ -222,7 +208,7 @@ func (f *File) Abort() {
 }
 
 // Commit saves the file once all its batches are stored. checkSource, if set, is called just
-// before, and can veto the commit. Success means that the file passes the health rule now.
+// before, and can veto the commit. Success means that the file passes the health rule now. With a nil commit, it stays pending.
 func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
 	defer f.cancel(nil)
 	f.isQueued.Store(true)
@@ -238,11 +224,11 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 	close(f.committing)
 	err := f.waitForRegistrations()
 	defer func() {
-		for _, batch := range f.held {
+		for _, batch := range f.deferred {
 			f.releaseBatch(batch)
 		}
 	}()
-	batches := append([]*submittedBatch{last}, f.held...)
+	batches := append([]*submittedBatch{last}, f.deferred...)
 	if err == nil && checkSource != nil {
 		err = checkSource()
 	}
@@ -252,7 +238,7 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		}
 		return Saved{}, err
 	}
-	if commit != nil { // see JoinPiece
+	if commit != nil {
 		commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
 	}
 	reply, err := f.registerBatches(batches, commit)
@@ -263,6 +249,18 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		err = f.session.checkLateCommit(f.ctx, reply)
 	}
 	return reply.getSaved(), err
+}
+
+// JoinPiece is Commit for a shard's share of a file, which stays pending. getPiece stands for checkSource.
+func (f *File) JoinPiece(getPiece func() (*pb.Piece, error)) (Saved, *pb.JoinResult, error) {
+	pending, err := f.Commit(nil, func() (err error) {
+		f.piece, err = getPiece()
+		return err
+	})
+	for err == nil && f.join.GetMustRepeat() {
+		_, err = f.sendJobs(nil, nil, 0)
+	}
+	return pending, f.join, err
 }
 
 // recordError stops the file's other batches, unless err is nil or only names missing extents: the others may have more.

@@ -56,10 +56,10 @@ func (s *Session) sendUpdate(ctx context.Context, request *pb.UpdateUploadReques
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
 		s.recordRunStatus(response.GetRun())
-		s.ruleHints.update(response.GetRuleHints())
+		s.setRuleHints(response.GetRuleHints())
 		s.mergeDepots(response)
 		s.schedulers.updateCandidates(s.readDirectory(s.depots))
-	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err),
+	case connect.CodeOf(err) == connect.CodeAborted && !s.completion.waitForOutcome(), // the session itself may have closed the upload
 		connect.CodeOf(err) == connect.CodeUnauthenticated: // the depots refuse a revoked login too, which looks like an outage
 		s.fail(err)
 	}

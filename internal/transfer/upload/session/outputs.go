@@ -42,24 +42,13 @@ func (s *Session) DiscardStaged(ctx context.Context, stagedPath string) error {
 	return err
 }
 
-// Part describes the upload's part of an output. The zero value stands for one that it lacks, or has sealed before.
-type Part struct {
-	// EntryCount includes the output itself.
-	EntryCount, ByteCount int64
-	// NeedsEveryPart is as in [pb.Seal].
-	NeedsEveryPart bool
-	// IfVersion is as in [pb.Seal].
-	IfVersion exnode.Version
-	// IsIdentical, if set, reports whether the part's source of the file at finalPath has the bytes of the one at sealedPath.
-	IsIdentical func(ctx context.Context, finalPath, sealedPath string) (bool, error)
-}
+// CompareFunc reports whether the source of the file at finalPath has the bytes of the one that another part has sealed at sealedPath.
+type CompareFunc func(finalPath, sealedPath string) (isIdentical bool, _ error)
 
 // Seal states that the upload's part of the output at outputPath is complete. The result is SEALED, PUBLISHED,
 // SUBSET or FAILED. Concurrent calls share requests. It waits while an earlier attempt may be live, and can fail with ErrContested.
-func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.SealResult, error) {
-	seal := &pb.Seal{
-		EntryCount: part.EntryCount, ByteCount: part.ByteCount, NeedsEveryPart: part.NeedsEveryPart, IfVersion: uint64(part.IfVersion),
-	}
+// compare may be nil.
+func (s *Session) Seal(ctx context.Context, outputPath string, seal *pb.Seal, compare CompareFunc) (*pb.SealResult, error) {
 	for {
 		reply, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(outputPath), Seal: seal}, 0)
 		result := reply.GetSeal()
@@ -72,9 +61,9 @@ func (s *Session) Seal(ctx context.Context, outputPath string, part Part) (*pb.S
 			err = s.waitForEarlierAttempt(ctx, result.GetRunState())
 		case state != pb.OutputState_OUTPUT_STATE_SEALING:
 			return result, nil
-		case result.GetComparedContentId() != 0 && part.IsIdentical != nil:
+		case result.GetComparedContentId() != 0 && compare != nil:
 			staged, _ := exnode.ParseStagedPath(string(result.GetComparedPath()))
-			seal.IsIdentical, err = part.IsIdentical(ctx, staged.FinalPath, string(result.GetComparedPath()))
+			seal.IsIdentical, err = compare(staged.FinalPath, string(result.GetComparedPath()))
 		}
 		if err != nil {
 			return nil, err
@@ -115,14 +104,15 @@ func (s *Session) ListStagedOutputs(ctx context.Context) (outputs []*pb.StagedOu
 // FinishRun records the success of the upload's part, publishes the outputs that lacked only that, and closes the run if no other
 // part is unfinished. GetRunStatus then tells which. The session stays open for receipts. It can fail with ErrContested.
 func (s *Session) FinishRun(ctx context.Context) (*pb.RunClosure, error) {
-	_, closure, err := s.sendFinishRequests(ctx, nil)
+	_, closure, err := s.EndShare(ctx, nil)
 	if err == nil && s.GetRunStatus().GetState() == pb.RunState_RUN_STATE_OPEN {
 		err = s.publishSealedOutputs(ctx)
 	}
 	return closure, err
 }
 
-func (s *Session) sendFinishRequests(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.ShardStatus, *pb.RunClosure, error) {
+// EndShare states that the upload has saved its share of the run, as a shard if shardEnd is set. If that completes the transfer, it closes the run.
+func (s *Session) EndShare(ctx context.Context, shardEnd *pb.ShardEnd) (*pb.ShardStatus, *pb.RunClosure, error) {
 	closure := &pb.RunClosure{}
 	for {
 		request := &pb.FinishRunRequest{RequestId: managerclient.NewRequestID(), Token: s.token, ShardEnd: shardEnd}
@@ -148,7 +138,7 @@ func (s *Session) publishSealedOutputs(ctx context.Context) error {
 	outputs, err := s.ListStagedOutputs(ctx)
 	for _, output := range outputs {
 		if err == nil && output.GetState() == pb.OutputState_OUTPUT_STATE_SEALED && output.GetUnsealedPartCount() == 0 {
-			_, err = s.Seal(ctx, string(output.GetPath()), Part{})
+			_, err = s.Seal(ctx, string(output.GetPath()), &pb.Seal{}, nil)
 		}
 	}
 	return err

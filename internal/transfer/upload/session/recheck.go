@@ -32,7 +32,7 @@ func (s *Session) checkLateCommit(ctx context.Context, reply saveReply) error {
 	if unsaved, err := reply.findUnsaved(); err != nil || !unsaved[content] {
 		return err
 	}
-	err := s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.checkSavedOrSuperseded(ctx, content) })
+	err := s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.checkSavedOrReplaced(ctx, content) })
 	if isRefusal(err) {
 		// A refusal would tell the caller that the file is not visible.
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d was committed, but for %v since, %w", reply.GetVersion(), s.cluster.Timeout, errUnconfirmed))
@@ -42,7 +42,7 @@ func (s *Session) checkLateCommit(ctx context.Context, reply saveReply) error {
 
 var errUnconfirmed = errors.New("too few of the committed replicas could be confirmed")
 
-func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.ContentID) error {
+func (s *Session) checkSavedOrReplaced(ctx context.Context, content exnode.ContentID) error {
 	if unsaved, err := s.cluster.FindUnsaved(ctx, []exnode.ContentID{content}); err != nil || !unsaved[content] {
 		return err
 	}
@@ -56,65 +56,53 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 
 // FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
 func (c Cluster) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, check.run(ctx, c.Maintenance.RefreshFiles)
+	unsaved, _, err := checkContents(ctx, contents, false, c.Maintenance.RefreshFiles)
+	return unsaved, err
 }
 
 // FindDamaged is like FindUnsaved, but has every replica re-read, and renews only the leases of files that fail.
 func (c Cluster) FindDamaged(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	if err := c.verifyContents(ctx, &check); err != nil {
-		return nil, err
+	unsaved, _, err := checkContents(ctx, contents, false, c.verifyFiles)
+	if err == nil { // A file may have failed only for a short lease. The second check re-reads, so that it cannot miss damage that the first has found.
+		unsaved, _, err = checkContents(ctx, slices.Collect(maps.Keys(unsaved)), false, c.Maintenance.RefreshFiles, c.verifyFiles)
 	}
-	// A file may have failed only for a short lease. The second check re-reads, so that it cannot miss damage that the first has found.
-	check = contentCheck{contents: slices.Collect(maps.Keys(check.unsaved)), unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, c.refreshAndVerify(ctx, &check)
+	return unsaved, err
 }
 
 // FindDamagedExtents is FindDamaged for a pending file. It returns the sites at which each damaged extent is intact, by offset.
 func (c Cluster) FindDamagedExtents(ctx context.Context, content exnode.ContentID) (map[int64][]exnode.Site, error) {
-	check := contentCheck{contents: []exnode.ContentID{content}, unsaved: map[exnode.ContentID]bool{}, intactSites: map[int64][]exnode.Site{}}
-	return check.intactSites, c.refreshAndVerify(ctx, &check)
+	_, intactSites, err := checkContents(ctx, []exnode.ContentID{content}, true, c.Maintenance.RefreshFiles, c.verifyFiles)
+	return intactSites, err
 }
 
-func (c Cluster) refreshAndVerify(ctx context.Context, check *contentCheck) error {
-	if err := check.run(ctx, c.Maintenance.RefreshFiles); err != nil {
-		return err
-	}
-	return c.verifyContents(ctx, check)
-}
-
-func (c Cluster) verifyContents(ctx context.Context, check *contentCheck) error {
-	return check.run(managerclient.WithServerTime(ctx, verifyPageTime), c.Maintenance.VerifyFiles)
-}
-
-// contentCheck collects the failures that requests find in some contents.
-type contentCheck struct {
-	contents    []exnode.ContentID
-	unsaved     map[exnode.ContentID]bool
-	intactSites map[int64][]exnode.Site // if set, the contents may be pending
+func (c Cluster) verifyFiles(ctx context.Context, request *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error) {
+	return c.Maintenance.VerifyFiles(managerclient.WithServerTime(ctx, verifyPageTime), request)
 }
 
 type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 
-// run requests every page.
-func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc) error {
-	request := &pb.CheckFilesRequest{IncludePending: c.intactSites != nil}
-	for _, content := range c.contents {
+// checkContents requests every page of each check in turn, and collects their failures. Only pending contents have intactSites.
+func checkContents(ctx context.Context, contents []exnode.ContentID, includePending bool, checks ...checkPageFunc,
+) (unsaved map[exnode.ContentID]bool, intactSites map[int64][]exnode.Site, _ error) {
+	unsaved, intactSites = map[exnode.ContentID]bool{}, map[int64][]exnode.Site{}
+	request := &pb.CheckFilesRequest{IncludePending: includePending}
+	for _, content := range contents {
 		request.ContentIds = append(request.ContentIds, uint64(content))
 	}
-	for hasMore := len(c.contents) > 0; hasMore; hasMore = request.Cursor != nil {
-		page, err := checkPage(ctx, request)
+	for len(contents) > 0 && len(checks) > 0 {
+		page, err := checks[0](ctx, request)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		for _, content := range page.GetUnsavedContentIds() {
-			c.unsaved[exnode.ContentID(content)] = true
+			unsaved[exnode.ContentID(content)] = true
 		}
 		for _, extent := range page.GetDeficientExtents() {
-			c.intactSites[extent.GetOffset()] = pbconv.ConvertStrings[exnode.Site](extent.GetSites())
+			intactSites[extent.GetOffset()] = pbconv.ConvertStrings[exnode.Site](extent.GetSites())
 		}
-		request.Cursor = page.GetNextCursor()
+		if request.Cursor = page.GetNextCursor(); request.Cursor == nil {
+			checks = checks[1:]
+		}
 	}
-	return nil
+	return unsaved, intactSites, nil
 }

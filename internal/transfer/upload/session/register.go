@@ -42,7 +42,11 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 			}
 		}
 		if len(deficient) == 0 {
-			reportRegistered(batches)
+			for _, batch := range batches {
+				if batch.reportProgress(batch.byteCount); batch.OnRegistered != nil {
+					batch.OnRegistered()
+				}
+			}
 			return reply, nil
 		}
 
@@ -62,14 +66,6 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 		}
 		if err != nil {
 			return saveReply{}, err
-		}
-	}
-}
-
-func reportRegistered(batches []*submittedBatch) {
-	for _, batch := range batches {
-		if batch.reportProgress(batch.byteCount); batch.OnRegistered != nil {
-			batch.OnRegistered()
 		}
 	}
 }
@@ -145,4 +141,14 @@ func encodeExtents(extents []*replicate.Extent) []*pb.StoredExtent {
 		messages[index] = &pb.StoredExtent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest[:], Replicas: replicas}
 	}
 	return messages
+}
+
+// announceExtent lets followers read an extent before its registration. The file's commit waits for
+// the update, which would otherwise start a new pending file. The registration meets any failure again.
+func (f *File) announceExtent(extent *replicate.Extent) {
+	update := &pb.FileUpdate{
+		Path: []byte(f.path), AnnouncedExtents: encodeExtents([]*replicate.Extent{extent}),
+		MinReplicas: uint32(f.minReplicas), PendingMode: f.pendingMode,
+	}
+	f.registrations.Go(func() { _, _ = f.session.saveUpdate(f.parent, update, 0) })
 }

@@ -36,20 +36,17 @@ func (s *Session) TryReserve(ctx context.Context, byteCount int64) error {
 	return s.reserveBytes(ctx, byteCount, false)
 }
 
-func (s *Session) reserveBytes(ctx context.Context, byteCount int64, mayWait bool) error {
-	err := s.claimBytes(ctx, byteCount, mayWait)
-	if err == nil {
-		s.isAdmitted.Store(true)
-	} else {
-		s.ReleaseReservation(byteCount)
-	}
-	return err
-}
-
 // ReleaseReservation takes back reserved bytes that will not be added to a File. Later calls of Reserve use them first.
 func (s *Session) ReleaseReservation(byteCount int64) { s.reservation.claimedBytes.Add(-byteCount) }
 
-func (s *Session) claimBytes(ctx context.Context, byteCount int64, mayWait bool) error {
+func (s *Session) reserveBytes(ctx context.Context, byteCount int64, mayWait bool) (err error) {
+	defer func() {
+		if err == nil {
+			s.isAdmitted.Store(true)
+		} else {
+			s.ReleaseReservation(byteCount)
+		}
+	}()
 	r := &s.reservation
 	claimedBytes := r.claimedBytes.Add(byteCount)
 	if claimedBytes <= r.grantedBytes.Load() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/pattern"
@@ -15,15 +14,13 @@ import (
 // maxHintMatchSteps keeps the patterns of another user from slowing the upload.
 const maxHintMatchSteps = 1 << 18
 
-// ruleHints holds the standing rules that a manager last named for the upload. It is safe for concurrent use.
-type ruleHints struct{ current atomic.Pointer[[]ruleHint] }
-
+// ruleHint is a standing rule that a manager has named for the upload.
 type ruleHint struct {
 	*pb.RuleHint
 	filter *pattern.Filter
 }
 
-func (h *ruleHints) update(messages []*pb.RuleHint) {
+func (s *Session) setRuleHints(messages []*pb.RuleHint) {
 	var hints []ruleHint
 	for _, message := range messages {
 		scope := message.GetScope()
@@ -32,12 +29,12 @@ func (h *ruleHints) update(messages []*pb.RuleHint) {
 			hints = append(hints, ruleHint{message, filter})
 		}
 	}
-	h.current.Store(&hints)
+	s.ruleHints.Store(&hints)
 }
 
 // listRuleSites returns the sites to which rules will pin the file.
 func (f *File) listRuleSites() (sites []exnode.Site) {
-	hints := *f.session.ruleHints.current.Load()
+	hints := *f.session.ruleHints.Load()
 	if len(hints) == 0 {
 		return nil
 	}

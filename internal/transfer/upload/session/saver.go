@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,30 +40,29 @@ const (
 // Otherwise a request takes whatever has queued while it waited to start.
 type saver struct {
 	requestLimit int
+	updateCount  atomic.Int64 // queued or in a request
+	// observedRevision is that of the upload's latest command that has been answered. It is written under mutex.
+	observedRevision atomic.Uint64
 
 	mutex           sync.Mutex
 	queue           []*queuedUpdate
 	requestCount    int
-	updateCount     int // queued or in a request
 	lastRequestTime time.Time
-	// observedRevision is that of the upload's latest command that has been answered.
-	observedRevision uint64
 }
 
 type queuedUpdate struct {
+	ctx         context.Context // of the caller
 	update      *pb.FileUpdate
 	encodedSize int
 	attempt     int // zero for the first
 	reply       chan saveReply
-	// These are set in a shared session.
-	ctx     context.Context
-	failure chan error // of the update's whole request
 }
 
 // saveReply is the catalog's answer for one file.
 type saveReply struct {
 	*pb.FileResult
-	depots pbconv.DepotTable
+	requestErr error // the failure of the update's whole request
+	depots     pbconv.DepotTable
 	// The counted replicas of a committed file had at least leaseRemaining left at sentAt.
 	leaseRemaining time.Duration
 	sentAt         time.Time
@@ -79,44 +79,51 @@ func (r saveReply) getSaved() Saved {
 	}
 }
 
-func (r saveReply) getRejection() error {
+func (r saveReply) getError() error {
 	if code := r.GetErrorCode(); code != 0 {
 		return connect.NewError(connect.Code(code), errors.New(r.GetErrorMessage()))
 	}
-	return nil
+	return r.requestErr
 }
 
 // GetManagerLatency returns the time that the managers took to open the upload.
 func (s *Session) GetManagerLatency() time.Duration { return s.openLatency }
 
 // saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
+// In a shared session, the refusal of a request may be due to any one of its updates, so each is then retried in a request of its own.
 func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
-	queued := s.newQueuedUpdate(update, attempt)
-	if s.options.IsShared {
-		return s.saveSharedUpdate(ctx, queued)
-	}
+	queued := s.newQueuedUpdate(ctx, update, attempt)
 	if s.saver.enqueue(queued) {
 		go s.sendQueuedUpdates()
 	}
-	return s.waitForReply(ctx, queued)
+	reply := queued.waitForReply()
+	if s.options.IsShared && isRefusal(reply.requestErr) {
+		err := s.cluster.RetryWhileRefused(ctx, nil, func() error {
+			s.sendBatch([]*queuedUpdate{queued})
+			reply = queued.waitForReply()
+			return reply.requestErr
+		})
+		reply.requestErr = err
+	}
+	return reply, reply.getError()
 }
 
-func (s *Session) newQueuedUpdate(update *pb.FileUpdate, attempt int) *queuedUpdate {
+func (s *Session) newQueuedUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) *queuedUpdate {
 	if s.options.GetClosedBits != nil {
 		update.ClosedBits = uint32(s.options.GetClosedBits(string(update.GetPath())))
 	}
-	return &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
+	return &queuedUpdate{ctx: ctx, update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
 }
 
-func (s *Session) waitForReply(ctx context.Context, queued *queuedUpdate) (saveReply, error) {
+func (q *queuedUpdate) waitForReply() saveReply {
 	select {
-	case reply := <-queued.reply:
-		return reply, reply.getRejection()
-	case <-ctx.Done():
-		return saveReply{}, context.Cause(ctx)
-	case <-s.ctx.Done():
-		return saveReply{}, s.Err()
+	case reply := <-q.reply:
+		if q.ctx.Err() == nil { // otherwise the reply may be to the update that attemptSharedRequest sent instead
+			return reply
+		}
+	case <-q.ctx.Done():
 	}
+	return saveReply{requestErr: context.Cause(q.ctx)}
 }
 
 // enqueue reports whether the caller must start a goroutine that sends requests.
@@ -124,7 +131,7 @@ func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.queue = append(q.queue, update)
-	q.updateCount++
+	q.updateCount.Add(1)
 	if q.requestCount == q.requestLimit {
 		return false
 	}
@@ -139,7 +146,7 @@ func (q *saver) scheduleRequest() (delay time.Duration) {
 	if len(q.queue) == 0 {
 		return 0
 	}
-	if q.requestCount > 1 && q.updateCount > maxUnpacedUpdates {
+	if q.requestCount > 1 && q.updateCount.Load() > maxUnpacedUpdates {
 		delay = max(0, saveRequestInterval-time.Since(q.lastRequestTime))
 	}
 	q.lastRequestTime = time.Now().Add(delay)
@@ -165,39 +172,43 @@ func (q *saver) takeBatch() (batch []*queuedUpdate) {
 	return batch
 }
 
-func (q *saver) finishBatch(batch []*queuedUpdate) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.updateCount -= len(batch)
-}
-
 func (q *saver) observeRevision(revision uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.observedRevision = max(q.observedRevision, revision)
+	q.observedRevision.Store(max(q.observedRevision.Load(), revision))
 }
 
-func (q *saver) getObservedRevision() uint64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.observedRevision
-}
-
-// sendQueuedUpdates ends the session if a whole request fails: the manager client has already
-// retried it for the timeout, or the upload is no longer this client's.
 func (s *Session) sendQueuedUpdates() {
 	for batch := s.saver.takeBatch(); len(batch) > 0; batch = s.saver.takeBatch() {
-		if s.options.IsShared {
-			s.sendSharedRequest(batch)
-		} else if err := s.sendSaveRequest(batch); err != nil {
-			s.fail(err)
-		}
-		s.saver.finishBatch(batch)
+		s.sendBatch(batch)
+		s.saver.updateCount.Add(-int64(len(batch)))
+	}
+}
+
+// sendBatch gives each update a reply. It ends the session if the whole request fails, unless a shared one is only refused:
+// the manager client has already retried it for the timeout, or the upload is no longer this client's.
+func (s *Session) sendBatch(batch []*queuedUpdate) {
+	err := s.Err()
+	if err == nil && s.options.IsShared {
+		err = s.sendSharedRequest(batch)
+	} else if err == nil {
+		err = s.sendOwnRequest(batch)
+	}
+	if err == nil {
+		return
+	} else if !s.options.IsShared {
+		s.fail(err)
+		err = s.Err()
+	} else if !isRefusal(err) {
+		s.fail(err) // an earlier cause would say nothing about this request
+	}
+	for _, queued := range batch {
+		queued.reply <- saveReply{requestErr: err}
 	}
 }
 
 func (s *Session) newSaveRequest(batch []*queuedUpdate) *pb.SaveFilesRequest {
-	request := &pb.SaveFilesRequest{Token: s.token, ObservedRevision: s.saver.getObservedRevision()}
+	request := &pb.SaveFilesRequest{Token: s.token, ObservedRevision: s.saver.observedRevision.Load()}
 	attempt := 0
 	for _, queued := range batch {
 		request.Files, attempt = append(request.Files, queued.update), max(attempt, queued.attempt)
@@ -212,7 +223,7 @@ func (s *Session) newSaveRequest(batch []*queuedUpdate) *pb.SaveFilesRequest {
 	return request
 }
 
-func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
+func (s *Session) sendOwnRequest(batch []*queuedUpdate) error {
 	request := s.newSaveRequest(batch)
 	var sentAt time.Time
 	var response *pb.SaveFilesResponse
@@ -228,6 +239,35 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 		return err
 	}
 	return s.deliverReplies(batch, request, response, sentAt)
+}
+
+// sendSharedRequest is interrupted once any update is cancelled, because a retry of that update could replace a later write of its path.
+// The next attempt discards that file instead. It keeps the request ID and the order of the updates, so the catalog applies at most one attempt.
+func (s *Session) sendSharedRequest(batch []*queuedUpdate) (err error) {
+	requestID, sentAt := managerclient.NewRequestID(), time.Now()
+	for isInterrupted := true; isInterrupted; {
+		isInterrupted, err = s.attemptSharedRequest(batch, requestID, sentAt)
+	}
+	return err
+}
+
+func (s *Session) attemptSharedRequest(batch []*queuedUpdate, requestID []byte, sentAt time.Time) (isInterrupted bool, err error) {
+	ctx, cancel := context.WithCancel(s.parent)
+	defer cancel()
+	request := s.newSaveRequest(batch)
+	request.RequestId = requestID
+	for index, queued := range batch {
+		if queued.ctx.Err() != nil {
+			request.Files[index] = &pb.FileUpdate{Path: queued.update.GetPath(), Restart: true}
+		} else {
+			defer context.AfterFunc(queued.ctx, cancel)()
+		}
+	}
+	response, err := s.cluster.Uploads.SaveFiles(ctx, request)
+	if err != nil {
+		return ctx.Err() != nil && s.parent.Err() == nil, err
+	}
+	return false, s.deliverReplies(batch, request, response, sentAt)
 }
 
 func (s *Session) deliverReplies(batch []*queuedUpdate, request *pb.SaveFilesRequest, response *pb.SaveFilesResponse, sentAt time.Time) error {

@@ -100,7 +100,7 @@ type Session struct {
 	contestOnce sync.Once
 
 	schedulers     schedulerSet
-	ruleHints      ruleHints
+	ruleHints      atomic.Pointer[[]ruleHint]
 	scheduler      *replicate.Scheduler // for Policy
 	window         *semaphore.Weighted
 	saver          saver
@@ -150,7 +150,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.stagingName = string(response.GetStagingName())
 	s.depots, s.depotsVersion = response.GetDepots(), response.GetDepotsVersion()
 	s.recordRunStatus(response.GetRun())
-	s.ruleHints.update(response.GetRuleHints())
+	s.setRuleHints(response.GetRuleHints())
 	s.completion.isDisabled.Store(response.GetRun() != nil)
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
@@ -233,11 +233,6 @@ func (s *Session) fail(err error) {
 
 // Err returns the reason why the session can save no more files, or nil.
 func (s *Session) Err() error { return context.Cause(s.ctx) }
-
-// isEndedByCompletion reports whether err says only that the session's own completion has closed the upload.
-func (s *Session) isEndedByCompletion(err error) bool {
-	return connect.CodeOf(err) == connect.CodeAborted && s.completion.waitForOutcome()
-}
 
 // Done returns a channel that is closed once Err has a reason.
 func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
