@@ -155,11 +155,16 @@ func (s *Store) releaseItems(items []*batchItem) {
 		}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, item := range items {
 		s.releaseReservationLocked(item)
 		if s.fills[item.id] == item.fill {
 			delete(s.fills, item.id)
+		}
+	}
+	s.mutex.Unlock()
+	for _, item := range items {
+		if item.fill != nil {
+			item.fill.addReferences(-1)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"os"
 	"slices"
 	"sync"
@@ -16,23 +17,27 @@ import (
 // anyBlock is the block index that a reader of the hashes waits for, since they arrive with the first block.
 const anyBlock = -1
 
+// fillBuffers recycles the memory of small fills, by the binary logarithm of its capacity. Collecting it took a sixth of a depot's CPU time.
+var fillBuffers [32]sync.Pool
+
 // Fill is an item of a batch whose blocks arrive in any order. Its state is in memory: only
 // the batch's Commit seals it, and only if it is complete. It is safe for concurrent use.
 type Fill struct {
 	batch   *Batch
 	entry   entry
 	file    *fileWriter // nil for a small allocation
-	memory  []byte      // the bytes of a small allocation, which Commit appends to a segment
 	onBlock func(byteCount int)
 
 	// writeMutex is held shared by each write, so that Commit can wait for those in progress. It is taken before mutex.
 	writeMutex sync.RWMutex
 
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	hashes    exnode.BlockHashes // nil until they are known
-	isPresent []bool             // by block
-	err       error              // why no further block is accepted
+	mutex          sync.Mutex
+	memory         []byte             // the bytes of a small allocation, which Commit appends to a segment
+	referenceCount int                // of the batch and the readers; memory is recycled at zero
+	hashes         exnode.BlockHashes // nil until they are known
+	isPresent      []bool             // by block
+	err            error              // why no further block is accepted
 	// arrivals has a channel for each block that a reader waits for, so that a write wakes no other reader.
 	arrivals map[int]chan struct{}
 	early    earlyWriteback
@@ -48,7 +53,7 @@ func (b *Batch) AddFill(id exnode.AllocationID, length int64, digest exnode.Dige
 	}
 	fill := &Fill{
 		batch: b, entry: item.entry, onBlock: onBlock, hashes: hashes, isPresent: make([]bool, exnode.CountBlocks(length)),
-		arrivals: map[int]chan struct{}{},
+		arrivals: map[int]chan struct{}{}, referenceCount: 1,
 	}
 	if item.kind == inOwnFile {
 		b.openDestination(item)
@@ -118,7 +123,12 @@ func (f *Fill) recordWrite(offset int64, data []byte, hashes exnode.BlockHashes,
 	}
 	f.hashes = hashes
 	if f.file == nil && f.memory == nil {
-		f.memory = make([]byte, f.entry.length)
+		sizeClass := bits.Len32(f.entry.length - 1)
+		if recycled, isFound := fillBuffers[sizeClass].Get().(*[]byte); isFound {
+			f.memory = (*recycled)[:f.entry.length]
+		} else {
+			f.memory = make([]byte, f.entry.length, 1<<sizeClass)
+		}
 	}
 	blockOffset := offset
 	for block := range slices.Chunk(data, exnode.BlockSize) {
@@ -133,6 +143,19 @@ func (f *Fill) recordWrite(offset int64, data []byte, hashes exnode.BlockHashes,
 	f.startEarlyWritebackLocked()
 	unitStart := offset - offset%writebackSize
 	return addedBytes, unitStart+writebackSize <= int64(f.entry.length) && f.hasBytesLocked(unitStart, unitStart+writebackSize)
+}
+
+// addReferences reports false if the fill has been released.
+func (f *Fill) addReferences(change int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.referenceCount == 0 {
+		return false
+	} else if f.referenceCount += change; f.referenceCount == 0 && f.memory != nil {
+		fillBuffers[bits.Len32(f.entry.length-1)].Put(new(f.memory))
+		f.memory = nil
+	}
+	return true
 }
 
 // hasBytesLocked takes a range of the data, or of the hashes that follow it.
@@ -187,8 +210,9 @@ func (b *Batch) sealFills() {
 }
 
 func (r *Reader) openFill(fill *Fill) (Content, error) {
-	r.Close()
-	if fill.file != nil {
+	if r.Close(); !fill.addReferences(1) {
+		return Content{}, errMoved
+	} else if r.fill = fill; fill.file != nil {
 		file, err := r.store.directory.OpenFile(fill.file.path, os.O_RDONLY)
 		if errors.Is(err, fs.ErrNotExist) {
 			return Content{}, depoterr.ErrAbsent // the fill has just failed

@@ -70,6 +70,23 @@ func TestOnlyTheFilledBlocksAreReadable(t *testing.T) {
 	}
 }
 
+func TestMemoryOfAFillIsRecycledOnlyAfterItsLastReader(t *testing.T) {
+	s := newTestStore(t, t.TempDir(), 16<<20)
+	allocations := s.generateAllocations(9, 1000)
+	batch, reader := s.buildFilledBatch(allocations[0]), s.NewReader()
+	fill := s.FindFill(allocations[0].id)
+	reader.Wait = func(<-chan struct{}) error { return nil }
+	content, err := reader.Open(allocations[0].id)
+	require.NoError(t, err)
+	batch.Commit(0)
+	s.buildFilledBatch(allocations[1:]...).Commit(0)
+	actual, err := io.ReadAll(content.GetData(0, content.Length))
+	require.NoError(t, err)
+	require.Equal(t, allocations[0].data, actual)
+	reader.Close()
+	require.Nil(t, fill.memory)
+}
+
 func TestReaderOfAFillWakesOnlyForItsBlockOrTheEnd(t *testing.T) {
 	s := newTestStore(t, t.TempDir(), 16<<20)
 	allocation, batch := s.generateAllocations(1, 4*exnode.BlockSize)[0], s.NewBatch(0)

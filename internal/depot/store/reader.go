@@ -28,6 +28,7 @@ type Reader struct {
 	segment       uint32            // the number of file, or zero if it is not a segment
 	data          dataFile          // of the open Content, so that a Content needs no heap allocation
 	skippedRanges []diskqueue.Range // of the last Prefetch, if the disk was fast
+	fill          *Fill             // to which the reader has a reference
 }
 
 // Content is an open allocation. It stays readable, even if the allocation is
@@ -48,7 +49,10 @@ func (r *Reader) Close() {
 	if r.file != nil {
 		_ = r.file.Close()
 	}
-	r.file, r.segment = nil, 0
+	if r.fill != nil {
+		r.fill.addReferences(-1)
+	}
+	r.file, r.segment, r.fill = nil, 0, nil
 }
 
 // Open opens a stored allocation. One whose last read failed is first read in
@@ -65,13 +69,13 @@ func (r *Reader) openCurrent(id exnode.AllocationID) (Content, error) {
 	for {
 		fill := r.store.FindFill(id) // first, because a fill is listed before it is removed
 		found, err := r.store.getStoredEntry(id)
-		if err != nil && fill != nil && r.Wait != nil {
-			return r.openFill(fill)
-		} else if err != nil {
-			return Content{}, err
+		var content Content
+		if err == nil {
+			content, err = r.openEntry(&found)
+		} else if fill != nil && r.Wait != nil {
+			content, err = r.openFill(fill)
 		}
-		content, err := r.openEntry(&found)
-		if err == nil || !errors.Is(err, errMoved) {
+		if !errors.Is(err, errMoved) {
 			return content, err
 		}
 	}
