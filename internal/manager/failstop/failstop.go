@@ -88,7 +88,6 @@ func (s *fileSystem) OpenDir(name string) (vfs.File, error) { return s.wrapFile(
 
 func (s *fileSystem) Unwrap() vfs.FS { return s.FS }
 
-// file does not intercept Preallocate, whose failure Pebble tolerates.
 type file struct {
 	vfs.File
 	owner *fileSystem
@@ -107,6 +106,14 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f *file) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	return count, f.owner.checkError(err)
+}
+
+// Preallocate leaves a failure to Pebble, which tolerates it. On tmpfs it would only stall the log while a whole memtable's pages are zeroed.
+func (f *file) Preallocate(offset, length int64) error {
+	if platform.IsInMemory(f.Fd()) {
+		return nil
+	}
+	return f.File.Preallocate(offset, length)
 }
 
 func (f *file) Sync() error {
